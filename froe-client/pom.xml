@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.froe</groupId>
+    <artifactId>froe</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>froe-client</artifactId>
+  <description>The Java client: routing, batching and retries.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.froe</groupId>
+      <artifactId>froe-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.froe</groupId>
+      <artifactId>froe-simulation</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,128 @@
+package io.froe.transport;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.base.Throwables;
+import com.google.common.net.HostAndPort;
+import io.froe.runtime.Settings;
+import io.grpc.Channel;
+import io.grpc.ConnectivityState;
+import io.grpc.Deadline;
+import io.grpc.ManagedChannel;
+import io.grpc.Server;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The transport of a real process: one HTTP/2 connection for each peer. */
+public final class GrpcTransport implements Transport, AutoCloseable {
+  public static final int MAX_MESSAGE_BYTES = 257 << 20;
+  private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
+  private static final long RECONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int KEEPALIVE_SECONDS = 10;
+
+  private final Map<String, Peer> peersByEndpoint = new ConcurrentHashMap<>();
+  private final Queue<Server> servers = new ConcurrentLinkedQueue<>();
+
+  private record Peer(ManagedChannel channel, AtomicLong lastReconnectNanos) {}
+
+  private GrpcTransport() {}
+
+  public static GrpcTransport create(@SuppressWarnings("unused") Settings settings) {
+    return new GrpcTransport();
+  }
+
+  @Override
+  public Channel getChannel(String endpoint) {
+    Peer peer = peersByEndpoint.computeIfAbsent(endpoint, GrpcTransport::createPeer);
+    // The backoff of gRPC grows to two minutes, during which a restarted peer would be unreachable.
+    if (peer.channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+      long now = System.nanoTime();
+      long last = peer.lastReconnectNanos.get();
+      if (now - last > RECONNECT_INTERVAL_NANOS
+          && peer.lastReconnectNanos.compareAndSet(last, now)) {
+        peer.channel.resetConnectBackoff();
+      }
+    }
+    return peer.channel;
+  }
+
+  @Override
+  public void listen(String endpoint, List<ServerServiceDefinition> services) throws IOException {
+    Server server =
+        NettyServerBuilder.forAddress(resolveAddress(endpoint))
+            .directExecutor()
+            .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+            .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+            .keepAliveTime(6 * KEEPALIVE_SECONDS, SECONDS)
+            .permitKeepAliveTime(KEEPALIVE_SECONDS / 2, SECONDS)
+            .permitKeepAliveWithoutCalls(true)
+            .addServices(services)
+            .build();
+    try {
+      servers.add(server.start());
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot listen at " + endpoint + ": " + Throwables.getRootCause(e).getMessage(), e);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Boolean> checkConnectionRefused(String endpoint, Duration timeout) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try (Socket socket = new Socket()) {
+            socket.connect(resolveAddress(endpoint), (int) timeout.toMillis());
+            return false;
+          } catch (IOException e) {
+            return e instanceof ConnectException && e.toString().contains("refused");
+          }
+        },
+        task -> new Thread(task, "froe-port-check").start());
+  }
+
+  @Override
+  public Deadline createDeadline(Duration timeout) {
+    return Deadline.after(timeout.toNanos(), NANOSECONDS);
+  }
+
+  @Override
+  public void close() {
+    servers.forEach(Server::shutdownNow);
+    peersByEndpoint.values().forEach(peer -> peer.channel.shutdownNow());
+  }
+
+  private static Peer createPeer(String endpoint) {
+    HostAndPort address = HostAndPort.fromString(endpoint);
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(address.getHost(), address.getPort())
+            .usePlaintext()
+            .directExecutor()
+            .disableRetry()
+            .proxyDetector(target -> null)
+            .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+            .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+            .keepAliveTime(KEEPALIVE_SECONDS, SECONDS)
+            .keepAliveTimeout(KEEPALIVE_SECONDS, SECONDS)
+            .build();
+    return new Peer(channel, new AtomicLong(System.nanoTime()));
+  }
+
+  private static InetSocketAddress resolveAddress(String endpoint) {
+    HostAndPort address = HostAndPort.fromString(endpoint);
+    return new InetSocketAddress(address.getHost(), address.getPort());
+  }
+}

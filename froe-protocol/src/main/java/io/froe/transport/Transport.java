@@ -1,0 +1,27 @@
+package io.froe.transport;
+
+import io.grpc.Channel;
+import io.grpc.Deadline;
+import io.grpc.ServerServiceDefinition;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The network of one process. Thread-safe. Callbacks of calls and services run on network threads,
+ * and must not block.
+ */
+public interface Transport {
+  /** Returns the shared channel to {@code host:port}. A call fails at once if it cannot connect. */
+  Channel getChannel(String endpoint);
+
+  /** Serves {@code services} at {@code host:port} until the process ends. */
+  void listen(String endpoint, List<ServerServiceDefinition> services) throws IOException;
+
+  /** Completes with true only if a new connection is refused: no process listens at the port. */
+  CompletableFuture<Boolean> checkConnectionRefused(String endpoint, Duration timeout);
+
+  /** Returns a deadline on this process's monotonic clock. */
+  Deadline createDeadline(Duration timeout);
+}

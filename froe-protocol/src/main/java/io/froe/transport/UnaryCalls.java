@@ -1,0 +1,54 @@
+package io.froe.transport;
+
+import io.froe.runtime.Failures;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.Context;
+import io.grpc.Deadline;
+import io.grpc.MethodDescriptor;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
+
+/** Converts between unary gRPC calls and futures. */
+public final class UnaryCalls {
+  private UnaryCalls() {}
+
+  /** Starts a call that does not inherit the cancellation of the current gRPC context. */
+  public static <Q, R> CompletableFuture<R> startCall(
+      Channel channel, MethodDescriptor<Q, R> method, Q request, Deadline deadline) {
+    CompletableFuture<R> future = new CompletableFuture<>();
+    StreamObserver<R> observer =
+        new StreamObserver<>() {
+          @Override
+          public void onNext(R response) {
+            future.complete(response);
+          }
+
+          @Override
+          public void onError(Throwable failure) {
+            future.completeExceptionally(failure);
+          }
+
+          @Override
+          public void onCompleted() {}
+        };
+    CallOptions options = CallOptions.DEFAULT.withDeadline(deadline);
+    Context.ROOT.run(
+        () -> ClientCalls.asyncUnaryCall(channel.newCall(method, options), request, observer));
+    return future;
+  }
+
+  /** Answers a call with the result or the failure of {@code future}. */
+  public static <R> void sendResponse(CompletableFuture<R> future, StreamObserver<R> observer) {
+    future.whenComplete(
+        (response, failure) -> {
+          if (failure == null) {
+            observer.onNext(response);
+            observer.onCompleted();
+          } else {
+            observer.onError(Failures.unwrapFailure(failure));
+          }
+        });
+  }
+}

@@ -1,0 +1,45 @@
+package io.froe.runtime;
+
+import java.time.Duration;
+
+/** Settings that more than one role reads. */
+public final class RuntimeSettings {
+  public static final Setting<String> NODE_NAME =
+      Setting.defineString(
+          "node.name", "", "Name of this process, unique in the cluster. Empty: its endpoint.");
+  public static final Setting<String> NODE_RACK =
+      Setting.defineString("node.rack", "rack-0", "Rack of this machine.");
+  public static final Setting<String> NODE_HOST =
+      Setting.defineString(
+          "node.host", "127.0.0.1", "Host name or address that this process binds and advertises.");
+  public static final Setting<Integer> NODE_PORT =
+      Setting.defineInteger("node.port", 8086, 1, "First port of this process.");
+  public static final Setting<String> NODE_DIRECTORY =
+      Setting.defineString(
+          "node.directory", "froe-data", "Local directory of this process: data or scratch files.");
+  public static final Setting<Long> SERVER_MEMORY =
+      Setting.defineSize(
+          "server.memory",
+          "12GB",
+          "Heap of a table server. All its memory budgets derive from it.");
+  public static final Setting<Duration> LOCK_SESSION_TIMEOUT =
+      Setting.defineDuration(
+          "lock.session-timeout", "4s", "Silence after which a process loses its ZooKeeper lock.");
+  public static final Setting<Duration> HEARTBEAT_INTERVAL =
+      Setting.defineDuration(
+          "server.heartbeat-interval",
+          "500ms",
+          "Interval of a server's reports to the coordinator.");
+
+  private RuntimeSettings() {}
+
+  /** Returns the {@code host:port} at which this process serves gRPC. */
+  public static String getEndpoint(Settings settings) {
+    return settings.get(NODE_HOST) + ":" + settings.get(NODE_PORT);
+  }
+
+  public static String getNodeName(Settings settings) {
+    String name = settings.get(NODE_NAME);
+    return name.isEmpty() ? getEndpoint(settings) : name;
+  }
+}

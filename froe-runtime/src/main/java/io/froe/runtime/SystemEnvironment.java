@@ -1,0 +1,159 @@
+package io.froe.runtime;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The environment of a real process: system clocks and daemon threads. */
+public final class SystemEnvironment implements Environment, AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(SystemEnvironment.class);
+  private static final int HALT_EXIT_CODE = 70;
+
+  private final MeterRegistry meterRegistry;
+  private final boolean ownsProcess;
+  private final ScheduledThreadPoolExecutor timer;
+  private final Queue<ExecutorService> executors = new ConcurrentLinkedQueue<>();
+
+  private SystemEnvironment(MeterRegistry meterRegistry, boolean ownsProcess) {
+    this.meterRegistry = meterRegistry;
+    this.ownsProcess = ownsProcess;
+    timer =
+        new ScheduledThreadPoolExecutor(
+            1, createThreadFactory("timer"), new ThreadPoolExecutor.DiscardPolicy());
+    timer.setRemoveOnCancelPolicy(true);
+    executors.add(timer);
+  }
+
+  /** Creates the environment of a server or coordinator, where {@link #halt} ends the JVM. */
+  public static SystemEnvironment createForProcess(MeterRegistry meterRegistry) {
+    return new SystemEnvironment(meterRegistry, true);
+  }
+
+  /** Creates the environment of a library or a test, where {@link #halt} only logs. */
+  public static SystemEnvironment createEmbedded() {
+    return new SystemEnvironment(new CompositeMeterRegistry(), false);
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getWallMicros() {
+    Instant now = Instant.now();
+    return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
+  }
+
+  @Override
+  public long nextRandomLong() {
+    return ThreadLocalRandom.current().nextLong();
+  }
+
+  @Override
+  public int getProcessorCount() {
+    return Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
+  public Executor createExecutor(String name, int threadCount) {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            60,
+            SECONDS,
+            new LinkedBlockingQueue<>(),
+            createThreadFactory(name),
+            new ThreadPoolExecutor.DiscardPolicy());
+    pool.allowCoreThreadTimeOut(true);
+    executors.add(pool);
+    return task -> pool.execute(haltOnFailure(task));
+  }
+
+  @Override
+  public Cancellable schedule(Duration delay, Runnable task) {
+    Future<?> future = timer.schedule(haltOnFailure(task), delay.toNanos(), NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  @Override
+  public Cancellable scheduleRepeatedly(Duration delay, Runnable task) {
+    long nanos = delay.toNanos();
+    Future<?> future = timer.scheduleWithFixedDelay(haltOnFailure(task), nanos, nanos, NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  @Override
+  public void sleep(Duration duration) {
+    Uninterruptibles.sleepUninterruptibly(duration);
+  }
+
+  @Override
+  public <T extends @Nullable Object> T await(CompletableFuture<T> future) throws IOException {
+    return Failures.joinFuture(future);
+  }
+
+  @Override
+  public void reachProbe(String name) {
+    meterRegistry.counter("froe.events", "event", name).increment();
+  }
+
+  @Override
+  public MeterRegistry getMeterRegistry() {
+    return meterRegistry;
+  }
+
+  @Override
+  public void halt(String reason, @Nullable Throwable cause) {
+    try {
+      logger.error("Fatal: {}", reason, cause);
+    } finally {
+      if (ownsProcess) {
+        Runtime.getRuntime().halt(HALT_EXIT_CODE);
+      }
+    }
+  }
+
+  /** Discards all timers and later tasks. */
+  @Override
+  public void close() {
+    timer.shutdownNow();
+    executors.forEach(ExecutorService::shutdown);
+  }
+
+  private Runnable haltOnFailure(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (RuntimeException | Error e) {
+        halt("uncaught exception in thread=" + Thread.currentThread().getName(), e);
+      }
+    };
+  }
+
+  private static ThreadFactory createThreadFactory(String name) {
+    return new ThreadFactoryBuilder().setDaemon(true).setNameFormat("froe-" + name + "-%d").build();
+  }
+}

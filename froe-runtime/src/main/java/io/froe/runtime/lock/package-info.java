@@ -1,0 +1,2 @@
+/** The interface of the lock service. Depends on no other Froe package. */
+package io.froe.runtime.lock;

@@ -1,0 +1,2 @@
+/** Settings, time, randomness and executors. Depends on no other Froe package. */
+package io.froe.runtime;

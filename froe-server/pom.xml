@@ -1,0 +1,35 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.froe</groupId>
+    <artifactId>froe</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>froe-server</artifactId>
+  <description>The table server: Bigtable services, forwarding, range hosting and the split worker.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.froe</groupId>
+      <artifactId>froe-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.froe</groupId>
+      <artifactId>froe-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.grpc</groupId>
+      <artifactId>grpc-services</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.re2j</groupId>
+      <artifactId>re2j</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.froe</groupId>
+      <artifactId>froe-simulation</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.froe</groupId>
+    <artifactId>froe</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>froe-simulation</artifactId>
+  <description>Deterministic implementations of the injected interfaces.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.froe</groupId>
+      <artifactId>froe-protocol</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,36 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.froe</groupId>
+    <artifactId>froe</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>froe-testing</artifactId>
+  <description>The history checker, fault injection, the simulated cluster and the cluster tests.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.froe</groupId>
+      <artifactId>froe-cli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.froe</groupId>
+      <artifactId>froe-simulation</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.froe</groupId>
+      <artifactId>froe-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit-junit5</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.google.cloud</groupId>
+      <artifactId>google-cloud-bigtable</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
