@@ -1,0 +1,24 @@
+package io.froe.storage.cell;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A position among sorted entries. A new cursor needs a seek before {@link #next}, and so does one
+ * that has returned null. Not thread-safe.
+ */
+public interface CellCursor extends EntryStream {
+  /** Moves, in either direction, to the first entry not below {@code target}; null if none. */
+  @Nullable Entry seek(Entry target) throws IOException;
+
+  /** Like {@link #seek}, for a target above the current entry, which can be cheaper. */
+  default @Nullable Entry seekForward(Entry target) throws IOException {
+    return seek(target);
+  }
+
+  /**
+   * Returns the last entry below {@code target}, or the last of all if {@code target} is null; null
+   * if there is none. The cursor needs a seek afterwards. Reversed scans step back with this.
+   */
+  @Nullable Entry findLastBefore(@Nullable Entry target) throws IOException;
+}

@@ -1,0 +1,206 @@
+package io.froe.storage.cell;
+
+import com.google.common.io.BaseEncoding;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.Arrays;
+
+/**
+ * A movable view of one encoded entry; {@link Entries} gives the layout and the order.
+ *
+ * <p>A cursor reuses its view, but the bytes that a cursor shows never change, so {@link
+ * #duplicate} and the returned byte strings stay valid without a copy. Not thread-safe.
+ */
+public final class Entry {
+  private static final byte[] EMPTY = {};
+
+  private byte[] buffer = EMPTY;
+  private int offset;
+
+  public static Entry of(byte[] buffer, int offset) {
+    return new Entry().wrap(buffer, offset);
+  }
+
+  /** Moves this view to the entry at {@code offset}. */
+  @CanIgnoreReturnValue
+  public Entry wrap(byte[] buffer, int offset) {
+    // Skipping the reference store also skips the collector's write barrier.
+    if (this.buffer != buffer) {
+      this.buffer = buffer;
+    }
+    this.offset = offset;
+    return this;
+  }
+
+  /** Returns a second view of the same bytes. */
+  public Entry duplicate() {
+    return of(buffer, offset);
+  }
+
+  /** Returns a view of a private copy of the bytes. */
+  public Entry copy() {
+    return of(Arrays.copyOfRange(buffer, offset, offset + getLength()), 0);
+  }
+
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
+  public int getOffset() {
+    return offset;
+  }
+
+  public int getLength() {
+    return Entries.getLength(buffer, offset);
+  }
+
+  public int getRowOffset() {
+    return offset + Entries.ROW_OFFSET;
+  }
+
+  public int getRowLength() {
+    return Entries.getRowLength(buffer, offset);
+  }
+
+  public ByteString getRow() {
+    return UnsafeByteOperations.unsafeWrap(buffer, getRowOffset(), getRowLength());
+  }
+
+  public byte[] copyRow() {
+    return Arrays.copyOfRange(buffer, getRowOffset(), getRowEnd());
+  }
+
+  /** Returns whether this entry applies to a key interval; see {@link RangeEdit}. */
+  public boolean isRangeEdit() {
+    return getRowLength() == 0;
+  }
+
+  private int getRowEnd() {
+    return getRowOffset() + getRowLength();
+  }
+
+  public EntryType getType() {
+    return EntryType.forCode(buffer[getRowEnd()]);
+  }
+
+  public int getFamilyId() {
+    return Bytes.getInt(buffer, getRowEnd() + Entries.FAMILY_OFFSET);
+  }
+
+  public int getQualifierOffset() {
+    return getRowEnd() + Entries.QUALIFIER_OFFSET;
+  }
+
+  public int getQualifierLength() {
+    return Bytes.getUnsignedShort(buffer, getRowEnd() + Entries.QUALIFIER_LENGTH_OFFSET);
+  }
+
+  public ByteString getQualifier() {
+    return UnsafeByteOperations.unsafeWrap(buffer, getQualifierOffset(), getQualifierLength());
+  }
+
+  /** Returns a cell's timestamp, or the exclusive end of a deleted time range. */
+  public long getTimestamp() {
+    return Bytes.getLong(buffer, Entries.getTimestampOffset(buffer, offset));
+  }
+
+  private int getEpochOffset() {
+    return Entries.getTimestampOffset(buffer, offset) + Long.BYTES;
+  }
+
+  public long getEpoch() {
+    return Bytes.getVarint(buffer, getEpochOffset());
+  }
+
+  public long getCounter() {
+    return Bytes.getVarint(buffer, Bytes.skipVarint(buffer, getEpochOffset()));
+  }
+
+  public Sequence getSequence() {
+    int epochOffset = getEpochOffset();
+    int counterOffset = Bytes.skipVarint(buffer, epochOffset);
+    return new Sequence(
+        Bytes.getVarint(buffer, epochOffset),
+        Bytes.getVarint(buffer, counterOffset),
+        (int) Bytes.getVarint(buffer, Bytes.skipVarint(buffer, counterOffset)));
+  }
+
+  /** Returns whether this entry's sequence is later than {@code sequence}. */
+  public boolean isAfter(Sequence sequence) {
+    int position = getEpochOffset();
+    long epoch = Bytes.getVarint(buffer, position);
+    if (epoch != sequence.epoch()) {
+      return epoch > sequence.epoch();
+    }
+    position = Bytes.skipVarint(buffer, position);
+    long counter = Bytes.getVarint(buffer, position);
+    if (counter != sequence.counter()) {
+      return counter > sequence.counter();
+    }
+    return Bytes.getVarint(buffer, Bytes.skipVarint(buffer, position)) > sequence.mutationIndex();
+  }
+
+  public int getValueOffset() {
+    return offset + Entries.getKeyLength(buffer, offset);
+  }
+
+  public ByteString getValue() {
+    int keyLength = Entries.getKeyLength(buffer, offset);
+    return UnsafeByteOperations.unsafeWrap(buffer, offset + keyLength, getLength() - keyLength);
+  }
+
+  /** Returns the inclusive start of a {@link EntryType#DELETE_TIME_RANGE} entry. */
+  public long getDeletedStartMicros() {
+    return Bytes.getLong(buffer, getValueOffset());
+  }
+
+  /** Returns the server time at which a {@link EntryType#DELETE_TIME_RANGE} entry was applied. */
+  public long getAppliedAtMicros() {
+    return Bytes.getLong(buffer, getValueOffset() + Long.BYTES);
+  }
+
+  /** Compares in the storage order. */
+  public int compareKey(Entry other) {
+    return Entries.compare(buffer, offset, other.buffer, other.offset);
+  }
+
+  public int compareRow(byte[] row) {
+    return Bytes.compare(buffer, getRowOffset(), getRowLength(), row, 0, row.length);
+  }
+
+  public int compareQualifier(byte[] qualifier) {
+    return Bytes.compare(
+        buffer, getQualifierOffset(), getQualifierLength(), qualifier, 0, qualifier.length);
+  }
+
+  public boolean hasSameRow(Entry other) {
+    return getRowLength() == other.getRowLength()
+        && Entries.compareRows(buffer, offset, other.buffer, other.offset) == 0;
+  }
+
+  public boolean hasSameQualifier(Entry other) {
+    return Bytes.compare(
+            buffer,
+            getQualifierOffset(),
+            getQualifierLength(),
+            other.buffer,
+            other.getQualifierOffset(),
+            other.getQualifierLength())
+        == 0;
+  }
+
+  @Override
+  public String toString() {
+    BaseEncoding hex = BaseEncoding.base16().lowerCase();
+    return String.format(
+        "%s row=%s familyId=%d qualifier=%s timestamp=%d valueLength=%d %s",
+        getType(),
+        hex.encode(buffer, getRowOffset(), getRowLength()),
+        getFamilyId(),
+        hex.encode(buffer, getQualifierOffset(), getQualifierLength()),
+        getTimestamp(),
+        getValue().size(),
+        getSequence());
+  }
+}

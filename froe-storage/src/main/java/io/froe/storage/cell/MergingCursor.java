@@ -1,0 +1,154 @@
+package io.froe.storage.cell;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges cursors into one, and returns entries that compare equal once.
+ *
+ * <p>The inputs that have an entry form a binary min-heap. Not thread-safe.
+ */
+public final class MergingCursor implements CellCursor {
+  private final Input[] inputs;
+  private final int[] heap;
+  private int heapSize;
+
+  private static final class Input {
+    final CellCursor cursor;
+    final Entry entry = new Entry();
+
+    /** The first 8 bytes of the row key, which decide most comparisons. */
+    long rowPrefix;
+
+    Input(CellCursor cursor) {
+      this.cursor = cursor;
+    }
+
+    boolean setEntry(@Nullable Entry next) {
+      if (next == null) {
+        return false;
+      }
+      entry.wrap(next.getBuffer(), next.getOffset());
+      rowPrefix = Bytes.getPrefix(next.getBuffer(), next.getRowOffset(), next.getRowLength());
+      return true;
+    }
+  }
+
+  private MergingCursor(List<? extends CellSource> sources, ReadMode readMode) {
+    inputs = new Input[sources.size()];
+    for (int i = 0; i < inputs.length; i++) {
+      inputs[i] = new Input(sources.get(i).openCursor(readMode));
+    }
+    heap = new int[inputs.length];
+  }
+
+  /** Opens a cursor over the union of {@code sources}, none of which may repeat an entry. */
+  public static CellCursor open(List<? extends CellSource> sources, ReadMode readMode) {
+    return sources.size() == 1
+        ? sources.get(0).openCursor(readMode)
+        : new MergingCursor(sources, readMode);
+  }
+
+  @Override
+  public @Nullable Entry seek(Entry target) throws IOException {
+    heapSize = 0;
+    for (int i = 0; i < inputs.length; i++) {
+      if (inputs[i].setEntry(inputs[i].cursor.seek(target))) {
+        heap[heapSize++] = i;
+      }
+    }
+    for (int i = heapSize / 2 - 1; i >= 0; i--) {
+      siftDown(i);
+    }
+    return getSmallest();
+  }
+
+  @Override
+  public @Nullable Entry seekForward(Entry target) throws IOException {
+    while (heapSize > 0 && inputs[heap[0]].entry.compareKey(target) < 0) {
+      replaceSmallest(inputs[heap[0]].cursor.seekForward(target));
+    }
+    return getSmallest();
+  }
+
+  @Override
+  public @Nullable Entry next() throws IOException {
+    if (heapSize == 0) {
+      return null;
+    }
+    Input input = inputs[heap[0]];
+    byte[] previousBuffer = input.entry.getBuffer();
+    int previousOffset = input.entry.getOffset();
+    long previousPrefix = input.rowPrefix;
+    while (true) {
+      replaceSmallest(input.cursor.next());
+      if (heapSize == 0) {
+        return null;
+      }
+      Input smallest = inputs[heap[0]];
+      Entry entry = smallest.entry;
+      if (smallest == input
+          || smallest.rowPrefix != previousPrefix
+          || Entries.compare(entry.getBuffer(), entry.getOffset(), previousBuffer, previousOffset)
+              != 0) {
+        return entry;
+      }
+      input = smallest;
+    }
+  }
+
+  @Override
+  public @Nullable Entry findLastBefore(@Nullable Entry target) throws IOException {
+    heapSize = 0;
+    Entry last = null;
+    for (Input input : inputs) {
+      Entry candidate = input.cursor.findLastBefore(target);
+      if (candidate != null && (last == null || candidate.compareKey(last) > 0)) {
+        last = candidate;
+      }
+    }
+    return last;
+  }
+
+  @Override
+  public void close() {
+    for (Input input : inputs) {
+      input.cursor.close();
+    }
+  }
+
+  private @Nullable Entry getSmallest() {
+    return heapSize == 0 ? null : inputs[heap[0]].entry;
+  }
+
+  private void replaceSmallest(@Nullable Entry next) {
+    if (!inputs[heap[0]].setEntry(next)) {
+      heap[0] = heap[--heapSize];
+    }
+    siftDown(0);
+  }
+
+  private void siftDown(int index) {
+    int inputIndex = heap[index];
+    for (int child = 2 * index + 1; child < heapSize; child = 2 * index + 1) {
+      if (child + 1 < heapSize && isBelow(heap[child + 1], heap[child])) {
+        child++;
+      }
+      if (!isBelow(heap[child], inputIndex)) {
+        break;
+      }
+      heap[index] = heap[child];
+      index = child;
+    }
+    heap[index] = inputIndex;
+  }
+
+  private boolean isBelow(int leftIndex, int rightIndex) {
+    Input left = inputs[leftIndex];
+    Input right = inputs[rightIndex];
+    return left.rowPrefix != right.rowPrefix
+        ? Long.compareUnsigned(left.rowPrefix, right.rowPrefix) < 0
+        : left.entry.compareKey(right.entry) < 0;
+  }
+}

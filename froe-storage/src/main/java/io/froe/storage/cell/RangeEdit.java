@@ -1,0 +1,49 @@
+package io.froe.storage.cell;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+/**
+ * An edit of all rows in a key interval: a dropped row range or a change of GC rules. Immutable.
+ *
+ * <p>It is stored under the empty row key, with the start key as qualifier, the end key as value
+ * and the schema version as timestamp. The interval must lie within the range that logged the edit:
+ * sequences of different ranges are unrelated, and the entry outlives splits and merges.
+ */
+public final class RangeEdit {
+  private final Entry entry;
+  private final byte[] startKey;
+  private final byte[] endKey;
+  private final Sequence sequence;
+
+  /** Copies {@code source}, which must have the empty row key. */
+  public RangeEdit(Entry source) {
+    checkArgument(source.isRangeEdit(), "entry=%s is not a range edit", source);
+    entry = source.copy();
+    startKey = entry.getQualifier().toByteArray();
+    endKey = entry.getValue().toByteArray();
+    sequence = entry.getSequence();
+  }
+
+  public Entry getEntry() {
+    return entry.duplicate();
+  }
+
+  public EntryType getType() {
+    return entry.getType();
+  }
+
+  public Sequence getSequence() {
+    return sequence;
+  }
+
+  /** Returns the schema version of a {@link EntryType#GC_RULE_CHANGE}. */
+  public long getSchemaVersion() {
+    return entry.getTimestamp();
+  }
+
+  /** Returns whether the interval contains the row of {@code rowEntry}. */
+  public boolean coversRow(Entry rowEntry) {
+    return rowEntry.compareRow(startKey) >= 0
+        && (endKey.length == 0 || rowEntry.compareRow(endKey) < 0);
+  }
+}

@@ -1,0 +1,85 @@
+package io.froe.storage.row;
+
+import com.google.bigtable.admin.v2.GcRule;
+import com.google.common.math.LongMath;
+import java.util.List;
+
+/**
+ * A compiled GC rule. Every rule is monotonic: if it removes a version, it removes all older ones,
+ * and it still does at a later time.
+ */
+public sealed interface GcPolicy {
+  /**
+   * Returns the timestamp below which a version is removed.
+   *
+   * @param rank the number of newer versions in the column
+   */
+  long getCutoffMicros(int rank, long nowMicros);
+
+  /** Returns whether the number of newer versions can matter. */
+  default boolean dependsOnRank() {
+    return getCutoffMicros(0, 0) != getCutoffMicros(Integer.MAX_VALUE, 0);
+  }
+
+  static GcPolicy compile(GcRule rule) {
+    return switch (rule.getRuleCase()) {
+      case MAX_NUM_VERSIONS -> new MaxVersions(rule.getMaxNumVersions());
+      case MAX_AGE ->
+          new MaxAge(
+              LongMath.saturatedAdd(
+                  LongMath.saturatedMultiply(rule.getMaxAge().getSeconds(), 1_000_000),
+                  rule.getMaxAge().getNanos() / 1000));
+      case UNION -> new Union(compileAll(rule.getUnion().getRulesList()));
+      // An intersection of no rules would remove every cell.
+      case INTERSECTION ->
+          rule.getIntersection().getRulesCount() == 0
+              ? new Union(List.of())
+              : new Intersection(compileAll(rule.getIntersection().getRulesList()));
+      case RULE_NOT_SET -> new Union(List.of());
+    };
+  }
+
+  private static List<GcPolicy> compileAll(List<GcRule> rules) {
+    return rules.stream().map(GcPolicy::compile).toList();
+  }
+
+  /** Keeps the newest {@code versionCount} versions. */
+  record MaxVersions(int versionCount) implements GcPolicy {
+    @Override
+    public long getCutoffMicros(int rank, long nowMicros) {
+      return rank >= versionCount ? Long.MAX_VALUE : Long.MIN_VALUE;
+    }
+  }
+
+  /** Keeps versions whose timestamp is at most {@code ageMicros} in the past. */
+  record MaxAge(long ageMicros) implements GcPolicy {
+    @Override
+    public long getCutoffMicros(int rank, long nowMicros) {
+      return LongMath.saturatedSubtract(nowMicros, ageMicros);
+    }
+  }
+
+  /** Removes what any policy removes. */
+  record Union(List<GcPolicy> policies) implements GcPolicy {
+    @Override
+    public long getCutoffMicros(int rank, long nowMicros) {
+      long cutoff = Long.MIN_VALUE;
+      for (int i = 0; i < policies.size(); i++) {
+        cutoff = Math.max(cutoff, policies.get(i).getCutoffMicros(rank, nowMicros));
+      }
+      return cutoff;
+    }
+  }
+
+  /** Removes what every policy removes. */
+  record Intersection(List<GcPolicy> policies) implements GcPolicy {
+    @Override
+    public long getCutoffMicros(int rank, long nowMicros) {
+      long cutoff = Long.MAX_VALUE;
+      for (int i = 0; i < policies.size(); i++) {
+        cutoff = Math.min(cutoff, policies.get(i).getCutoffMicros(rank, nowMicros));
+      }
+      return cutoff;
+    }
+  }
+}

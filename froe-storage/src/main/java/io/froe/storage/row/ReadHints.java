@@ -1,0 +1,69 @@
+package io.froe.storage.row;
+
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cells that a read needs, so that the resolver can seek past the others.
+ *
+ * <p>The bounds select first. The two limits then count the selected cells, per column and then per
+ * row. Hints are only a pushdown: the caller still applies its filter to the result.
+ *
+ * @param familyIds null for all families
+ * @param startQualifier inclusive
+ * @param endQualifier exclusive; null for no bound
+ * @param startMicros inclusive
+ * @param endMicros exclusive; {@code Long.MAX_VALUE} for no bound
+ */
+public record ReadHints(
+    @Nullable ImmutableSortedSet<Integer> familyIds,
+    ByteString startQualifier,
+    @Nullable ByteString endQualifier,
+    long startMicros,
+    long endMicros,
+    int maxVersions,
+    int maxCells) {
+
+  public static final ReadHints ALL =
+      new ReadHints(
+          null, ByteString.EMPTY, null, 0, Long.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE);
+
+  private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
+
+  public ReadHints withFamilyIds(Collection<Integer> ids) {
+    return new ReadHints(
+        ImmutableSortedSet.copyOf(ids),
+        startQualifier,
+        endQualifier,
+        startMicros,
+        endMicros,
+        maxVersions,
+        maxCells);
+  }
+
+  public ReadHints withQualifiers(ByteString start, @Nullable ByteString end) {
+    return new ReadHints(familyIds, start, end, startMicros, endMicros, maxVersions, maxCells);
+  }
+
+  /** Selects exactly {@code qualifier}. */
+  public ReadHints withQualifier(ByteString qualifier) {
+    return withQualifiers(qualifier, qualifier.concat(ZERO_BYTE));
+  }
+
+  public ReadHints withTimestamps(long start, long end) {
+    return new ReadHints(
+        familyIds, startQualifier, endQualifier, start, end, maxVersions, maxCells);
+  }
+
+  public ReadHints withMaxVersions(int limit) {
+    return new ReadHints(
+        familyIds, startQualifier, endQualifier, startMicros, endMicros, limit, maxCells);
+  }
+
+  public ReadHints withMaxCells(int limit) {
+    return new ReadHints(
+        familyIds, startQualifier, endQualifier, startMicros, endMicros, maxVersions, limit);
+  }
+}
