@@ -1,0 +1,70 @@
+package io.froe.storage.logsplit;
+
+import io.froe.runtime.Setting;
+import java.time.Duration;
+
+/** The settings of log splitting and replay. */
+public final class SplitSettings {
+  public static final Setting<Long> TASK_SIZE =
+      Setting.defineSize("split.task-size", "32MB", "Uncompressed log bytes in one split task.");
+  public static final Setting<Integer> WORKER_THREADS =
+      Setting.defineInteger(
+          "split.worker-threads",
+          0,
+          0,
+          "Split tasks that a server runs at once. 0: its processor count, at most 6.");
+  public static final Setting<Integer> REPLAY_THREADS =
+      Setting.defineInteger(
+          "split.replay-threads",
+          0,
+          0,
+          "Threads with which a server fetches and sorts pieces. 0: its processor count, at most"
+              + " 6.");
+  public static final Setting<Long> MAX_BYTES_PER_SECOND =
+      Setting.defineSize(
+          "split.max-bytes-per-second",
+          "0",
+          "Limit on the uncompressed log bytes that one server splits per second. 0: no limit.");
+  public static final Setting<Double> WORKER_MEMORY_FRACTION =
+      Setting.defineDouble(
+          "split.worker-memory-fraction",
+          0.1,
+          "Part of server.memory for running split tasks and their outputs. Further outputs go to"
+              + " scratch files.");
+  public static final Setting<Double> REPLAY_MEMORY_FRACTION =
+      Setting.defineDouble(
+          "split.replay-memory-fraction",
+          0.4,
+          "Part of server.memory for replayed edits, within the budget that they share with"
+              + " memtables. Further edits go to SSTables before their range opens.");
+  public static final Setting<Long> FETCH_SIZE =
+      Setting.defineSize("split.fetch-size", "2MB", "Piece bytes in one response of a worker.");
+  public static final Setting<Duration> CLAIM_TIMEOUT =
+      Setting.defineDuration(
+          "split.claim-timeout",
+          "1500ms",
+          "Time after which an unfinished task is queued for a second attempt beside the first.");
+  public static final Setting<Duration> FETCH_TIMEOUT =
+      Setting.defineDuration(
+          "split.fetch-timeout",
+          "2s",
+          "Time after which an owner gives up a fetch and has the task run by another worker.");
+  public static final Setting<Duration> RETRY_DELAY =
+      Setting.defineDuration(
+          "split.retry-delay",
+          "200ms",
+          "Delay after a failed task, call or write during recovery.");
+  public static final Setting<Duration> POLL_TIMEOUT =
+      Setting.defineDuration(
+          "split.poll-timeout",
+          "5s",
+          "Time for which the coordinator holds a request for tasks or outputs.");
+  public static final Setting<Duration> TAKEOVER_GRACE =
+      Setting.defineDuration(
+          "split.takeover-grace",
+          "500ms",
+          "Longest time that a new coordinator waits for workers to report finished tasks before"
+              + " it hands out tasks.");
+
+  private SplitSettings() {}
+}
