@@ -1,0 +1,164 @@
+package io.froe.server.filter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.bigtable.v2.RowFilter;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
+import io.froe.protocol.FamilyDescriptor;
+import io.froe.protocol.TableDescriptor;
+import io.froe.storage.row.Cell;
+import io.froe.storage.row.ReadHints;
+import io.froe.storage.row.Row;
+import io.froe.storage.row.TableSchema;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CompiledFilterTest {
+  private static final TableSchema SCHEMA =
+      new TableSchema(
+          TableDescriptor.newBuilder()
+              .addFamilies(FamilyDescriptor.newBuilder().setId(1).setName("f"))
+              .addFamilies(FamilyDescriptor.newBuilder().setId(2).setName("g"))
+              .build());
+  private static final Row ROW =
+      new Row(
+          ByteString.copyFrom(new byte[] {'r', '\n', (byte) 0xff}),
+          List.of(
+              createCell("f", "a", 3, "1"),
+              createCell("f", "a", 2, "2"),
+              createCell("f", "b", 1, "3"),
+              createCell("g", "a", 5, "4"),
+              createCell("g", "a", 1, "5")));
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          pass_all_filter: true | 12345
+          block_all_filter: true | ``
+          row_key_regex_filter: 'r.*' | ``
+          row_key_regex_filter: 'r\\\\C\\377' | 12345
+          row_key_regex_filter: 'r' | ``
+          family_name_regex_filter: 'g' | 45
+          column_qualifier_regex_filter: '[b-z]' | 3
+          column_range_filter {family_name: 'f' start_qualifier_open: 'a'} | 3
+          column_range_filter {family_name: 'f' end_qualifier_closed: 'a'} | 12
+          timestamp_range_filter {start_timestamp_micros: 2 end_timestamp_micros: 5} | 12
+          value_regex_filter: '[24]' | 24
+          value_range_filter {start_value_closed: '2' end_value_open: '4'} | 23
+          value_bitmask_filter {mask: '\\001'} | 135
+          cells_per_row_offset_filter: 3 | 45
+          cells_per_row_limit_filter: 2 | 12
+          cells_per_column_limit_filter: 1 | 134
+          strip_value_transformer: true | ``
+          interleave {filters {value_regex_filter: '[15]'} filters {cells_per_row_limit_filter: 2}} | 1125
+          condition {predicate_filter {value_regex_filter: '5'} true_filter {value_regex_filter: '1'}} | 1
+          condition {predicate_filter {value_regex_filter: '9'} true_filter {pass_all_filter: true}} | ``
+          chain {filters {value_regex_filter: '3'} filters {apply_label_transformer: 'x'}} | 3x
+          chain {filters {interleave {filters {sink: true} filters {}}} filters {value_regex_filter: '2'}} | 122345
+          """)
+  void returnsExpectedCells(String filter, String expectedValues) throws Exception {
+    StringBuilder values = new StringBuilder();
+    for (Cell cell : compileFilter(filter).apply(ROW)) {
+      values.append(cell.value().toStringUtf8()).append(String.join("", cell.labels()));
+    }
+    assertThat(values.toString()).isEqualTo(expectedValues);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          value_regex_filter: '(' | value_regex_filter is not an RE2 expression
+          value_regex_filter: '((a{1000}){1000}){1000}' | exceeds the limit
+          cells_per_row_limit_filter: 0 | cells_per_row_limit_filter=0
+          row_sample_filter: 1.5 | row_sample_filter=1.5
+          apply_label_transformer: 'X' | apply_label_transformer=X
+          condition {true_filter {sink: true}} | sink cannot be inside
+          timestamp_range_filter {start_timestamp_micros: 5 end_timestamp_micros: 2} | start=5 and end=2
+          chain {filters {apply_label_transformer: 'a'} filters {apply_label_transformer: 'b'}} | only one member
+          """)
+  void rejectsInvalidFilter(String filter, String expectedMessage) {
+    assertThatThrownBy(() -> compileFilter(filter))
+        .hasMessageContaining("INVALID_ARGUMENT")
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void rejectsFiltersPastTheLimits() throws Exception {
+    assertThatThrownBy(() -> compileFilter("chain {filters {".repeat(20) + "}}".repeat(20)))
+        .hasMessageContaining("limit of 20");
+    assertThatThrownBy(() -> compileFilter("value_regex_filter: '" + "a".repeat(20_480) + "'"))
+        .hasMessageContaining("limit is 20480");
+    CompiledFilter doubling =
+        compileFilter("chain {" + "filters {interleave {filters {} filters {}}}".repeat(60) + "}");
+    assertThatThrownBy(() -> doubling.apply(ROW)).hasMessageContaining("duplicate cells");
+  }
+
+  @Test
+  void hintsNeverChangeTheResult() throws Exception {
+    List<String> members =
+        List.of(
+            "family_name_regex_filter: 'g'",
+            "column_qualifier_regex_filter: 'a'",
+            "column_qualifier_regex_filter: '[b]'",
+            "column_range_filter {family_name: 'f' start_qualifier_open: 'a'}",
+            "timestamp_range_filter {end_timestamp_micros: 3}",
+            "timestamp_range_filter {start_timestamp_micros: 2}",
+            "cells_per_column_limit_filter: 1",
+            "cells_per_row_limit_filter: 1",
+            "cells_per_row_offset_filter: 1",
+            "value_regex_filter: '[25]'");
+    Random random = new Random(1);
+    for (int iteration = 0; iteration < 2000; iteration++) {
+      StringBuilder text = new StringBuilder("chain {");
+      random
+          .ints(3, 0, members.size())
+          .forEach(i -> text.append("filters {" + members.get(i) + "}"));
+      CompiledFilter filter = compileFilter(text + "}");
+      assertThat(filter.apply(applyHints(filter.getHints())))
+          .as("%s", text)
+          .isEqualTo(filter.apply(ROW));
+    }
+  }
+
+  private static Row applyHints(ReadHints hints) {
+    ByteInterval qualifiers = new ByteInterval(hints.startQualifier(), hints.endQualifier());
+    Map<String, Integer> versionCounts = new HashMap<>();
+    List<Cell> cells = new ArrayList<>();
+    for (Cell cell : ROW.cells()) {
+      if ((hints.familyIds() == null
+              || hints.familyIds().contains(SCHEMA.findFamily(cell.family()).id()))
+          && qualifiers.contains(cell.qualifier())
+          && cell.timestampMicros() >= hints.startMicros()
+          && cell.timestampMicros() < hints.endMicros()
+          && versionCounts.merge(cell.family() + cell.qualifier().toStringUtf8(), 1, Integer::sum)
+              <= hints.maxVersions()
+          && cells.size() < hints.maxCells()) {
+        cells.add(cell);
+      }
+    }
+    return new Row(ROW.key(), cells);
+  }
+
+  private static CompiledFilter compileFilter(String text) throws TextFormat.ParseException {
+    return CompiledFilter.compile(TextFormat.parse(text, RowFilter.class), SCHEMA, () -> 0);
+  }
+
+  private static Cell createCell(String family, String qualifier, long timestamp, String value) {
+    return new Cell(
+        family, ByteString.copyFromUtf8(qualifier), timestamp, ByteString.copyFromUtf8(value));
+  }
+}
