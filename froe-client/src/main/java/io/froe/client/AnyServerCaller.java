@@ -1,0 +1,68 @@
+package io.froe.client;
+
+import com.google.rpc.Code;
+import io.froe.client.dispatch.RemoteConnection;
+import io.froe.client.routing.RoutingPoller;
+import io.froe.runtime.Environment;
+import io.froe.transport.Transport;
+import io.froe.transport.UnaryCalls;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends unary calls that any table server can answer to the current source of routes. */
+final class AnyServerCaller {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  private final Environment environment;
+  private final Transport transport;
+  private final RoutingPoller poller;
+
+  AnyServerCaller(Environment environment, Transport transport, RoutingPoller poller) {
+    this.environment = environment;
+    this.transport = transport;
+    this.poller = poller;
+  }
+
+  <Q, R> CompletableFuture<R> startCall(
+      MethodDescriptor<Q, R> method, Q request, boolean isIdempotent, long deadlineNanos) {
+    String endpoint = poller.getSourceEndpoint();
+    return UnaryCalls.startCall(
+            transport.getChannel(endpoint),
+            method,
+            request,
+            transport.createDeadline(getRemainingTime(deadlineNanos)))
+        .exceptionallyCompose(
+            failure -> {
+              FroeException exception = convertFailure(endpoint, failure, isIdempotent);
+              if (exception.getCode() != Code.UNAVAILABLE
+                  || getRemainingTime(deadlineNanos).compareTo(RETRY_DELAY.multipliedBy(2)) < 0) {
+                return CompletableFuture.failedFuture(exception);
+              }
+              return environment
+                  .createDelay(RETRY_DELAY)
+                  .thenCompose(unused -> startCall(method, request, isIdempotent, deadlineNanos));
+            });
+  }
+
+  private Duration getRemainingTime(long deadlineNanos) {
+    return Duration.ofNanos(deadlineNanos - environment.getMonotonicNanos());
+  }
+
+  private static FroeException convertFailure(
+      String endpoint, Throwable failure, boolean isIdempotent) {
+    if (RemoteConnection.isConnectFailure(failure)) {
+      return new FroeException(Code.UNAVAILABLE, "cannot connect to endpoint=" + endpoint);
+    }
+    Status status = Status.fromThrowable(failure);
+    String description = String.valueOf(status.getDescription());
+    return switch (status.getCode()) {
+      case UNAVAILABLE, DEADLINE_EXCEEDED, CANCELLED, INTERNAL, UNKNOWN ->
+          new FroeException(
+              isIdempotent ? Code.UNAVAILABLE : Code.UNKNOWN,
+              "endpoint=" + endpoint + " failed with " + status.getCode() + ": " + description);
+      default -> new FroeException(Code.forNumber(status.getCode().value()), description);
+    };
+  }
+}

@@ -1,0 +1,16 @@
+package io.froe.client;
+
+import com.google.rpc.Status;
+
+/**
+ * Receives the outcome of each entry of a bulk write as soon as it is known. Called on network
+ * threads, possibly on several at once, and must neither block nor throw.
+ */
+@FunctionalInterface
+public interface EntryListener {
+  /** Called once for each entry. {@link FroeException} explains the codes of {@code status}. */
+  void onEntryCompleted(int index, Status status);
+
+  /** Called after a group of entries has completed, so that their results can be sent together. */
+  default void onGroupCompleted() {}
+}

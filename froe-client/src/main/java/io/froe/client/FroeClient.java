@@ -1,0 +1,277 @@
+package io.froe.client;
+
+import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
+import com.google.bigtable.admin.v2.CreateTableRequest;
+import com.google.bigtable.admin.v2.DeleteTableRequest;
+import com.google.bigtable.admin.v2.DropRowRangeRequest;
+import com.google.bigtable.admin.v2.GetTableRequest;
+import com.google.bigtable.admin.v2.ListTablesRequest;
+import com.google.bigtable.admin.v2.ListTablesResponse;
+import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
+import com.google.bigtable.admin.v2.Table;
+import com.google.bigtable.v2.CheckAndMutateRowRequest;
+import com.google.bigtable.v2.CheckAndMutateRowResponse;
+import com.google.bigtable.v2.MutateRowRequest;
+import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.bigtable.v2.ReadModifyWriteRowRequest;
+import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.Row;
+import com.google.bigtable.v2.RowFilter;
+import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
+import com.google.rpc.Status;
+import io.froe.client.dispatch.Dispatcher;
+import io.froe.client.routing.RoutingPoller;
+import io.froe.client.routing.RoutingTable;
+import io.froe.client.scan.KeyIntervals;
+import io.froe.client.scan.PageScanner;
+import io.froe.protocol.RangeRequest;
+import io.froe.protocol.RangeResponse;
+import io.froe.protocol.ScanRequest;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.runtime.SystemEnvironment;
+import io.froe.transport.GrpcTransport;
+import io.froe.transport.Transport;
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * An asynchronous client that sends Bigtable v2 messages straight to the owner of each row.
+ *
+ * <p>A call waits through moves and recoveries until its timeout, and never applies a write twice.
+ * Futures fail with a {@link FroeException}. Calls that are in flight together have no defined
+ * order. Table names have the form {@code projects/P/instances/I/tables/T}.
+ *
+ * <p>Thread-safe; one instance serves a whole process. No method blocks. Futures complete on
+ * network threads, so their callbacks must not block.
+ */
+public final class FroeClient implements AutoCloseable {
+  private final Environment environment;
+  private final Dispatcher dispatcher;
+  private final AnyServerCaller anyServerCaller;
+  private final Runnable closeAction;
+  private final long timeoutNanos;
+
+  private FroeClient(
+      Environment environment,
+      Dispatcher dispatcher,
+      AnyServerCaller anyServerCaller,
+      Runnable closeAction,
+      Duration timeout) {
+    this.environment = environment;
+    this.dispatcher = dispatcher;
+    this.anyServerCaller = anyServerCaller;
+    this.closeAction = closeAction;
+    timeoutNanos = timeout.toNanos();
+  }
+
+  /** Creates a client, given the {@code host:port} of one or more table servers. */
+  public static FroeClient create(List<String> endpoints) {
+    return create(endpoints, Settings.DEFAULTS);
+  }
+
+  /** Creates a client with the {@link ClientSettings} in {@code settings}. */
+  public static FroeClient create(List<String> endpoints, Settings settings) {
+    SystemEnvironment environment = SystemEnvironment.createEmbedded();
+    GrpcTransport transport = GrpcTransport.create(settings);
+    return create(
+        environment,
+        settings,
+        transport,
+        endpoints,
+        () -> {
+          transport.close();
+          environment.close();
+        });
+  }
+
+  /** Creates a client that uses, and does not close, {@code environment} and {@code transport}. */
+  public static FroeClient create(
+      Environment environment, Settings settings, Transport transport, List<String> endpoints) {
+    return create(environment, settings, transport, endpoints, () -> {});
+  }
+
+  private static FroeClient create(
+      Environment environment,
+      Settings settings,
+      Transport transport,
+      List<String> endpoints,
+      Runnable closeResources) {
+    RoutingTable routingTable = new RoutingTable();
+    RoutingPoller poller =
+        new RoutingPoller(
+            environment,
+            transport,
+            routingTable,
+            endpoints,
+            settings.get(ClientSettings.ROUTING_POLL_INTERVAL));
+    Dispatcher dispatcher =
+        new Dispatcher(
+            environment,
+            ClientSettings.createDispatchOptions(
+                settings,
+                settings.get(ClientSettings.BUFFER_SIZE),
+                settings.get(ClientSettings.HOLD_BUFFER_SIZE)),
+            transport,
+            routingTable,
+            poller,
+            incarnation -> null);
+    poller.start();
+    return new FroeClient(
+        environment,
+        dispatcher,
+        new AnyServerCaller(environment, transport, poller),
+        () -> {
+          poller.close();
+          dispatcher.close();
+          closeResources.run();
+        },
+        settings.get(ClientSettings.TIMEOUT));
+  }
+
+  /** Returns a view with another timeout. It shares everything else, including {@link #close}. */
+  public FroeClient withTimeout(Duration timeout) {
+    return new FroeClient(environment, dispatcher, anyServerCaller, closeAction, timeout);
+  }
+
+  /** Returns the client's current routes, which are empty until a server has answered. */
+  public RoutingTable getRoutingTable() {
+    return dispatcher.getRoutingTable();
+  }
+
+  /** Applies the mutations of one row atomically, in an RPC of its own. */
+  public CompletableFuture<Void> mutateRow(MutateRowRequest request) {
+    return dispatcher.writeRow(request, computeDeadline(), /* isCoalesced= */ false);
+  }
+
+  /** Writes many rows, and returns one status for each entry, in order. The future never fails. */
+  public CompletableFuture<List<Status>> mutateRows(MutateRowsRequest request) {
+    Status[] statuses = new Status[request.getEntriesCount()];
+    return mutateRows(request, (index, status) -> statuses[index] = status)
+        .thenApply(unused -> Arrays.asList(statuses));
+  }
+
+  /** Writes many rows. The future completes after {@code listener} has had every status. */
+  public CompletableFuture<Void> mutateRows(MutateRowsRequest request, EntryListener listener) {
+    return dispatcher.writeEntries(
+        request.getTableName(), request.getEntriesList(), computeDeadline(), listener);
+  }
+
+  public CompletableFuture<CheckAndMutateRowResponse> checkAndMutateRow(
+      CheckAndMutateRowRequest request) {
+    return executeRequest(
+            request.getTableName(), RangeRequest.newBuilder().setCheckAndMutate(request))
+        .thenApply(RangeResponse::getCheckAndMutate);
+  }
+
+  /** Returns the new contents of the modified cells. */
+  public CompletableFuture<Row> readModifyWriteRow(ReadModifyWriteRowRequest request) {
+    return executeRequest(
+            request.getTableName(), RangeRequest.newBuilder().setReadModifyWrite(request))
+        .thenApply(response -> response.getReadModifyWrite().getRow());
+  }
+
+  public CompletableFuture<Optional<Row>> readRow(String tableName, ByteString rowKey) {
+    return readRow(tableName, rowKey, ScanRequest.newBuilder());
+  }
+
+  /** Returns the cells that pass {@code filter}, or an empty result if there are none. */
+  public CompletableFuture<Optional<Row>> readRow(
+      String tableName, ByteString rowKey, RowFilter filter) {
+    return readRow(tableName, rowKey, ScanRequest.newBuilder().setFilter(filter));
+  }
+
+  private CompletableFuture<Optional<Row>> readRow(
+      String tableName, ByteString rowKey, ScanRequest.Builder scan) {
+    if (rowKey.isEmpty()) {
+      return CompletableFuture.failedFuture(
+          new FroeException(Code.INVALID_ARGUMENT, "rowKey is empty"));
+    }
+    scan.addIntervals(KeyIntervals.createSingleRow(rowKey));
+    return executeRequest(tableName, RangeRequest.newBuilder().setScan(scan))
+        .thenApply(
+            response -> {
+              List<Row> rows = PageScanner.parseRows(response.getPage());
+              return rows.isEmpty() ? Optional.empty() : Optional.of(rows.get(0));
+            });
+  }
+
+  /** Returns the whole result in one list. {@link #scanRows} suits large results. */
+  public CompletableFuture<List<Row>> readRows(ReadRowsRequest request) {
+    return scanRows(request).readRemainingRows();
+  }
+
+  /** Starts a scan. The timeout applies to each page. */
+  public RowScanner scanRows(ReadRowsRequest request) {
+    return new RowScanner(dispatcher, request, this::computeDeadline);
+  }
+
+  public CompletableFuture<Table> createTable(CreateTableRequest request) {
+    return callServer(
+        BigtableTableAdminGrpc.getCreateTableMethod(), request, /* isIdempotent= */ false);
+  }
+
+  public CompletableFuture<Table> getTable(String tableName) {
+    return callServer(
+        BigtableTableAdminGrpc.getGetTableMethod(),
+        GetTableRequest.newBuilder().setName(tableName).build(),
+        /* isIdempotent= */ true);
+  }
+
+  /** Lists the tables of {@code parent}, which has the form {@code projects/P/instances/I}. */
+  public CompletableFuture<List<Table>> listTables(String parent) {
+    return callServer(
+            BigtableTableAdminGrpc.getListTablesMethod(),
+            ListTablesRequest.newBuilder().setParent(parent).build(),
+            /* isIdempotent= */ true)
+        .thenApply(ListTablesResponse::getTablesList);
+  }
+
+  public CompletableFuture<Void> deleteTable(String tableName) {
+    return callServer(
+            BigtableTableAdminGrpc.getDeleteTableMethod(),
+            DeleteTableRequest.newBuilder().setName(tableName).build(),
+            /* isIdempotent= */ false)
+        .thenAccept(unused -> {});
+  }
+
+  public CompletableFuture<Table> modifyColumnFamilies(ModifyColumnFamiliesRequest request) {
+    return callServer(
+        BigtableTableAdminGrpc.getModifyColumnFamiliesMethod(), request, /* isIdempotent= */ false);
+  }
+
+  public CompletableFuture<Void> dropRowRange(DropRowRangeRequest request) {
+    return callServer(
+            BigtableTableAdminGrpc.getDropRowRangeMethod(), request, /* isIdempotent= */ false)
+        .thenAccept(unused -> {});
+  }
+
+  /**
+   * Sends a unary call to any table server. Unless {@code isIdempotent}, it is retried only if it
+   * could not be sent.
+   */
+  public <Q, R> CompletableFuture<R> callServer(
+      MethodDescriptor<Q, R> method, Q request, boolean isIdempotent) {
+    return anyServerCaller.startCall(method, request, isIdempotent, computeDeadline());
+  }
+
+  /** Fails the calls that have not completed, and releases the connections. */
+  @Override
+  public void close() {
+    closeAction.run();
+  }
+
+  private CompletableFuture<RangeResponse> executeRequest(
+      String tableName, RangeRequest.Builder request) {
+    return dispatcher.executeRequest(request.setTableName(tableName).build(), computeDeadline());
+  }
+
+  private long computeDeadline() {
+    return environment.getMonotonicNanos() + timeoutNanos;
+  }
+}

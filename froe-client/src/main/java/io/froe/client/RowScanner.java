@@ -1,0 +1,58 @@
+package io.froe.client;
+
+import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.Row;
+import io.froe.client.dispatch.Dispatcher;
+import io.froe.client.scan.PageScanner;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a result of any size in bounded memory. It holds nothing on the servers, so it need not be
+ * closed or read to its end.
+ *
+ * <p>Not thread-safe: the next call may start when the previous future has completed.
+ */
+public final class RowScanner {
+  private final Dispatcher dispatcher;
+  private final ReadRowsRequest request;
+  private final LongSupplier deadlineSupplier;
+  private @Nullable PageScanner pages;
+
+  RowScanner(Dispatcher dispatcher, ReadRowsRequest request, LongSupplier deadlineSupplier) {
+    this.dispatcher = dispatcher;
+    this.request = request;
+    this.deadlineSupplier = deadlineSupplier;
+  }
+
+  /** Returns the next rows in scan order, or an empty list at the end. */
+  public CompletableFuture<List<Row>> readNextRows() {
+    return readRows(/* readsToEnd= */ false);
+  }
+
+  /** Returns all remaining rows in one list. */
+  public CompletableFuture<List<Row>> readRemainingRows() {
+    return readRows(/* readsToEnd= */ true);
+  }
+
+  private CompletableFuture<List<Row>> readRows(boolean readsToEnd) {
+    if (pages == null) {
+      try {
+        pages = new PageScanner(dispatcher, request, deadlineSupplier);
+      } catch (FroeException e) {
+        return CompletableFuture.failedFuture(e);
+      }
+    }
+    List<Row> rows = new ArrayList<>();
+    return pages
+        .consumePages(
+            page -> {
+              rows.addAll(PageScanner.parseRows(page));
+              return readsToEnd || rows.isEmpty();
+            })
+        .thenApply(unused -> rows);
+  }
+}

@@ -1,0 +1,355 @@
+package io.froe.client.dispatch;
+
+import com.google.common.base.Throwables;
+import com.google.rpc.Code;
+import io.froe.protocol.AwaitRangeRequest;
+import io.froe.protocol.RangeResponse;
+import io.froe.protocol.RejectedEntries;
+import io.froe.protocol.Rejection;
+import io.froe.protocol.ServerAddress;
+import io.froe.protocol.WriteRowsResponse;
+import io.froe.runtime.Environment;
+import io.grpc.Status;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queue and the unanswered RPCs for one server incarnation.
+ *
+ * <p>Entries never wait for a timer: they queue only behind unanswered batches, and so coalesce
+ * exactly when the server is busy or slow. Thread-safe; no callback runs under the lock.
+ */
+final class Destination {
+  /** Small batches may have this many RPCs unanswered. More would cost CPU and gain no latency. */
+  private static final int MAX_CONCURRENT_SMALL_BATCHES = 4;
+
+  private static final int SMALL_BATCH_BYTES = 8 << 10;
+
+  private final Dispatcher dispatcher;
+  private final Environment environment;
+  private final DispatchOptions options;
+  private final ServerAddress server;
+  private final OwnerConnection connection;
+  // A local call cannot lose its response, so it needs no token, timeout or coalescing.
+  private final boolean isLocal;
+  private final @Nullable TokenSession tokenSession;
+
+  // Guarded by this.
+  private final Map<String, Deque<WriteCall.Entry>> queuesByTable = new LinkedHashMap<>();
+  private final Map<CompletableFuture<?>, Long> startNanosByRpc = new LinkedHashMap<>();
+  private long queuedPayloadBytes;
+  private long memoryBytes;
+  private int batchCount;
+  private boolean isTimeoutCheckScheduled;
+  private boolean isSending;
+  private boolean isClosed;
+
+  Destination(
+      Dispatcher dispatcher,
+      Environment environment,
+      DispatchOptions options,
+      ServerAddress server,
+      OwnerConnection connection) {
+    this.dispatcher = dispatcher;
+    this.environment = environment;
+    this.options = options;
+    this.server = server;
+    this.connection = connection;
+    isLocal = !(connection instanceof RemoteConnection);
+    tokenSession = options.usesTokens() && !isLocal ? new TokenSession(environment) : null;
+  }
+
+  boolean isLocal() {
+    return isLocal;
+  }
+
+  /** Sends or queues {@code entries}, which belong to one table. */
+  void submitEntries(List<WriteCall.Entry> entries) {
+    long payloadBytes = 0;
+    for (WriteCall.Entry entry : entries) {
+      payloadBytes += entry.payloadBytes;
+    }
+    if (!reserveMemory(entries, payloadBytes + (long) Operation.OVERHEAD_BYTES * entries.size())) {
+      return;
+    }
+    WriteCall call = entries.get(0).getCall();
+    if (isLocal || (entries.size() == 1 && !call.isCoalesced)) {
+      sendBatch(entries, /* isCounted= */ false);
+      return;
+    }
+    synchronized (this) {
+      queuesByTable.computeIfAbsent(call.tableName, name -> new ArrayDeque<>()).addAll(entries);
+      queuedPayloadBytes += payloadBytes;
+    }
+    sendQueuedBatches();
+  }
+
+  void submitRequest(RangeCall.Request request) {
+    List<RangeCall.Request> operations = List.of(request);
+    if (!reserveMemory(operations, request.getMemoryBytes())) {
+      return;
+    }
+    if (!request.startAttempt()) {
+      releaseMemory(request.getMemoryBytes());
+      return;
+    }
+    if (tokenSession != null && request.isWrite()) {
+      WriteBatches.assignTokens(operations, tokenSession);
+    }
+    trackRpc(connection.executeRequest(request.createMessage()))
+        .whenComplete(
+            (response, failure) -> {
+              releaseMemory(request.getMemoryBytes());
+              completeRequest(request, response, failure);
+            });
+  }
+
+  CompletableFuture<?> awaitRange(AwaitRangeRequest request) {
+    return trackRpc(connection.awaitRange(request));
+  }
+
+  /** Abandons all RPCs, and returns the queued entries for routing. */
+  void close() {
+    List<CompletableFuture<?>> rpcs;
+    synchronized (this) {
+      isClosed = true;
+      rpcs = new ArrayList<>(startNanosByRpc.keySet());
+    }
+    if (!rpcs.isEmpty()) {
+      environment.reachProbe("client.abandon-calls-to-removed-server");
+    }
+    rpcs.forEach(Destination::abandonAtClose);
+    sendQueuedBatches();
+  }
+
+  private static void abandonAtClose(CompletableFuture<?> rpc) {
+    rpc.completeExceptionally(new IOException("the server has left the cluster"));
+  }
+
+  private boolean reserveMemory(List<? extends Operation> operations, long bytes) {
+    long usedBytes;
+    synchronized (this) {
+      usedBytes = memoryBytes;
+      if (dispatcher.reserveMemory(usedBytes, bytes)) {
+        memoryBytes += bytes;
+        return true;
+      }
+    }
+    environment.reachProbe("client.buffer-full");
+    dispatcher.rejectOrHold(
+        operations,
+        "server="
+            + server.getName()
+            + " is slow or overloaded, and its bufferedBytes="
+            + usedBytes
+            + " exceed its share of bufferSize="
+            + options.bufferBytes());
+    return false;
+  }
+
+  private synchronized void releaseMemory(long bytes) {
+    memoryBytes -= bytes;
+    dispatcher.releaseMemory(bytes);
+  }
+
+  private void sendQueuedBatches() {
+    while (true) {
+      List<WriteCall.Entry> batch;
+      synchronized (this) {
+        if (isSending || !canSendBatch()) {
+          return;
+        }
+        batch = takeBatch();
+        batchCount++;
+        // An RPC that fails at once would otherwise recurse for each queued batch.
+        isSending = true;
+      }
+      try {
+        sendBatch(batch, /* isCounted= */ true);
+      } finally {
+        synchronized (this) {
+          isSending = false;
+        }
+      }
+    }
+  }
+
+  private boolean canSendBatch() {
+    int limit =
+        queuedPayloadBytes >= SMALL_BATCH_BYTES
+            ? options.maxConcurrentBatches()
+            : Math.min(MAX_CONCURRENT_SMALL_BATCHES, options.maxConcurrentBatches());
+    return !queuesByTable.isEmpty() && (batchCount < limit || isClosed);
+  }
+
+  /** Takes entries of the table that has waited longest. */
+  private List<WriteCall.Entry> takeBatch() {
+    Map.Entry<String, Deque<WriteCall.Entry>> first = queuesByTable.entrySet().iterator().next();
+    String tableName = first.getKey();
+    Deque<WriteCall.Entry> queue = first.getValue();
+    List<WriteCall.Entry> batch = new ArrayList<>(Math.min(queue.size(), 4096));
+    long bytes = 0;
+    do {
+      bytes += queue.element().payloadBytes;
+      batch.add(queue.remove());
+    } while (!queue.isEmpty() && bytes + queue.element().payloadBytes <= options.batchBytes());
+    queuedPayloadBytes -= bytes;
+    queuesByTable.remove(tableName);
+    if (!queue.isEmpty()) {
+      queuesByTable.put(tableName, queue);
+    }
+    return batch;
+  }
+
+  private void sendBatch(List<WriteCall.Entry> candidates, boolean isCounted) {
+    long bytes = 0;
+    List<WriteCall.Entry> entries = new ArrayList<>(candidates.size());
+    for (WriteCall.Entry entry : candidates) {
+      bytes += entry.getMemoryBytes();
+      if (entry.startAttempt()) {
+        entries.add(entry);
+      }
+    }
+    long batchMemoryBytes = bytes;
+    startWriteRpc(entries)
+        .whenComplete(
+            (response, failure) -> {
+              synchronized (this) {
+                releaseMemory(batchMemoryBytes);
+                batchCount -= isCounted ? 1 : 0;
+              }
+              // Completion first: it advances the watermark that the next batch carries.
+              completeBatch(entries, response, failure);
+              if (isCounted) {
+                sendQueuedBatches();
+              }
+            });
+  }
+
+  private CompletableFuture<WriteRowsResponse> startWriteRpc(List<WriteCall.Entry> entries) {
+    if (entries.isEmpty()) {
+      return CompletableFuture.completedFuture(WriteRowsResponse.getDefaultInstance());
+    }
+    synchronized (this) {
+      if (isClosed) {
+        return CompletableFuture.failedFuture(
+            new ConnectException("the server has left the cluster"));
+      }
+    }
+    if (tokenSession != null) {
+      WriteBatches.assignTokens(entries, tokenSession);
+    }
+    return trackRpc(connection.writeRows(WriteBatches.createRequest(entries)));
+  }
+
+  private void completeBatch(
+      List<WriteCall.Entry> entries, WriteRowsResponse response, @Nullable Throwable failure) {
+    if (failure != null) {
+      dispatcher.handleRejection(entries, createRejection(failure));
+      return;
+    }
+    boolean[] isRejected = new boolean[entries.size()];
+    for (RejectedEntries rejected : response.getRejectedList()) {
+      List<WriteCall.Entry> rejectedEntries = new ArrayList<>(rejected.getIndexesCount());
+      for (int index : rejected.getIndexesList()) {
+        isRejected[index] = true;
+        rejectedEntries.add(entries.get(index));
+      }
+      dispatcher.handleRejection(rejectedEntries, rejected.getRejection());
+    }
+    for (int index = 0; index < entries.size(); index++) {
+      if (!isRejected[index]) {
+        entries.get(index).succeed();
+      }
+    }
+    Dispatcher.flushResults(entries);
+  }
+
+  private void completeRequest(
+      RangeCall.Request request, RangeResponse response, @Nullable Throwable failure) {
+    if (failure != null) {
+      dispatcher.handleRejection(List.of(request), createRejection(failure));
+    } else if (response.hasRejection()) {
+      dispatcher.handleRejection(List.of(request), response.getRejection());
+    } else {
+      request.succeed(response);
+    }
+  }
+
+  private Rejection createRejection(Throwable failure) {
+    Rejection.Builder rejection =
+        Rejection.newBuilder()
+            .setMessage(
+                "server="
+                    + server.getName()
+                    + ": "
+                    + Throwables.getRootCause(failure).getMessage());
+    int code = Status.fromThrowable(failure).getCode().value();
+    if (code == Code.UNAUTHENTICATED_VALUE
+        || code == Code.PERMISSION_DENIED_VALUE
+        || code == Code.UNIMPLEMENTED_VALUE) {
+      return rejection.setReason(Rejection.Reason.PERMANENT).setCode(code).build();
+    }
+    return rejection
+        .setReason(
+            RemoteConnection.isConnectFailure(failure)
+                ? Rejection.Reason.UNAVAILABLE
+                : Rejection.Reason.OUTCOME_UNKNOWN)
+        .build();
+  }
+
+  private <R> CompletableFuture<R> trackRpc(CompletableFuture<R> rpc) {
+    if (isLocal || rpc.isDone()) {
+      return rpc;
+    }
+    boolean isAbandoned;
+    synchronized (this) {
+      isAbandoned = isClosed;
+      startNanosByRpc.put(rpc, environment.getMonotonicNanos());
+      scheduleTimeoutCheck();
+    }
+    if (isAbandoned) {
+      abandonAtClose(rpc);
+    }
+    return rpc.whenComplete((response, failure) -> removeRpc(rpc));
+  }
+
+  @SuppressWarnings("CollectionUndefinedEquality") // Futures are compared by identity.
+  private synchronized void removeRpc(CompletableFuture<?> rpc) {
+    startNanosByRpc.remove(rpc);
+  }
+
+  private void scheduleTimeoutCheck() {
+    if (!isTimeoutCheckScheduled && !startNanosByRpc.isEmpty()) {
+      isTimeoutCheckScheduled = true;
+      environment.schedule(options.attemptTimeout().dividedBy(4), this::abandonExpiredRpcs);
+    }
+  }
+
+  private void abandonExpiredRpcs() {
+    List<CompletableFuture<?>> expiredRpcs;
+    synchronized (this) {
+      long limitNanos = environment.getMonotonicNanos() - options.attemptTimeout().toNanos();
+      expiredRpcs =
+          startNanosByRpc.entrySet().stream()
+              .takeWhile(entry -> entry.getValue() - limitNanos <= 0)
+              .<CompletableFuture<?>>map(Map.Entry::getKey)
+              .toList();
+      isTimeoutCheckScheduled = false;
+      scheduleTimeoutCheck();
+    }
+    for (CompletableFuture<?> rpc : expiredRpcs) {
+      environment.reachProbe("client.attempt-timeout");
+      rpc.completeExceptionally(
+          new IOException("no response within attemptTimeout=" + options.attemptTimeout()));
+    }
+  }
+}

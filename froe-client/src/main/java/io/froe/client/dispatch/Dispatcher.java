@@ -1,0 +1,344 @@
+package io.froe.client.dispatch;
+
+import com.google.bigtable.v2.MutateRowRequest;
+import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.rpc.Code;
+import io.froe.client.EntryListener;
+import io.froe.client.FroeException;
+import io.froe.client.dispatch.HoldQueue.Trigger;
+import io.froe.client.routing.RoutingSource;
+import io.froe.client.routing.RoutingTable;
+import io.froe.client.routing.TableRoutes;
+import io.froe.protocol.AwaitRangeRequest;
+import io.froe.protocol.RangeRequest;
+import io.froe.protocol.RangeResponse;
+import io.froe.protocol.RangeRoute;
+import io.froe.protocol.Rejection;
+import io.froe.protocol.ServerAddress;
+import io.froe.runtime.Environment;
+import io.froe.transport.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers operations to the owners of their ranges, and retries them until their deadlines.
+ *
+ * <p>A write of unknown outcome is resent only under an idempotency token, so no write is applied
+ * twice. Thread-safe. No method blocks; results are delivered on network and timer threads.
+ */
+public final class Dispatcher implements AutoCloseable {
+  /** Above this size a request would not fit in a message. */
+  private static final int MAX_PAYLOAD_BYTES = 256 << 20;
+
+  private static final String CLOSED_MESSAGE = "the client is closed";
+
+  private final Environment environment;
+  private final DispatchOptions options;
+  private final Transport transport;
+  private final RoutingTable routingTable;
+  private final RoutingSource routingSource;
+  private final LongFunction<@Nullable OwnerConnection> localConnectionFinder;
+  private final DeadlineTracker deadlineTracker;
+  private final HoldQueue holdQueue;
+  private final Map<Long, Destination> destinationsByIncarnation = new ConcurrentHashMap<>();
+  private final AtomicLong bufferedBytes = new AtomicLong();
+
+  /**
+   * Creates a dispatcher.
+   *
+   * @param localConnectionFinder returns the connection to an incarnation that runs in this process
+   */
+  public Dispatcher(
+      Environment environment,
+      DispatchOptions options,
+      Transport transport,
+      RoutingTable routingTable,
+      RoutingSource routingSource,
+      LongFunction<@Nullable OwnerConnection> localConnectionFinder) {
+    this.environment = environment;
+    this.options = options;
+    this.transport = transport;
+    this.routingTable = routingTable;
+    this.routingSource = routingSource;
+    this.localConnectionFinder = localConnectionFinder;
+    deadlineTracker = new DeadlineTracker(environment);
+    holdQueue = new HoldQueue(this, environment, options.holdBufferBytes());
+    routingTable.addListener(this::applyRoutingChange);
+  }
+
+  public RoutingTable getRoutingTable() {
+    return routingTable;
+  }
+
+  public long getBufferedBytes() {
+    return bufferedBytes.get();
+  }
+
+  public long getHeldBytes() {
+    return holdQueue.getHeldBytes();
+  }
+
+  /** Writes {@code entries}. The future completes after {@code listener} has had every status. */
+  public CompletableFuture<Void> writeEntries(
+      String tableName,
+      List<MutateRowsRequest.Entry> entries,
+      long deadlineNanos,
+      EntryListener listener) {
+    return startWrite(tableName, entries, deadlineNanos, /* isCoalesced= */ true, listener);
+  }
+
+  /** Writes one row. Unless {@code isCoalesced}, it is sent at once in an RPC of its own. */
+  public CompletableFuture<Void> writeRow(
+      MutateRowRequest request, long deadlineNanos, boolean isCoalesced) {
+    MutateRowsRequest.Entry.Builder entry =
+        MutateRowsRequest.Entry.newBuilder()
+            .setRowKey(request.getRowKey())
+            .addAllMutations(request.getMutationsList());
+    if (request.hasIdempotency()) {
+      entry.setIdempotency(request.getIdempotency());
+    }
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    startWrite(
+        request.getTableName(),
+        List.of(entry.build()),
+        deadlineNanos,
+        isCoalesced,
+        (index, status) -> {
+          if (status.getCode() == Code.OK_VALUE) {
+            result.complete(null);
+          } else {
+            result.completeExceptionally(new FroeException(status));
+          }
+        });
+    return result;
+  }
+
+  /** Executes a read or a conditional write. The future fails with a {@link FroeException}. */
+  public CompletableFuture<RangeResponse> executeRequest(RangeRequest request, long deadlineNanos) {
+    RangeCall call = new RangeCall(deadlineTracker, request, deadlineNanos);
+    startCall(call, List.of(call.operation));
+    return call.result;
+  }
+
+  /** Fails every call that has not completed. */
+  @Override
+  public void close() {
+    deadlineTracker.close(CLOSED_MESSAGE);
+  }
+
+  private CompletableFuture<Void> startWrite(
+      String tableName,
+      List<MutateRowsRequest.Entry> entries,
+      long deadlineNanos,
+      boolean isCoalesced,
+      EntryListener listener) {
+    if (entries.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    WriteCall call =
+        new WriteCall(deadlineTracker, tableName, entries, deadlineNanos, isCoalesced, listener);
+    startCall(call, call.entries);
+    return call.completion;
+  }
+
+  private void startCall(Call call, List<? extends Operation> operations) {
+    if (deadlineTracker.addCall(call)) {
+      dispatchOperations(call.tableName, operations);
+    } else {
+      operations.forEach(operation -> operation.fail(Code.CANCELLED_VALUE, CLOSED_MESSAGE));
+      call.flushResults();
+    }
+  }
+
+  /** Routes {@code operations}, which belong to one table. */
+  void dispatchOperations(String tableName, List<? extends Operation> operations) {
+    TableRoutes table = routingTable.findTable(tableName);
+    Map<Destination, List<WriteCall.Entry>> entriesByDestination = new LinkedHashMap<>();
+    boolean hasUnroutedOperation = false;
+    for (Operation operation : operations) {
+      Destination destination = routeOperation(table, operation);
+      if (destination == null) {
+        hasUnroutedOperation = true;
+      } else if (operation instanceof WriteCall.Entry entry) {
+        entriesByDestination.computeIfAbsent(destination, unused -> new ArrayList<>()).add(entry);
+      } else {
+        destination.submitRequest((RangeCall.Request) operation);
+      }
+    }
+    // Local entries are applied on this thread, so the other servers get theirs first.
+    for (boolean isLocal : new boolean[] {false, true}) {
+      entriesByDestination.forEach(
+          (destination, entries) -> {
+            if (destination.isLocal() == isLocal) {
+              destination.submitEntries(entries);
+            }
+          });
+    }
+    if (hasUnroutedOperation) {
+      flushResults(operations);
+    }
+  }
+
+  /** Returns the operation's destination, or null after it has held, failed or dropped it. */
+  private @Nullable Destination routeOperation(@Nullable TableRoutes table, Operation operation) {
+    if (operation.isCompleted()) {
+      operation.releaseToken();
+      return null;
+    }
+    if (operation.payloadBytes > MAX_PAYLOAD_BYTES) {
+      operation.fail(
+          Code.INVALID_ARGUMENT_VALUE,
+          "requestBytes=" + operation.payloadBytes + " exceeds limit=" + MAX_PAYLOAD_BYTES);
+      return null;
+    }
+    RangeRoute route = table == null ? null : operation.findRoute(table);
+    if (route == null) {
+      handleMissingTable(operation);
+      return null;
+    }
+    operation.route = route;
+    Destination destination = findDestination(route.getOwner());
+    if (destination == null) {
+      holdQueue.holdOperation(operation, Trigger.ROUTE_CHANGE, "the range has no owner");
+    }
+    return destination;
+  }
+
+  private void handleMissingTable(Operation operation) {
+    long now = environment.getMonotonicNanos();
+    if (operation.tableMissingSinceNanos == null) {
+      operation.tableMissingSinceNanos = now;
+    }
+    long sinceNanos = operation.tableMissingSinceNanos;
+    boolean isRefreshed = routingSource.isRefreshedSince(sinceNanos);
+    String message = "table=" + operation.getCall().tableName + " does not exist";
+    if (isRefreshed && now - sinceNanos >= options.unknownTableTimeout().toNanos()) {
+      operation.fail(Code.NOT_FOUND_VALUE, message);
+      return;
+    }
+    operation.route = RangeRoute.getDefaultInstance();
+    operation.retryCount++;
+    holdQueue.holdOperation(
+        operation, Trigger.BACKOFF, isRefreshed ? message : routingSource.describeDelay());
+  }
+
+  /** Ends the current attempts of {@code operations}, and holds or fails each. */
+  void handleRejection(List<? extends Operation> operations, Rejection rejection) {
+    Rejection.Reason reason = rejection.getReason();
+    boolean isOutcomeUnknown =
+        reason == Rejection.Reason.OUTCOME_UNKNOWN || reason == Rejection.Reason.UNRECOGNIZED;
+    Trigger trigger =
+        reason == Rejection.Reason.AWAITING_REPLAY ? Trigger.REPLAY_END : Trigger.BACKOFF;
+    if (isOutcomeUnknown && operations.get(0).isWrite()) {
+      environment.reachProbe("client.write-outcome-unknown");
+    }
+    for (Operation operation : operations) {
+      operation.endAttempt(isOutcomeUnknown);
+      if (reason == Rejection.Reason.PERMANENT) {
+        operation.fail(rejection.getCode(), rejection.getMessage());
+      } else if (operation.hasUnknownAttempt() && !operation.canResend()) {
+        operation.fail(Code.UNKNOWN_VALUE, rejection.getMessage());
+      } else {
+        holdQueue.holdOperation(operation, trigger, rejection.getMessage());
+      }
+    }
+    flushResults(operations);
+  }
+
+  /** Fails unsent operations with UNAVAILABLE, except those with an unknown outcome to settle. */
+  void rejectOrHold(List<? extends Operation> operations, String cause) {
+    for (Operation operation : operations) {
+      if (operation.hasUnknownAttempt()) {
+        operation.retryCount++;
+        holdQueue.holdOperation(operation, Trigger.BACKOFF, cause);
+      } else {
+        operation.fail(Code.UNAVAILABLE_VALUE, cause);
+      }
+    }
+    flushResults(operations);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  static void flushResults(List<? extends Operation> operations) {
+    Call previousCall = null;
+    for (Operation operation : operations) {
+      if (operation.getCall() != previousCall) {
+        previousCall = operation.getCall();
+        previousCall.flushResults();
+      }
+    }
+  }
+
+  @Nullable RangeRoute findRoute(Operation operation) {
+    TableRoutes table = routingTable.findTable(operation.getCall().tableName);
+    return table == null ? null : operation.findRoute(table);
+  }
+
+  CompletableFuture<?> awaitRange(RangeRoute route, Duration timeout) {
+    Destination destination = findDestination(route.getOwner());
+    return destination == null
+        ? CompletableFuture.completedFuture(null)
+        : destination.awaitRange(
+            AwaitRangeRequest.newBuilder()
+                .setTableId(route.getTableId())
+                .setKey(route.getStartKey())
+                .setTimeoutMillis((int) timeout.toMillis())
+                .build());
+  }
+
+  /**
+   * Admits {@code bytes} for a destination that uses {@code usedBytes}. Half of the buffer is
+   * shared, and half is reserved in equal parts, which a server that does not answer cannot take.
+   */
+  boolean reserveMemory(long usedBytes, long bytes) {
+    long halfBytes = options.bufferBytes() / 2;
+    if (bufferedBytes.get() > halfBytes
+        && usedBytes > halfBytes / Math.max(1, routingTable.getServers().size())) {
+      return false;
+    }
+    bufferedBytes.addAndGet(bytes);
+    return true;
+  }
+
+  void releaseMemory(long bytes) {
+    bufferedBytes.addAndGet(-bytes);
+  }
+
+  private @Nullable Destination findDestination(long incarnation) {
+    Destination destination = destinationsByIncarnation.get(incarnation);
+    return destination != null ? destination : createDestination(incarnation);
+  }
+
+  private synchronized @Nullable Destination createDestination(long incarnation) {
+    ServerAddress server = routingTable.findServer(incarnation);
+    if (server == null) {
+      return null;
+    }
+    OwnerConnection local = localConnectionFinder.apply(incarnation);
+    OwnerConnection connection =
+        local != null ? local : new RemoteConnection(transport, server.getEndpoint());
+    return destinationsByIncarnation.computeIfAbsent(
+        incarnation, unused -> new Destination(this, environment, options, server, connection));
+  }
+
+  private void applyRoutingChange() {
+    List<Destination> removedDestinations = new ArrayList<>();
+    synchronized (this) {
+      for (long incarnation : List.copyOf(destinationsByIncarnation.keySet())) {
+        if (routingTable.findServer(incarnation) == null) {
+          removedDestinations.add(destinationsByIncarnation.remove(incarnation));
+        }
+      }
+    }
+    removedDestinations.forEach(Destination::close);
+    holdQueue.releaseReroutedGroups();
+  }
+}

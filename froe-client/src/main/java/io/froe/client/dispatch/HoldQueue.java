@@ -1,0 +1,146 @@
+package io.froe.client.dispatch;
+
+import com.google.rpc.Code;
+import io.froe.client.routing.Backoff;
+import io.froe.protocol.RangeRoute;
+import io.froe.runtime.Environment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds operations that their range cannot serve yet, within a memory bound. They occupy no part of
+ * any destination's queue or RPCs, so they delay nothing else.
+ *
+ * <p>Operations wait in groups by route. A group is dispatched again as soon as its route changes
+ * or its owner reports the end of the replay, and otherwise after a delay. Thread-safe; no callback
+ * runs under the lock.
+ */
+final class HoldQueue {
+  private static final Duration MIN_BACKOFF = Duration.ofMillis(4);
+  private static final Duration MAX_BACKOFF = Duration.ofMillis(250);
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+
+  /** What a group waits for, besides a change of its route. */
+  enum Trigger {
+    /** Nothing else can help, but the group wakes at intervals to drop aborted operations. */
+    ROUTE_CHANGE,
+    REPLAY_END,
+    BACKOFF
+  }
+
+  private record GroupKey(String tableName, long epoch, long owner, Trigger trigger) {}
+
+  private record Group(GroupKey key, List<Operation> operations) {}
+
+  private final Dispatcher dispatcher;
+  private final Environment environment;
+  private final long limitBytes;
+
+  // Guarded by this.
+  private final Map<GroupKey, Group> groupsByKey = new LinkedHashMap<>();
+  private long heldBytes;
+
+  HoldQueue(Dispatcher dispatcher, Environment environment, long limitBytes) {
+    this.dispatcher = dispatcher;
+    this.environment = environment;
+    this.limitBytes = limitBytes;
+  }
+
+  synchronized long getHeldBytes() {
+    return heldBytes;
+  }
+
+  /** Holds {@code operation}, or fails it if the queue is full. The caller flushes its call. */
+  void holdOperation(Operation operation, Trigger trigger, String cause) {
+    operation.setDelayCause(cause);
+    RangeRoute route = operation.route;
+    int retryCount = operation.retryCount;
+    GroupKey key =
+        new GroupKey(operation.getCall().tableName, route.getEpoch(), route.getOwner(), trigger);
+    Group newGroup = null;
+    boolean isFull;
+    synchronized (this) {
+      // Writes of unknown outcome get more room, because their failure is not retryable.
+      isFull = heldBytes >= (operation.hasUnknownAttempt() ? 2 * limitBytes : limitBytes);
+      if (!isFull) {
+        heldBytes += operation.getMemoryBytes();
+        Group group = groupsByKey.get(key);
+        if (group == null) {
+          group = new Group(key, new ArrayList<>());
+          groupsByKey.put(key, group);
+          newGroup = group;
+        }
+        group.operations.add(operation);
+      }
+    }
+    if (isFull) {
+      environment.reachProbe("client.hold-buffer-full");
+      operation.fail(
+          Code.UNAVAILABLE_VALUE, "holdBufferSize=" + limitBytes + " is exhausted: " + cause);
+    } else if (newGroup != null) {
+      Group group = newGroup;
+      startTrigger(trigger, route, retryCount, isStale(key, operation))
+          .whenComplete((unused, failure) -> releaseGroups(List.of(group)));
+    }
+  }
+
+  /** Dispatches the groups whose routes have changed. */
+  void releaseReroutedGroups() {
+    List<Group> rerouted;
+    synchronized (this) {
+      rerouted =
+          groupsByKey.values().stream()
+              .filter(group -> isStale(group.key, group.operations.get(0)))
+              .toList();
+    }
+    releaseGroups(rerouted);
+  }
+
+  private CompletableFuture<?> startTrigger(
+      Trigger trigger, RangeRoute route, int retryCount, boolean isRouteStale) {
+    if (isRouteStale) {
+      return environment.createDelay(Duration.ZERO);
+    }
+    return switch (trigger) {
+      case ROUTE_CHANGE -> environment.createDelay(POLL_TIMEOUT);
+      case BACKOFF ->
+          environment.createDelay(
+              Backoff.computeDelay(environment, MIN_BACKOFF, MAX_BACKOFF, retryCount));
+      // The delay prevents a busy loop with an owner that answers the poll at once.
+      case REPLAY_END ->
+          CompletableFuture.allOf(
+              dispatcher.awaitRange(route, POLL_TIMEOUT), environment.createDelay(MIN_BACKOFF));
+    };
+  }
+
+  private boolean isStale(GroupKey key, Operation operation) {
+    RangeRoute route = dispatcher.findRoute(operation);
+    return route == null
+        ? key.epoch != 0
+        : route.getEpoch() != key.epoch || route.getOwner() != key.owner;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void releaseGroups(List<Group> groups) {
+    Map<String, List<Operation>> operationsByTable = new LinkedHashMap<>();
+    synchronized (this) {
+      for (Group group : groups) {
+        @Nullable Group current = groupsByKey.get(group.key);
+        if (current == group) {
+          groupsByKey.remove(group.key);
+          group.operations.forEach(operation -> heldBytes -= operation.getMemoryBytes());
+          operationsByTable
+              .computeIfAbsent(group.key.tableName, name -> new ArrayList<>())
+              .addAll(group.operations);
+          group.operations.clear();
+        }
+      }
+    }
+    operationsByTable.forEach(dispatcher::dispatchOperations);
+  }
+}

@@ -1,0 +1,139 @@
+package io.froe.client.dispatch;
+
+import com.google.rpc.Code;
+import com.google.rpc.Status;
+import io.froe.client.routing.TableRoutes;
+import io.froe.protocol.RangeRoute;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unit of routing and retry: one entry of a write, or one request to a range.
+ *
+ * <p>Invariants: an operation completes once. A write fails with a code other than UNKNOWN only if
+ * every attempt is known not to be applied and no further one can start. After an attempt with an
+ * unknown outcome it keeps its token; before one, each attempt gets a fresh token with the current
+ * epoch, which a recovering range accepts before its replay ends.
+ *
+ * <p>One queue, RPC or thread owns an operation at a time. Only {@link #abort} may race with it.
+ */
+abstract class Operation {
+  /** The approximate heap size of a parsed request and its bookkeeping, besides the payload. */
+  static final int OVERHEAD_BYTES = 400;
+
+  private static final int IDLE = 0;
+  private static final int SENT = 1;
+  private static final int COMPLETED = 2;
+  private static final AtomicIntegerFieldUpdater<Operation> STATE =
+      AtomicIntegerFieldUpdater.newUpdater(Operation.class, "state");
+
+  final int payloadBytes;
+
+  /** The route of the current attempt. */
+  RangeRoute route = RangeRoute.getDefaultInstance();
+
+  int retryCount;
+  @Nullable Long tableMissingSinceNanos;
+  TokenSession.@Nullable Block tokenBlock;
+  int tokenIndex;
+  long tokenEpoch;
+
+  private volatile int state;
+  private boolean hasUnknownAttempt;
+  private @Nullable String lastDelayCause;
+
+  Operation(int payloadBytes) {
+    this.payloadBytes = payloadBytes;
+  }
+
+  abstract Call getCall();
+
+  abstract @Nullable RangeRoute findRoute(TableRoutes table);
+
+  abstract boolean isWrite();
+
+  /** Returns whether the owner applies repeated attempts at most once. */
+  boolean canResend() {
+    return !isWrite() || tokenBlock != null;
+  }
+
+  /** Reports a failure to the caller. */
+  abstract void deliverFailure(Status status);
+
+  final int getMemoryBytes() {
+    return payloadBytes + OVERHEAD_BYTES;
+  }
+
+  final boolean isCompleted() {
+    return state == COMPLETED;
+  }
+
+  final boolean hasUnknownAttempt() {
+    return hasUnknownAttempt;
+  }
+
+  /** Returns false if the operation was aborted, and must not be sent. */
+  final boolean startAttempt() {
+    if (STATE.compareAndSet(this, IDLE, SENT)) {
+      return true;
+    }
+    releaseToken();
+    return false;
+  }
+
+  /** Records the end of an attempt that did not succeed. */
+  final void endAttempt(boolean isOutcomeUnknown) {
+    hasUnknownAttempt |= isOutcomeUnknown && isWrite();
+    retryCount++;
+    if (!hasUnknownAttempt) {
+      releaseToken();
+    }
+    STATE.compareAndSet(this, SENT, IDLE);
+  }
+
+  /** Sets the explanation that a later failure includes. */
+  final void setDelayCause(String cause) {
+    lastDelayCause = cause;
+  }
+
+  /** Returns whether the caller still waits, and must be given the result. */
+  final boolean markSucceeded() {
+    releaseToken();
+    return STATE.getAndSet(this, COMPLETED) != COMPLETED;
+  }
+
+  final void fail(int code, String message) {
+    releaseToken();
+    completeWithFailure(code, message);
+  }
+
+  /** Fails the operation from any thread. Its owner releases the token later. */
+  final void abort(String cause) {
+    if (!isCompleted()) {
+      String delayCause = lastDelayCause;
+      completeWithFailure(
+          Code.UNAVAILABLE_VALUE,
+          cause + ": " + (delayCause == null ? "the range's owner has not answered" : delayCause));
+    }
+  }
+
+  final void releaseToken() {
+    if (tokenBlock != null) {
+      tokenBlock.releaseToken();
+      tokenBlock = null;
+    }
+  }
+
+  private void completeWithFailure(int code, String message) {
+    int previousState = STATE.getAndSet(this, COMPLETED);
+    if (previousState == COMPLETED) {
+      return;
+    }
+    boolean isUnknown = hasUnknownAttempt || (previousState == SENT && isWrite());
+    deliverFailure(
+        Status.newBuilder()
+            .setCode(isUnknown ? Code.UNKNOWN_VALUE : code)
+            .setMessage(isUnknown ? "the write may have been applied; " + message : message)
+            .build());
+  }
+}

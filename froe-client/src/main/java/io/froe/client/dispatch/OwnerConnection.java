@@ -1,0 +1,21 @@
+package io.froe.client.dispatch;
+
+import io.froe.protocol.AwaitRangeRequest;
+import io.froe.protocol.AwaitRangeResponse;
+import io.froe.protocol.RangeRequest;
+import io.froe.protocol.RangeResponse;
+import io.froe.protocol.WriteRowsRequest;
+import io.froe.protocol.WriteRowsResponse;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The calls of {@code DirectService}, to another process or within a server. No method blocks or
+ * throws. The caller abandons a call by failing its future.
+ */
+public interface OwnerConnection {
+  CompletableFuture<WriteRowsResponse> writeRows(WriteRowsRequest request);
+
+  CompletableFuture<RangeResponse> executeRequest(RangeRequest request);
+
+  CompletableFuture<AwaitRangeResponse> awaitRange(AwaitRangeRequest request);
+}

@@ -1,0 +1,86 @@
+package io.froe.client.dispatch;
+
+import com.google.rpc.Status;
+import io.froe.client.FroeException;
+import io.froe.client.routing.TableRoutes;
+import io.froe.protocol.RangeRequest;
+import io.froe.protocol.RangeResponse;
+import io.froe.protocol.RangeRoute;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A read or a conditional write, which has an RPC of its own. */
+final class RangeCall extends Call {
+  final CompletableFuture<RangeResponse> result = new CompletableFuture<>();
+  final Request operation;
+
+  private final DeadlineTracker deadlineTracker;
+
+  RangeCall(DeadlineTracker deadlineTracker, RangeRequest request, long deadlineNanos) {
+    super(request.getTableName(), deadlineNanos);
+    this.deadlineTracker = deadlineTracker;
+    operation = new Request(request);
+  }
+
+  @Override
+  void abortOperations(String cause) {
+    operation.abort(cause);
+  }
+
+  /** The only operation of the call. */
+  final class Request extends Operation {
+    private final RangeRequest message;
+
+    private Request(RangeRequest message) {
+      super(message.getSerializedSize());
+      this.message = message;
+    }
+
+    /** Returns the message of the current attempt. */
+    RangeRequest createMessage() {
+      if (tokenBlock != null) {
+        return message.toBuilder()
+            .setToken(tokenBlock.startRun(tokenIndex).addEpochs(tokenEpoch))
+            .build();
+      }
+      return message.getScan().getIsReversed()
+          ? message.toBuilder().setRangeKey(route.getStartKey()).build()
+          : message;
+    }
+
+    @Override
+    Call getCall() {
+      return RangeCall.this;
+    }
+
+    @Override
+    @Nullable RangeRoute findRoute(TableRoutes table) {
+      if (message.hasCheckAndMutate()) {
+        return table.findRoute(message.getCheckAndMutate().getRowKey());
+      }
+      if (message.hasReadModifyWrite()) {
+        return table.findRoute(message.getReadModifyWrite().getRowKey());
+      }
+      return table.findFirstRoute(
+          message.getScan().getIntervals(0), message.getScan().getIsReversed());
+    }
+
+    @Override
+    boolean isWrite() {
+      return !message.hasScan();
+    }
+
+    @Override
+    void deliverFailure(Status status) {
+      deadlineTracker.removeCall(RangeCall.this);
+      result.completeExceptionally(new FroeException(status));
+    }
+
+    void succeed(RangeResponse response) {
+      if (markSucceeded()) {
+        deadlineTracker.removeCall(RangeCall.this);
+        result.complete(response);
+      }
+    }
+  }
+}

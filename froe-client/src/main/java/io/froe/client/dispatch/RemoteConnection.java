@@ -1,0 +1,112 @@
+package io.froe.client.dispatch;
+
+import com.google.common.base.Throwables;
+import io.froe.protocol.AwaitRangeRequest;
+import io.froe.protocol.AwaitRangeResponse;
+import io.froe.protocol.DirectServiceGrpc;
+import io.froe.protocol.RangeRequest;
+import io.froe.protocol.RangeResponse;
+import io.froe.protocol.WriteRowsRequest;
+import io.froe.protocol.WriteRowsResponse;
+import io.froe.transport.Transport;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.net.ConnectException;
+import java.net.NoRouteToHostException;
+import java.net.UnknownHostException;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Calls another process. Calls have no gRPC deadline, which would cost a timer on both sides of
+ * each: {@link Destination} abandons them.
+ */
+public final class RemoteConnection implements OwnerConnection {
+  private final Transport transport;
+  private final String endpoint;
+
+  RemoteConnection(Transport transport, String endpoint) {
+    this.transport = transport;
+    this.endpoint = endpoint;
+  }
+
+  /** Returns whether {@code failure} proves that its request never left this process. */
+  public static boolean isConnectFailure(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(
+            cause ->
+                cause instanceof ConnectException
+                    || cause instanceof NoRouteToHostException
+                    || cause instanceof UnknownHostException);
+  }
+
+  @Override
+  public CompletableFuture<WriteRowsResponse> writeRows(WriteRowsRequest request) {
+    return startCall(DirectServiceGrpc.getWriteRowsMethod(), request);
+  }
+
+  @Override
+  public CompletableFuture<RangeResponse> executeRequest(RangeRequest request) {
+    return startCall(DirectServiceGrpc.getExecuteRequestMethod(), request);
+  }
+
+  @Override
+  public CompletableFuture<AwaitRangeResponse> awaitRange(AwaitRangeRequest request) {
+    return startCall(DirectServiceGrpc.getAwaitRangeMethod(), request);
+  }
+
+  private <Q, R> CompletableFuture<R> startCall(MethodDescriptor<Q, R> method, Q request) {
+    // A batch holds the entries of many callers, so it must not inherit the cancellation of one.
+    Context callerContext = Context.ROOT.attach();
+    try {
+      ClientCall<Q, R> call = transport.getChannel(endpoint).newCall(method, CallOptions.DEFAULT);
+      ResponseFuture<R> future = new ResponseFuture<>(call);
+      call.start(future.createListener(), new Metadata());
+      call.request(1);
+      call.sendMessage(request);
+      call.halfClose();
+      return future;
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    } finally {
+      Context.ROOT.detach(callerContext);
+    }
+  }
+
+  /** Cancels its call when the caller fails it. */
+  private static final class ResponseFuture<R> extends CompletableFuture<R> {
+    private final ClientCall<?, R> call;
+
+    ResponseFuture(ClientCall<?, R> call) {
+      this.call = call;
+    }
+
+    @Override
+    public boolean completeExceptionally(Throwable failure) {
+      boolean isAbandoned = super.completeExceptionally(failure);
+      if (isAbandoned) {
+        call.cancel(failure.getMessage(), failure);
+      }
+      return isAbandoned;
+    }
+
+    ClientCall.Listener<R> createListener() {
+      return new ClientCall.Listener<>() {
+        @Override
+        public void onMessage(R response) {
+          complete(response);
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+          if (!isDone()) {
+            ResponseFuture.super.completeExceptionally(status.asException());
+          }
+        }
+      };
+    }
+  }
+}

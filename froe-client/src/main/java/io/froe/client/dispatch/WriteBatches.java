@@ -1,0 +1,60 @@
+package io.froe.client.dispatch;
+
+import io.froe.protocol.TokenRun;
+import io.froe.protocol.WriteRowsRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the message for a batch of entries. */
+final class WriteBatches {
+  private WriteBatches() {}
+
+  /** Gives each operation that has no token one from {@code session}. */
+  static void assignTokens(List<? extends Operation> operations, TokenSession session) {
+    int tokenCount = 0;
+    for (Operation operation : operations) {
+      tokenCount += operation.tokenBlock == null ? 1 : 0;
+    }
+    if (tokenCount == 0) {
+      return;
+    }
+    TokenSession.Block block = session.allocateBlock(tokenCount);
+    int tokenIndex = 0;
+    for (Operation operation : operations) {
+      if (operation.tokenBlock == null) {
+        operation.tokenBlock = block;
+        operation.tokenIndex = tokenIndex++;
+        operation.tokenEpoch = operation.route.getEpoch();
+      }
+    }
+  }
+
+  /** Creates the request for {@code entries}, which are not empty and belong to one table. */
+  @SuppressWarnings("ReferenceEquality")
+  static WriteRowsRequest createRequest(List<WriteCall.Entry> entries) {
+    WriteRowsRequest.Builder request =
+        WriteRowsRequest.newBuilder().setTableName(entries.get(0).getCall().tableName);
+    TokenRun.@Nullable Builder run = null;
+    TokenSession.@Nullable Block runBlock = null;
+    int nextTokenIndex = 0;
+    for (WriteCall.Entry entry : entries) {
+      request.addEntries(entry.message);
+      TokenSession.Block block = entry.tokenBlock;
+      if (run == null
+          || block != runBlock
+          || (block != null && entry.tokenIndex != nextTokenIndex)) {
+        if (run != null) {
+          request.addTokens(run);
+        }
+        run = block == null ? TokenRun.newBuilder() : block.startRun(entry.tokenIndex);
+        runBlock = block;
+      }
+      run.addEpochs(entry.tokenEpoch);
+      nextTokenIndex = entry.tokenIndex + 1;
+    }
+    if (run != null && (runBlock != null || request.getTokensCount() > 0)) {
+      request.addTokens(run);
+    }
+    return request.build();
+  }
+}

@@ -1,0 +1,108 @@
+package io.froe.client.dispatch;
+
+import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.rpc.Status;
+import io.froe.client.EntryListener;
+import io.froe.client.routing.TableRoutes;
+import io.froe.protocol.RangeRoute;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** A caller's blind writes, which are routed and completed separately. */
+final class WriteCall extends Call {
+  final List<Entry> entries;
+
+  /** Whether entries may wait to share an RPC with those of other calls. */
+  final boolean isCoalesced;
+
+  final CompletableFuture<Void> completion = new CompletableFuture<>();
+
+  private final DeadlineTracker deadlineTracker;
+  private final EntryListener listener;
+  private final AtomicInteger remainingCount;
+
+  WriteCall(
+      DeadlineTracker deadlineTracker,
+      String tableName,
+      List<MutateRowsRequest.Entry> messages,
+      long deadlineNanos,
+      boolean isCoalesced,
+      EntryListener listener) {
+    super(tableName, deadlineNanos);
+    this.deadlineTracker = deadlineTracker;
+    this.isCoalesced = isCoalesced;
+    this.listener = listener;
+    remainingCount = new AtomicInteger(messages.size());
+    entries = new ArrayList<>(messages.size());
+    for (int index = 0; index < messages.size(); index++) {
+      entries.add(new Entry(index, messages.get(index)));
+    }
+  }
+
+  @Override
+  void abortOperations(String cause) {
+    entries.forEach(entry -> entry.abort(cause));
+    flushResults();
+  }
+
+  @Override
+  void flushResults() {
+    if (remainingCount.get() > 0) {
+      listener.onGroupCompleted();
+    } else if (!completion.isDone()) {
+      deadlineTracker.removeCall(this);
+      completion.complete(null);
+    }
+  }
+
+  /** The mutations of one row. */
+  final class Entry extends Operation {
+    final MutateRowsRequest.Entry message;
+    private final int index;
+
+    private Entry(int index, MutateRowsRequest.Entry message) {
+      super(message.getSerializedSize());
+      this.index = index;
+      this.message = message;
+    }
+
+    @Override
+    WriteCall getCall() {
+      return WriteCall.this;
+    }
+
+    @Override
+    @Nullable RangeRoute findRoute(TableRoutes table) {
+      return table.findRoute(message.getRowKey());
+    }
+
+    @Override
+    boolean isWrite() {
+      return true;
+    }
+
+    @Override
+    boolean canResend() {
+      return super.canResend() || !message.getIdempotency().getToken().isEmpty();
+    }
+
+    @Override
+    void deliverFailure(Status status) {
+      deliverStatus(status);
+    }
+
+    void succeed() {
+      if (markSucceeded()) {
+        deliverStatus(Status.getDefaultInstance());
+      }
+    }
+
+    private void deliverStatus(Status status) {
+      listener.onEntryCompleted(index, status);
+      remainingCount.decrementAndGet();
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package io.froe.client.routing;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Throwables;
+import io.froe.protocol.CatalogVersion;
+import io.froe.protocol.GetRoutesRequest;
+import io.froe.protocol.GetRoutesResponse;
+import io.froe.protocol.RoutingServiceGrpc;
+import io.froe.runtime.Cancellable;
+import io.froe.runtime.Environment;
+import io.froe.transport.Transport;
+import io.froe.transport.UnaryCalls;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a client's {@link RoutingTable} current by a long poll of one table server, the source.
+ *
+ * <p>A source that fails or does not answer is replaced. One that answers but has lost the
+ * coordinator looks idle, so a second server is also polled at intervals, and becomes the source if
+ * it is ahead. Thread-safe.
+ */
+public final class RoutingPoller implements RoutingSource, AutoCloseable {
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(2);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(200);
+  private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+
+  private final Environment environment;
+  private final Transport transport;
+  private final RoutingTable routingTable;
+  private final List<String> bootstrapEndpoints;
+  private final Duration pollInterval;
+  private final AtomicBoolean isCrossCheckRunning = new AtomicBoolean();
+  private volatile @Nullable Cancellable crossCheckTimer;
+  private volatile String sourceEndpoint;
+  private volatile @Nullable Long lastRefreshNanos;
+  private volatile String lastFailure = "no response yet";
+  private volatile boolean isClosed;
+
+  public RoutingPoller(
+      Environment environment,
+      Transport transport,
+      RoutingTable routingTable,
+      List<String> bootstrapEndpoints,
+      Duration pollInterval) {
+    checkArgument(!bootstrapEndpoints.isEmpty(), "endpoints is empty: expected a host:port");
+    this.environment = environment;
+    this.transport = transport;
+    this.routingTable = routingTable;
+    this.bootstrapEndpoints = List.copyOf(bootstrapEndpoints);
+    this.pollInterval = pollInterval;
+    sourceEndpoint =
+        bootstrapEndpoints.get(
+            Math.floorMod(environment.nextRandomLong(), bootstrapEndpoints.size()));
+  }
+
+  public void start() {
+    pollSource(0);
+    crossCheckTimer =
+        environment.scheduleRepeatedly(pollInterval.multipliedBy(2), this::crossCheck);
+  }
+
+  /** Returns a server that answered recently, if any did. */
+  public String getSourceEndpoint() {
+    return sourceEndpoint;
+  }
+
+  @Override
+  public boolean isRefreshedSince(long nanos) {
+    Long refreshNanos = lastRefreshNanos;
+    return refreshNanos != null && refreshNanos - nanos >= 0;
+  }
+
+  @Override
+  public String describeDelay() {
+    return "no routes from endpoints=" + bootstrapEndpoints + ": " + lastFailure;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    Cancellable timer = crossCheckTimer;
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+
+  private void pollSource(int failureCount) {
+    if (isClosed) {
+      return;
+    }
+    String endpoint = sourceEndpoint;
+    // The timeout grows, so that a large snapshot eventually arrives over a slow network.
+    Duration rpcTimeout =
+        pollInterval.multipliedBy(1 + (2L << Math.min(failureCount / 2, MAX_TIMEOUT_DOUBLINGS)));
+    fetchRoutes(endpoint, pollInterval, rpcTimeout)
+        .whenComplete(
+            (response, failure) -> {
+              if (failure == null && response.hasVersion()) {
+                environment.schedule(Duration.ZERO, () -> pollSource(0));
+                return;
+              }
+              lastFailure =
+                  endpoint
+                      + (failure == null
+                          ? " has not reached a coordinator"
+                          : " failed with " + Throwables.getRootCause(failure).getMessage());
+              environment.reachProbe("client.routing-source-failed");
+              if (endpoint.equals(sourceEndpoint)) {
+                sourceEndpoint = chooseOtherEndpoint();
+              }
+              environment.schedule(
+                  Backoff.computeDelay(environment, MIN_RETRY_DELAY, MAX_RETRY_DELAY, failureCount),
+                  () -> pollSource(failureCount + 1));
+            });
+  }
+
+  private void crossCheck() {
+    if (!isCrossCheckRunning.compareAndSet(false, true)) {
+      return;
+    }
+    String endpoint = chooseOtherEndpoint();
+    fetchRoutes(endpoint, Duration.ZERO, pollInterval.multipliedBy(2))
+        .whenComplete(
+            (response, failure) -> {
+              if (failure == null && response.getUpdatesCount() > 0) {
+                sourceEndpoint = endpoint;
+              }
+              isCrossCheckRunning.set(false);
+            });
+  }
+
+  private CompletableFuture<GetRoutesResponse> fetchRoutes(
+      String endpoint, Duration pollTimeout, Duration rpcTimeout) {
+    GetRoutesRequest.Builder request =
+        GetRoutesRequest.newBuilder().setTimeoutMillis((int) pollTimeout.toMillis());
+    CatalogVersion knownVersion = routingTable.getVersion();
+    if (knownVersion != null) {
+      request.setKnownVersion(knownVersion);
+    }
+    long startNanos = environment.getMonotonicNanos();
+    return UnaryCalls.startCall(
+            transport.getChannel(endpoint),
+            RoutingServiceGrpc.getGetRoutesMethod(),
+            request.build(),
+            transport.createDeadline(rpcTimeout))
+        .thenApply(
+            response -> {
+              response.getUpdatesList().forEach(routingTable::apply);
+              if (response.hasVersion() && !isRefreshedSince(startNanos)) {
+                lastRefreshNanos = startNanos;
+              }
+              return response;
+            });
+  }
+
+  private String chooseOtherEndpoint() {
+    Set<String> endpoints = new LinkedHashSet<>(bootstrapEndpoints);
+    routingTable.getServers().forEach(server -> endpoints.add(server.getEndpoint()));
+    if (endpoints.size() > 1) {
+      endpoints.remove(sourceEndpoint);
+    }
+    return new ArrayList<>(endpoints)
+        .get(Math.floorMod(environment.nextRandomLong(), endpoints.size()));
+  }
+}

@@ -1,0 +1,12 @@
+package io.froe.client.routing;
+
+/**
+ * Tells whether the absence of a table from a {@link RoutingTable} means that it does not exist.
+ */
+public interface RoutingSource {
+  /** Returns whether the routes were confirmed at or after the monotonic time {@code nanos}. */
+  boolean isRefreshedSince(long nanos);
+
+  /** Returns why the routes are not confirmed, for an error message. */
+  String describeDelay();
+}

@@ -1,0 +1,97 @@
+package io.froe.client.scan;
+
+import static io.froe.client.routing.RowKeys.compareKeys;
+import static io.froe.client.routing.RowKeys.exceedsEnd;
+import static io.froe.client.routing.RowKeys.getSuccessor;
+import static io.froe.client.routing.RowKeys.isBeforeEnd;
+
+import com.google.bigtable.v2.RowRange;
+import com.google.bigtable.v2.RowSet;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
+import com.google.rpc.Code;
+import io.froe.client.FroeException;
+import io.froe.protocol.KeyInterval;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Arithmetic on half-open intervals of row keys. */
+public final class KeyIntervals {
+  private KeyIntervals() {}
+
+  public static KeyInterval createSingleRow(ByteString key) {
+    return KeyInterval.newBuilder().setStartKey(key).setIsSingleRow(true).build();
+  }
+
+  /** Returns the exclusive end of {@code interval}; empty is unbounded. */
+  public static ByteString getEndKey(KeyInterval interval) {
+    return interval.getIsSingleRow() ? getSuccessor(interval.getStartKey()) : interval.getEndKey();
+  }
+
+  /** Returns the part of {@code interval} in {@code [startKey, endKey)}, or null if it is empty. */
+  public static @Nullable KeyInterval clipInterval(
+      KeyInterval interval, ByteString startKey, ByteString endKey) {
+    boolean startsWithin = compareKeys(interval.getStartKey(), startKey) >= 0;
+    if (interval.getIsSingleRow()) {
+      return startsWithin && isBeforeEnd(interval.getStartKey(), endKey) ? interval : null;
+    }
+    ByteString start = startsWithin ? interval.getStartKey() : startKey;
+    ByteString end = exceedsEnd(interval.getEndKey(), endKey) ? endKey : interval.getEndKey();
+    return isBeforeEnd(start, end) ? createInterval(start, end) : null;
+  }
+
+  /** Converts {@code rowSet} to disjoint, ascending intervals. An empty set is the whole table. */
+  static List<KeyInterval> normalizeRowSet(RowSet rowSet) throws FroeException {
+    if (rowSet.getRowKeysCount() + rowSet.getRowRangesCount() == 0) {
+      return List.of(KeyInterval.getDefaultInstance());
+    }
+    List<KeyInterval> intervals = new ArrayList<>();
+    for (ByteString key : rowSet.getRowKeysList()) {
+      if (key.isEmpty()) {
+        throw new FroeException(Code.INVALID_ARGUMENT, "rows.row_keys has an empty key");
+      }
+      intervals.add(createSingleRow(key));
+    }
+    for (RowRange range : rowSet.getRowRangesList()) {
+      KeyInterval interval = convertRange(range);
+      if (isBeforeEnd(interval.getStartKey(), interval.getEndKey())) {
+        intervals.add(interval);
+      }
+    }
+    intervals.sort(Comparator.comparing(KeyInterval::getStartKey, (a, b) -> compareKeys(a, b)));
+    List<KeyInterval> merged = new ArrayList<>(intervals.size());
+    for (KeyInterval interval : intervals) {
+      KeyInterval last = merged.isEmpty() ? null : merged.get(merged.size() - 1);
+      if (last == null || !isBeforeEnd(interval.getStartKey(), getEndKey(last))) {
+        merged.add(interval);
+      } else if (exceedsEnd(getEndKey(interval), getEndKey(last))) {
+        merged.set(merged.size() - 1, createInterval(last.getStartKey(), getEndKey(interval)));
+      }
+    }
+    return merged;
+  }
+
+  private static KeyInterval convertRange(RowRange range) throws FroeException {
+    ByteString start =
+        range.hasStartKeyOpen() ? range.getStartKeyOpen() : range.getStartKeyClosed();
+    ByteString end = range.hasEndKeyClosed() ? range.getEndKeyClosed() : range.getEndKeyOpen();
+    if (!end.isEmpty() && compareKeys(start, end) > 0) {
+      throw new FroeException(
+          Code.INVALID_ARGUMENT,
+          "row range has start_key=\""
+              + TextFormat.escapeBytes(start)
+              + "\" after end_key=\""
+              + TextFormat.escapeBytes(end)
+              + "\"");
+    }
+    return createInterval(
+        range.hasStartKeyOpen() ? getSuccessor(start) : start,
+        range.hasEndKeyClosed() && !end.isEmpty() ? getSuccessor(end) : end);
+  }
+
+  private static KeyInterval createInterval(ByteString startKey, ByteString endKey) {
+    return KeyInterval.newBuilder().setStartKey(startKey).setEndKey(endKey).build();
+  }
+}

@@ -1,0 +1,205 @@
+package io.froe.client.scan;
+
+import static io.froe.client.scan.KeyIntervals.clipInterval;
+
+import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.Row;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.rpc.Code;
+import io.froe.client.FroeException;
+import io.froe.client.dispatch.Dispatcher;
+import io.froe.client.routing.TableRoutes;
+import io.froe.protocol.KeyInterval;
+import io.froe.protocol.RangeRequest;
+import io.froe.protocol.RangeResponse;
+import io.froe.protocol.RangeRoute;
+import io.froe.protocol.RowList;
+import io.froe.protocol.ScanPage;
+import io.froe.protocol.ScanRequest;
+import io.froe.runtime.Failures;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the rows of one ReadRows request, in order, as pages.
+ *
+ * <p>The request is cut into segments at range boundaries. A few segments each have one page
+ * requested ahead, which bounds memory. Servers keep no state between pages, so a scan continues
+ * across moves and recoveries, and a consumer that is slow or stops costs them nothing.
+ *
+ * <p>Not thread-safe: the next call may start when the previous future has completed.
+ */
+public final class PageScanner {
+  private static final int MAX_INTERVALS_PER_SEGMENT = 1024;
+  private static final int MAX_SEGMENTS_AHEAD = 16;
+  // Segments of single rows usually fill far less than a page; the others fill it.
+  private static final int MAX_MULTI_ROW_SEGMENTS_AHEAD = 2;
+
+  private final Dispatcher dispatcher;
+  private final ReadRowsRequest request;
+  private final LongSupplier deadlineSupplier;
+  private final Deque<KeyInterval> unstartedIntervals;
+  private final Deque<Segment> segments = new ArrayDeque<>();
+  private final int maxSegmentCount;
+  private long remainingRowCount;
+
+  private record Segment(List<KeyInterval> intervals, CompletableFuture<RangeResponse> response) {}
+
+  /**
+   * Creates a scanner, which sends nothing yet.
+   *
+   * @param deadlineSupplier returns the monotonic deadline for a page that is requested now
+   */
+  public PageScanner(Dispatcher dispatcher, ReadRowsRequest request, LongSupplier deadlineSupplier)
+      throws FroeException {
+    if (request.getRowsLimit() < 0) {
+      throw new FroeException(
+          Code.INVALID_ARGUMENT, "rows_limit=" + request.getRowsLimit() + " is negative");
+    }
+    this.dispatcher = dispatcher;
+    this.request = request;
+    this.deadlineSupplier = deadlineSupplier;
+    List<KeyInterval> intervals = KeyIntervals.normalizeRowSet(request.getRows());
+    unstartedIntervals =
+        new ArrayDeque<>(request.getReversed() ? Lists.reverse(intervals) : intervals);
+    boolean isLimited =
+        request.getRowsLimit() > 0
+            && (request.getRows().getRowRangesCount() > 0
+                || request.getRows().getRowKeysCount() == 0
+                || request.getRowsLimit() < intervals.size());
+    remainingRowCount = isLimited ? request.getRowsLimit() : Long.MAX_VALUE;
+    if (isLimited) {
+      maxSegmentCount = 1; // The limit of a page depends on all earlier pages.
+    } else if (intervals.stream().allMatch(KeyInterval::getIsSingleRow)) {
+      maxSegmentCount = MAX_SEGMENTS_AHEAD;
+    } else {
+      maxSegmentCount = MAX_MULTI_ROW_SEGMENTS_AHEAD;
+    }
+  }
+
+  public static List<Row> parseRows(ScanPage page) {
+    try {
+      return RowList.parseFrom(page.getRows()).getRowsList();
+    } catch (InvalidProtocolBufferException e) {
+      throw new CompletionException(
+          new FroeException(Code.DATA_LOSS, "a server sent a malformed page: " + e.getMessage()));
+    }
+  }
+
+  public boolean hasNextPage() {
+    return remainingRowCount > 0 && !(segments.isEmpty() && unstartedIntervals.isEmpty());
+  }
+
+  /**
+   * Passes pages, which may have no rows, to {@code consumer} until it returns false or they end.
+   */
+  public CompletableFuture<Void> consumePages(Predicate<ScanPage> consumer) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    continueConsuming(consumer, result);
+    return result;
+  }
+
+  // A loop for the pages that are ready, since a callback for each could overflow the stack.
+  private void continueConsuming(Predicate<ScanPage> consumer, CompletableFuture<Void> result) {
+    try {
+      while (hasNextPage()) {
+        startSegments();
+        CompletableFuture<RangeResponse> response = segments.element().response;
+        if (!response.isDone()) {
+          response.whenComplete((unused, failure) -> continueConsuming(consumer, result));
+          return;
+        }
+        if (!consumer.test(advanceScan(response.join().getPage()))) {
+          break;
+        }
+      }
+      result.complete(null);
+    } catch (RuntimeException e) {
+      result.completeExceptionally(Failures.unwrapFailure(e));
+    }
+  }
+
+  private ScanPage advanceScan(ScanPage page) {
+    Segment segment = segments.remove();
+    remainingRowCount -= page.getRowCount();
+    if (remainingRowCount > 0 && !page.getResumeKey().isEmpty()) {
+      ByteString start = request.getReversed() ? ByteString.EMPTY : page.getResumeKey();
+      ByteString end = request.getReversed() ? page.getResumeKey() : ByteString.EMPTY;
+      List<KeyInterval> remainder =
+          segment.intervals.stream()
+              .map(interval -> clipInterval(interval, start, end))
+              .filter(Objects::nonNull)
+              .toList();
+      if (!remainder.isEmpty()) {
+        segments.addFirst(requestPage(remainder));
+      }
+    }
+    startSegments();
+    return page;
+  }
+
+  private void startSegments() {
+    while (remainingRowCount > 0
+        && segments.size() < maxSegmentCount
+        && !unstartedIntervals.isEmpty()) {
+      segments.add(requestPage(takeSegmentIntervals()));
+    }
+  }
+
+  /** Takes the intervals that lie in the next range. The owner corrects a stale boundary. */
+  private List<KeyInterval> takeSegmentIntervals() {
+    RangeRoute route = findRoute(unstartedIntervals.element());
+    ByteString start = route == null ? ByteString.EMPTY : route.getStartKey();
+    ByteString end = route == null ? ByteString.EMPTY : route.getEndKey();
+    ByteString boundary = request.getReversed() ? start : end;
+    List<KeyInterval> intervals = new ArrayList<>();
+    while (!unstartedIntervals.isEmpty() && intervals.size() < MAX_INTERVALS_PER_SEGMENT) {
+      KeyInterval interval = unstartedIntervals.remove();
+      KeyInterval below =
+          boundary.isEmpty() ? null : clipInterval(interval, ByteString.EMPTY, boundary);
+      KeyInterval above =
+          boundary.isEmpty() ? null : clipInterval(interval, boundary, ByteString.EMPTY);
+      KeyInterval inside = request.getReversed() ? above : below;
+      KeyInterval outside = request.getReversed() ? below : above;
+      if (outside == null || (inside == null && intervals.isEmpty())) {
+        intervals.add(interval);
+        continue;
+      }
+      if (inside != null) {
+        intervals.add(inside);
+      }
+      unstartedIntervals.addFirst(outside);
+      break;
+    }
+    return intervals;
+  }
+
+  private @Nullable RangeRoute findRoute(KeyInterval interval) {
+    TableRoutes table = dispatcher.getRoutingTable().findTable(request.getTableName());
+    return table == null ? null : table.findFirstRoute(interval, request.getReversed());
+  }
+
+  private Segment requestPage(List<KeyInterval> intervals) {
+    ScanRequest.Builder scan =
+        ScanRequest.newBuilder().addAllIntervals(intervals).setIsReversed(request.getReversed());
+    if (maxSegmentCount == 1) {
+      scan.setRowLimit(remainingRowCount);
+    }
+    if (request.hasFilter()) {
+      scan.setFilter(request.getFilter());
+    }
+    RangeRequest message =
+        RangeRequest.newBuilder().setTableName(request.getTableName()).setScan(scan).build();
+    return new Segment(intervals, dispatcher.executeRequest(message, deadlineSupplier.getAsLong()));
+  }
+}

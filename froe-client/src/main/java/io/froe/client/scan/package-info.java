@@ -1,0 +1,2 @@
+/** Executes ReadRows requests as sequences of pages. Depends on dispatch and routing. */
+package io.froe.client.scan;
