@@ -1,0 +1,160 @@
+package io.froe.simulation;
+
+import io.froe.runtime.Failures;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries the calls of one client to the simulated cluster, with latency and injected faults.
+ *
+ * <p>A call takes effect outside its process, so one that was sent takes effect even if the caller
+ * crashes, pauses or gets an error meanwhile. Without a process, calls run at once, under a lock.
+ */
+final class FileCalls {
+  /** The effect of a call, which runs atomically. */
+  interface Effect<T> {
+    T apply() throws IOException;
+  }
+
+  private static final long MAX_FAULT_DELAY_NANOS = 2_000_000_000L;
+
+  private final SimulatedHdfs hdfs;
+  private final Simulation simulation;
+  private final @Nullable SimulatedProcess process;
+
+  FileCalls(SimulatedHdfs hdfs, @Nullable SimulatedProcess process) {
+    this.hdfs = hdfs;
+    this.simulation = hdfs.simulation;
+    this.process = process;
+  }
+
+  @Nullable SimulatedProcess getProcess() {
+    return process;
+  }
+
+  /** Waits, without a fault of its own. */
+  void waitNanos(long nanos) {
+    if (process != null) {
+      process.sleep(Duration.ofNanos(nanos));
+    }
+  }
+
+  <T> T call(FileOperation operation, String path, Effect<T> effect) throws IOException {
+    return call(operation, path, () -> 0, effect);
+  }
+
+  /**
+   * Blocks until the response arrives.
+   *
+   * @param start runs when the request leaves, and returns the extra nanoseconds until its effect
+   */
+  <T> T call(FileOperation operation, String path, LongSupplier start, Effect<T> effect)
+      throws IOException {
+    if (process == null) {
+      synchronized (hdfs) {
+        long unusedDelay = start.getAsLong();
+        return effect.apply();
+      }
+    }
+    process.enterBlockingCall();
+    hdfs.countOperation(operation);
+    waitAtBreakpoint(process, operation, path);
+    FileFault fault = hdfs.chooseFault(process, operation, path);
+    Scheduler.Task task = process.enterBlockingCall();
+    process.throwIfCrashed();
+    if (operation != FileOperation.EXISTS || fault != null) {
+      simulation.writeTrace(() -> operation + " " + path + (fault == null ? "" : " " + fault));
+    }
+    CompletableFuture<T> response = new CompletableFuture<>();
+    if (!hdfs.isHostReachable(process.getHost())) {
+      failLater(response, SimulatedHdfs.SOCKET_TIMEOUT_NANOS, "timeout", operation, path);
+    } else {
+      sendRequest(operation, path, fault, start, effect, response);
+    }
+    process.waitForFuture(task, response);
+    return Failures.joinFuture(response);
+  }
+
+  private <T> void sendRequest(
+      FileOperation operation,
+      String path,
+      @Nullable FileFault fault,
+      LongSupplier start,
+      Effect<T> effect,
+      CompletableFuture<T> response) {
+    long latency = drawLatency();
+    if (fault != null) {
+      simulation.countProbe("hdfs.fault." + fault);
+    }
+    if (fault == FileFault.FAIL_BEFORE || fault == FileFault.FAIL_THEN_APPLY) {
+      failLater(response, latency, "injected failure", operation, path);
+    }
+    if (fault == FileFault.FAIL_BEFORE) {
+      return;
+    }
+    if (fault == FileFault.SLOW || fault == FileFault.FAIL_THEN_APPLY) {
+      latency += simulation.drawLogUniform(1_000_000, MAX_FAULT_DELAY_NANOS);
+    }
+    simulation.scheduler.scheduleCallback(
+        null,
+        latency + start.getAsLong(),
+        () -> applyEffect(operation, path, fault == FileFault.FAIL_AFTER, effect, response));
+  }
+
+  private <T> void applyEffect(
+      FileOperation operation,
+      String path,
+      boolean isResponseLost,
+      Effect<T> effect,
+      CompletableFuture<T> response) {
+    if (operation.needsNameNode() && !hdfs.isNameNodeAvailable()) {
+      long delay = simulation.drawLogUniform(20_000_000, SimulatedHdfs.SOCKET_TIMEOUT_NANOS);
+      failLater(response, delay, "NameNode is unavailable", operation, path);
+      return;
+    }
+    Runnable respond;
+    try {
+      T result = effect.apply();
+      respond = () -> response.complete(result);
+    } catch (IOException e) {
+      respond = () -> response.completeExceptionally(e);
+    }
+    if (isResponseLost) {
+      failLater(response, drawLatency(), "injected loss of the response", operation, path);
+    } else {
+      simulation.scheduler.scheduleCallback(null, drawLatency(), respond);
+    }
+  }
+
+  private void failLater(
+      CompletableFuture<?> response,
+      long delay,
+      String cause,
+      FileOperation operation,
+      String path) {
+    IOException failure = new IOException(cause + ": operation=" + operation + ", path=" + path);
+    simulation.scheduler.scheduleCallback(
+        null, delay, () -> response.completeExceptionally(failure));
+  }
+
+  private long drawLatency() {
+    return 100_000 + simulation.getRandom().nextLong(900_000);
+  }
+
+  private void waitAtBreakpoint(SimulatedProcess caller, FileOperation operation, String path) {
+    for (Iterator<SimulatedHdfs.FileBreakpoint> iterator = hdfs.breakpoints.iterator();
+        iterator.hasNext(); ) {
+      SimulatedHdfs.FileBreakpoint candidate = iterator.next();
+      if (candidate.operation() == operation && path.contains(candidate.pathPart())) {
+        iterator.remove();
+        candidate.breakpoint().markReached(caller);
+        caller.waitForFuture(caller.enterBlockingCall(), candidate.breakpoint().resumption);
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.froe.simulation;
+
+/** The calls of the file store into which faults can be injected. */
+public enum FileOperation {
+  CREATE_DIRECTORIES,
+  CREATE_FILE,
+  OPEN,
+  LIST,
+  EXISTS,
+  RENAME,
+  DELETE,
+  RECOVER_LEASE,
+  IS_CLOSED,
+  GET_REPLICAS,
+  RESTORE_REPLICAS,
+  SYNC,
+  CLOSE,
+  READ;
+
+  boolean needsNameNode() {
+    return this != SYNC && this != READ;
+  }
+}

@@ -1,0 +1,112 @@
+package io.froe.simulation;
+
+import io.froe.runtime.filestore.FileEntry;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.ReadableFile;
+import io.froe.runtime.filestore.WritableFile;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+
+/** The client of one process for a {@link SimulatedHdfs}. */
+final class SimulatedFileStore implements FileStore {
+  private final SimulatedHdfs hdfs;
+  private final Namespace namespace;
+  private final FileCalls calls;
+
+  SimulatedFileStore(SimulatedHdfs hdfs, FileCalls calls) {
+    this.hdfs = hdfs;
+    this.namespace = hdfs.namespace;
+    this.calls = calls;
+  }
+
+  @Override
+  public void createDirectories(String path) throws IOException {
+    calls.call(
+        FileOperation.CREATE_DIRECTORIES,
+        path,
+        () -> {
+          namespace.createDirectories(path);
+          return true;
+        });
+  }
+
+  @Override
+  public WritableFile createLogFile(String path, long maxLength, Set<String> avoidedNodes)
+      throws IOException {
+    StoredFile file = calls.call(FileOperation.CREATE_FILE, path, () -> namespace.createFile(path));
+    return new SimulatedWritableFile(hdfs, calls, path, file, maxLength, Set.copyOf(avoidedNodes));
+  }
+
+  @Override
+  public WritableFile createDataFile(String path) throws IOException {
+    return createLogFile(path, SimulatedWritableFile.DATA_FILE_LENGTH, Set.of());
+  }
+
+  @Override
+  public ReadableFile openFile(String path) throws IOException {
+    return calls.call(
+        FileOperation.OPEN,
+        path,
+        () -> new SimulatedReadableFile(hdfs, calls, path, namespace.getFile(path)));
+  }
+
+  @Override
+  public List<FileEntry> listDirectory(String path) throws IOException {
+    return calls.call(FileOperation.LIST, path, () -> namespace.listDirectory(path));
+  }
+
+  @Override
+  public boolean exists(String path) throws IOException {
+    return calls.call(FileOperation.EXISTS, path, () -> namespace.filesByPath.containsKey(path));
+  }
+
+  @Override
+  public void rename(String source, String destination) throws IOException {
+    calls.call(
+        FileOperation.RENAME,
+        source,
+        () -> {
+          namespace.rename(source, destination);
+          return true;
+        });
+  }
+
+  @Override
+  public void delete(String path) throws IOException {
+    calls.call(
+        FileOperation.DELETE,
+        path,
+        () -> {
+          namespace.delete(path);
+          return true;
+        });
+  }
+
+  @Override
+  public boolean recoverLease(String path) throws IOException {
+    return calls.call(
+        FileOperation.RECOVER_LEASE,
+        path,
+        () -> {
+          StoredFile file = namespace.getFile(path);
+          if (!file.isClosed) {
+            hdfs.startLeaseRecovery(file, calls.getProcess() == null);
+          }
+          return file.isClosed;
+        });
+  }
+
+  @Override
+  public boolean isFileClosed(String path) throws IOException {
+    return calls.call(FileOperation.IS_CLOSED, path, () -> namespace.getFile(path).isClosed);
+  }
+
+  @Override
+  public List<String> getReplicaHosts(String path) throws IOException {
+    return calls.call(
+        FileOperation.GET_REPLICAS,
+        path,
+        () -> hdfs.getReplicaNodes(path).stream().map(StorageNode::getHost).toList());
+  }
+}

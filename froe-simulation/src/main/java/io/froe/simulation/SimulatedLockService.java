@@ -1,0 +1,239 @@
+package io.froe.simulation;
+
+import com.google.common.collect.ImmutableSortedSet;
+import io.froe.runtime.Cancellable;
+import io.froe.runtime.lock.LockService;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A model of ZooKeeper: sessions that expire after silence, ephemeral locks and an election queue.
+ *
+ * <p>A crashed process keeps its lock until its session expires. A process that is cut off gets no
+ * notification of the changes that it misses, so an isolated coordinator still believes that it is
+ * elected. Confined to the simulation.
+ */
+public final class SimulatedLockService {
+  private static final Duration TICK = Duration.ofMillis(100);
+
+  private final Simulation simulation;
+  private final long sessionTimeoutNanos;
+  private final List<Session> sessions = new ArrayList<>();
+  private final List<Session> electionQueue = new ArrayList<>();
+  private final Set<String> unreachableHosts = new HashSet<>();
+  private final Map<String, Duration> notificationDelaysByHost = new HashMap<>();
+  private Set<Long> lockedIncarnations = Set.of();
+  private boolean isAvailable = true;
+
+  public SimulatedLockService(Simulation simulation, Duration sessionTimeout) {
+    this.simulation = simulation;
+    this.sessionTimeoutNanos = sessionTimeout.toNanos();
+    simulation.schedule(TICK, this::runTick);
+  }
+
+  /** Opens the session of {@code process}. */
+  public LockService connect(SimulatedProcess process) {
+    Session session = new Session(process);
+    sessions.add(session);
+    return session;
+  }
+
+  /** While unavailable, no session expires and no change is reported. */
+  public void setAvailable(boolean isServiceAvailable) {
+    simulation.writeTrace(() -> "lock service available=" + isServiceAvailable);
+    isAvailable = isServiceAvailable;
+  }
+
+  public void setHostReachable(String host, boolean isReachable) {
+    simulation.writeTrace(() -> "lock service reachable=" + isReachable + " from " + host);
+    if (isReachable) {
+      unreachableHosts.remove(host);
+    } else {
+      unreachableHosts.add(host);
+    }
+  }
+
+  /** Delays all notifications to the host's processes, as a lagging follower does. */
+  public void setNotificationDelay(String host, Duration delay) {
+    notificationDelaysByHost.put(host, delay);
+  }
+
+  /** Expires the session of {@code process}, which opens a new one within a second. */
+  public void expireSession(SimulatedProcess process) {
+    sessions.stream().filter(session -> session.process == process).forEach(Session::expire);
+  }
+
+  /** Deletes all state, as a restart with an empty disk does. */
+  public void wipe() {
+    sessions.forEach(Session::expire);
+  }
+
+  /** Returns the process at the head of the election queue, which may have crashed. */
+  public @Nullable SimulatedProcess getElectedProcess() {
+    return electionQueue.isEmpty() ? null : electionQueue.get(0).process;
+  }
+
+  private void runTick() {
+    updateSessions();
+    simulation.schedule(TICK, this::runTick);
+  }
+
+  private void updateSessions() {
+    sessions.forEach(Session::updateLiveness);
+    sessions.removeIf(session -> session.isExpired && !session.process.isAlive());
+    Set<Long> incarnations = new TreeSet<>();
+    sessions.forEach(session -> incarnations.addAll(session.heldLocks));
+    if (!incarnations.equals(lockedIncarnations)) {
+      lockedIncarnations = ImmutableSortedSet.copyOf(incarnations);
+    }
+    for (Session session : sessions) {
+      session.watches.forEach(Watch::notifyChange);
+    }
+  }
+
+  private final class Session implements LockService {
+    private final SimulatedProcess process;
+    private final Set<Long> requestedLocks = new TreeSet<>();
+    private final Set<Long> heldLocks = new TreeSet<>();
+    private final List<Watch<?>> watches = new ArrayList<>();
+    private @Nullable String candidateEndpoint;
+    private long lastContactNanos = simulation.getNowNanos();
+    private long reconnectTimeNanos;
+    private long lastDeliveryNanos;
+    private boolean isExpired;
+
+    Session(SimulatedProcess process) {
+      this.process = process;
+    }
+
+    @Override
+    public void holdServerLock(long incarnation) {
+      requestedLocks.add(incarnation);
+      scheduleUpdate();
+    }
+
+    @Override
+    public Cancellable watchServerLocks(Consumer<Optional<Set<Long>>> listener) {
+      return addWatch(
+          null, () -> isConnected() ? Optional.of(lockedIncarnations) : Optional.empty(), listener);
+    }
+
+    @Override
+    public void joinElection(String endpoint, Consumer<Boolean> leadershipListener) {
+      candidateEndpoint = endpoint;
+      addWatch(false, this::findLeadership, leadershipListener);
+    }
+
+    @Override
+    public Cancellable watchCoordinator(Consumer<String> endpointListener) {
+      return addWatch(
+          null,
+          () ->
+              isConnected() && !electionQueue.isEmpty()
+                  ? electionQueue.get(0).candidateEndpoint
+                  : null,
+          endpointListener);
+    }
+
+    private @Nullable Boolean findLeadership() {
+      return isReachable() ? Boolean.valueOf(electionQueue.indexOf(this) == 0) : null;
+    }
+
+    private <T> Cancellable addWatch(
+        @Nullable T initialValue, Supplier<@Nullable T> source, Consumer<T> listener) {
+      Watch<T> watch = new Watch<>(this, initialValue, source, listener);
+      watches.add(watch);
+      scheduleUpdate();
+      return () -> watch.isCancelled = watches.remove(watch) || watch.isCancelled;
+    }
+
+    private void scheduleUpdate() {
+      simulation.schedule(Duration.ofMillis(2), SimulatedLockService.this::updateSessions);
+    }
+
+    private boolean isReachable() {
+      return isAvailable && !unreachableHosts.contains(process.getHost());
+    }
+
+    private boolean isConnected() {
+      return isReachable() && !isExpired;
+    }
+
+    private void updateLiveness() {
+      long now = simulation.getNowNanos();
+      if (isReachable() && process.isAlive() && !process.isPaused() && now >= reconnectTimeNanos) {
+        lastContactNanos = now;
+        isExpired = false;
+        heldLocks.addAll(requestedLocks);
+        if (candidateEndpoint != null && !electionQueue.contains(this)) {
+          electionQueue.add(this);
+        }
+      } else if (!isAvailable) {
+        lastContactNanos = now;
+      } else if (!isExpired && now - lastContactNanos > sessionTimeoutNanos) {
+        expire();
+      }
+    }
+
+    private void expire() {
+      simulation.writeTrace(() -> "lock session of " + process + " expired");
+      isExpired = true;
+      heldLocks.clear();
+      electionQueue.remove(this);
+      reconnectTimeNanos =
+          simulation.getNowNanos() + simulation.drawLogUniform(10_000_000, 1_000_000_000);
+    }
+
+    /** Delivers in order, whatever the delays are. */
+    private void deliver(Runnable notification) {
+      long now = simulation.getNowNanos();
+      Duration delay = notificationDelaysByHost.getOrDefault(process.getHost(), Duration.ZERO);
+      long latency = delay.toNanos() + simulation.drawLogUniform(200_000, 5_000_000);
+      lastDeliveryNanos = Math.max(lastDeliveryNanos, now + latency);
+      process.schedule(Duration.ofNanos(lastDeliveryNanos - now), notification);
+    }
+  }
+
+  /** Reports each change of a value. A null value is unknown, and is not reported. */
+  private static final class Watch<T> {
+    private final Session session;
+    private final Supplier<@Nullable T> source;
+    private final Consumer<T> listener;
+    private @Nullable T lastValue;
+    private boolean isCancelled;
+
+    Watch(
+        Session session,
+        @Nullable T initialValue,
+        Supplier<@Nullable T> source,
+        Consumer<T> listener) {
+      this.session = session;
+      this.lastValue = initialValue;
+      this.source = source;
+      this.listener = listener;
+    }
+
+    void notifyChange() {
+      T value = source.get();
+      if (value != null && !value.equals(lastValue)) {
+        lastValue = value;
+        session.deliver(
+            () -> {
+              if (!isCancelled) {
+                listener.accept(value);
+              }
+            });
+      }
+    }
+  }
+}

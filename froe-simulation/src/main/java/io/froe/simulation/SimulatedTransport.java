@@ -1,0 +1,90 @@
+package io.froe.simulation;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.froe.transport.Transport;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.Deadline;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerServiceDefinition;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The transport of one process on a {@link SimulatedNetwork}. */
+final class SimulatedTransport implements Transport {
+  final SimulatedProcess process;
+  private final SimulatedNetwork network;
+  private final Map<String, Channel> channelsByEndpoint = new HashMap<>();
+  private final Deadline.Ticker ticker;
+
+  SimulatedTransport(SimulatedNetwork network, SimulatedProcess process) {
+    this.network = network;
+    this.process = process;
+    ticker =
+        new Deadline.Ticker() {
+          @Override
+          public long nanoTime() {
+            return process.getMonotonicNanos();
+          }
+        };
+  }
+
+  @Override
+  public Channel getChannel(String endpoint) {
+    return channelsByEndpoint.computeIfAbsent(endpoint, SimulatedChannel::new);
+  }
+
+  @Override
+  public void listen(String endpoint, List<ServerServiceDefinition> services) throws IOException {
+    if (network.findLiveListener(endpoint) != null) {
+      throw new IOException("cannot listen at " + endpoint + ": Address already in use");
+    }
+    Map<String, ServerMethodDefinition<?, ?>> methods = new HashMap<>();
+    for (ServerServiceDefinition service : services) {
+      for (ServerMethodDefinition<?, ?> method : service.getMethods()) {
+        methods.put(method.getMethodDescriptor().getFullMethodName(), method);
+      }
+    }
+    network.listenersByEndpoint.put(endpoint, new SimulatedNetwork.Listener(this, methods));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> checkConnectionRefused(String endpoint, Duration timeout) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    boolean isReachable = network.isRoundTripOpen(process.getHost(), network.getHost(endpoint));
+    process.schedule(
+        isReachable ? Duration.ofNanos(2 * network.drawLatencyNanos()) : timeout,
+        () -> result.complete(isReachable && network.findLiveListener(endpoint) == null));
+    return result;
+  }
+
+  @Override
+  public Deadline createDeadline(Duration timeout) {
+    return Deadline.after(timeout.toNanos(), NANOSECONDS, ticker);
+  }
+
+  private final class SimulatedChannel extends Channel {
+    private final String endpoint;
+
+    SimulatedChannel(String endpoint) {
+      this.endpoint = endpoint;
+    }
+
+    @Override
+    public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
+      return new SimulatedCall<>(network, process, endpoint, method, options);
+    }
+
+    @Override
+    public String authority() {
+      return endpoint;
+    }
+  }
+}

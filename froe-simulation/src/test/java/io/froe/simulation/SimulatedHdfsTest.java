@@ -1,0 +1,110 @@
+package io.froe.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.ReadableFile;
+import io.froe.runtime.filestore.WritableFile;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class SimulatedHdfsTest {
+  private static final String PATH = "/log";
+  private static final int BATCH_BYTES = 1024;
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedHdfs hdfs = new SimulatedHdfs(simulation);
+  private final FileStore store = hdfs.connect(simulation.createProcess("client"));
+
+  @AfterEach
+  void closeSimulation() {
+    simulation.close();
+  }
+
+  @Test
+  void writerSyncsUntilLeaseRecoveryReachesItsPipeline() throws IOException {
+    hdfs.setLeaseRecoveryDelay(Duration.ofSeconds(1));
+    WritableFile file = createSyncedFile();
+    assertThat(store.recoverLease(PATH)).isFalse();
+    appendBatch(file);
+    assertThat(store.listDirectory("/").get(0).length()).isEqualTo(BATCH_BYTES);
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(store.isFileClosed(PATH)).isTrue();
+    assertThatIOException().isThrownBy(() -> appendBatch(file));
+    assertThat(store.openFile(PATH).getLength()).isEqualTo(2 * BATCH_BYTES);
+  }
+
+  @Test
+  void frequentRecoveryRequestsPreemptEachOther() throws IOException {
+    hdfs.setLeaseRecoveryDelay(Duration.ofSeconds(1));
+    createSyncedFile();
+    for (int attempt = 0; attempt < 20; attempt++) {
+      assertThat(store.recoverLease(PATH)).isFalse();
+      simulation.runFor(Duration.ofMillis(500));
+    }
+  }
+
+  @Test
+  void syncedBytesSurvivePowerLossAndTwoDestroyedDisks() throws IOException {
+    createSyncedFile();
+    List<StorageNode> pipeline = hdfs.getReplicaNodes(PATH);
+    pipeline.get(0).destroyDisk();
+    pipeline.get(1).destroyDisk();
+    pipeline.get(2).cutPower();
+    pipeline.get(2).restart();
+    store.recoverLease(PATH);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(store.openFile(PATH).getLength()).isEqualTo(BATCH_BYTES);
+    assertThat(hdfs.countIntactReplicas(PATH, Set.of())).isEqualTo(3);
+  }
+
+  @Test
+  void syncFailsWithTwoDataNodes() {
+    hdfs.getNodes().subList(0, 4).forEach(StorageNode::kill);
+    assertThatIOException().isThrownBy(this::createSyncedFile).withMessageContaining("Length=2");
+  }
+
+  @Test
+  void pausedDataNodeStallsASyncUntilItsTimeout() throws IOException {
+    WritableFile file = createSyncedFile();
+    hdfs.getReplicaNodes(PATH).get(1).pause();
+    assertThatIOException().isThrownBy(() -> appendBatch(file));
+    assertThat(Duration.ofNanos(simulation.getNowNanos())).isGreaterThan(Duration.ofSeconds(7));
+  }
+
+  @Test
+  void failedCallMayTakeEffectLater() throws IOException {
+    hdfs.injectFault(FileOperation.CREATE_DIRECTORIES, "late", FileFault.FAIL_THEN_APPLY);
+    assertThatIOException().isThrownBy(() -> store.createDirectories("/late"));
+    assertThat(hdfs.connectDirectly().exists("/late")).isFalse();
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(store.exists("/late")).isTrue();
+  }
+
+  @Test
+  void silentCorruptionAffectsOneReplica() throws IOException {
+    createSyncedFile().close();
+    hdfs.corruptReplica(PATH, 0, 0, true);
+    ReadableFile file = store.openFile(PATH);
+    byte[] buffer = new byte[2];
+    file.readFullyFromReplica(0, 0, buffer, 0, 1);
+    file.readFullyFromReplica(1, 0, buffer, 1, 1);
+    assertThat(buffer).containsExactly(0x10, 0);
+  }
+
+  private WritableFile createSyncedFile() throws IOException {
+    WritableFile file = store.createLogFile(PATH, 1 << 20, Set.of());
+    appendBatch(file);
+    return file;
+  }
+
+  private static void appendBatch(WritableFile file) throws IOException {
+    file.write(new byte[BATCH_BYTES], 0, BATCH_BYTES);
+    file.sync();
+  }
+}
