@@ -37,17 +37,28 @@ public interface FileStore {
   /** Asks the active NameNode whether {@code path} exists. */
   boolean exists(String path) throws IOException;
 
+  /**
+   * Returns what {@link #exists} does, but never the stale answer of a NameNode that has been
+   * replaced without noticing. May cost a write to the NameNode's log.
+   */
+  default boolean confirmExists(String path) throws IOException {
+    return exists(path);
+  }
+
   /** Renames atomically. Fails if the source is missing or the destination exists. */
   void rename(String source, String destination) throws IOException;
 
   /** Deletes a file or a directory tree. A missing path is not an error. */
   void delete(String path) throws IOException;
 
-  /** Starts, or restarts, lease recovery. Returns whether the file is already closed. */
+  /**
+   * Starts, or restarts, lease recovery. Returns whether the file is already closed. Throws instead
+   * while no reachable node holds the synced data, because recovery could then discard it.
+   */
   boolean recoverLease(String path) throws IOException;
 
   boolean isFileClosed(String path) throws IOException;
 
-  /** Returns the hosts that store the first block of the file. */
+  /** Returns the host of each replica of the file's first block; a host may repeat. */
   List<String> getReplicaHosts(String path) throws IOException;
 }

@@ -1,0 +1,131 @@
+package io.froe.storage.filestore;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.froe.runtime.Environment;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.DFSUtilClient;
+import org.apache.hadoop.hdfs.protocol.ClientDatanodeProtocol;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.ipc.RPC;
+import org.apache.hadoop.ipc.RemoteException;
+
+/**
+ * Asks DataNodes directly about themselves and their replicas, and remembers which ones did not
+ * answer. The NameNode needs seconds to notice the same.
+ *
+ * <p>Suspicion only orders choices, and never affects safety. Thread-safe.
+ */
+final class DataNodeProber {
+  private static final long RECHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  private final DFSClient client;
+  private final Configuration configuration;
+  private final Executor executor;
+  private final Map<String, Long> recheckNanosBySuspect = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<Boolean>> pingsByAddress = new ConcurrentHashMap<>();
+
+  DataNodeProber(DFSClient client, Configuration configuration, Executor executor) {
+    this.client = client;
+    this.configuration = configuration;
+    this.executor = executor;
+  }
+
+  void suspectNode(DatanodeInfo node) {
+    recheckNanosBySuspect.put(node.getXferAddr(), System.nanoTime() + RECHECK_INTERVAL_NANOS);
+  }
+
+  /** Returns whether to avoid {@code node}. A suspect is pinged in the background now and then. */
+  boolean isSuspect(DatanodeInfo node) {
+    Long recheckNanos =
+        recheckNanosBySuspect.isEmpty() ? null : recheckNanosBySuspect.get(node.getXferAddr());
+    if (recheckNanos != null && System.nanoTime() - recheckNanos > 0) {
+      suspectNode(node);
+      pingNode(node);
+    }
+    return recheckNanos != null;
+  }
+
+  /** Completes with whether {@code node} answered within the socket timeout. */
+  CompletableFuture<Boolean> pingNode(DatanodeInfo node) {
+    CompletableFuture<Boolean> ping = new CompletableFuture<>();
+    CompletableFuture<Boolean> outstanding = pingsByAddress.putIfAbsent(node.getXferAddr(), ping);
+    if (outstanding != null) {
+      return outstanding;
+    }
+    Environment.submitTask(executor, () -> sendPing(node))
+        .whenComplete(
+            (unused, failure) -> {
+              boolean hasAnswered = failure == null || failure instanceof RemoteException;
+              if (hasAnswered) {
+                recheckNanosBySuspect.remove(node.getXferAddr());
+              } else {
+                suspectNode(node);
+              }
+              pingsByAddress.remove(node.getXferAddr());
+              ping.complete(hasAnswered);
+            });
+    return ping;
+  }
+
+  /**
+   * Asks all replicas of an unfinished block at once, and returns the first visible length of at
+   * least {@code minLength}. A replica whose DataNode has restarted reports -1. Blocks.
+   */
+  OptionalLong findVisibleLength(LocatedBlock block, long minLength) {
+    CompletableFuture<OptionalLong> result = new CompletableFuture<>();
+    List<CompletableFuture<?>> replies = new ArrayList<>();
+    for (DatanodeInfo node : block.getLocations()) {
+      replies.add(
+          Environment.submitTask(executor, () -> requestVisibleLength(node, block))
+              .thenAccept(
+                  length -> {
+                    if (length >= minLength) {
+                      result.complete(OptionalLong.of(length));
+                    }
+                  }));
+    }
+    CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+        .whenComplete((unused, failure) -> result.complete(OptionalLong.empty()));
+    return result.join();
+  }
+
+  private Object sendPing(DatanodeInfo node) throws IOException {
+    ClientDatanodeProtocol proxy =
+        DFSUtilClient.createClientDatanodeProtocolProxy(
+            node,
+            configuration,
+            client.getConf().getSocketTimeout(),
+            client.getConf().isConnectToDnViaHostname());
+    try {
+      return proxy.getDatanodeInfo();
+    } finally {
+      RPC.stopProxy(proxy);
+    }
+  }
+
+  private long requestVisibleLength(DatanodeInfo node, LocatedBlock block) throws IOException {
+    ClientDatanodeProtocol proxy =
+        DFSUtilClient.createClientDatanodeProtocolProxy(
+            node,
+            configuration,
+            client.getConf().getSocketTimeout(),
+            client.getConf().isConnectToDnViaHostname(),
+            block);
+    try {
+      return proxy.getReplicaVisibleLength(block.getBlock());
+    } finally {
+      RPC.stopProxy(proxy);
+    }
+  }
+}

@@ -1,0 +1,296 @@
+package io.froe.storage.filestore;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.io.Closer;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileEntry;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.ReadableFile;
+import io.froe.runtime.filestore.WritableFile;
+import java.io.Closeable;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.FileAlreadyExistsException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.DFSOutputStream;
+import org.apache.hadoop.hdfs.protocol.AlreadyBeingCreatedException;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.DirectoryListing;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.security.UserGroupInformation;
+
+/**
+ * The file store on HDFS.
+ *
+ * <p>Every file has three replicas on DataNodes that answered just before, in three racks where
+ * possible, and fails at its first pipeline failure. NameNode calls are retried through restarts
+ * and failovers, and execute at most once. Thread-safe.
+ */
+public final class HdfsFileStore implements FileStore, Closeable {
+  private static final int BACKGROUND_THREAD_COUNT = 128;
+  private static final long BLOCK_SIZE_UNIT = 1 << 20;
+  private static final long MIN_DATA_BLOCK_SIZE = 64 << 20;
+
+  private final Closer closer = Closer.create();
+  private final String root;
+  private final String writerHost;
+  private final String writerRack;
+  private final long dataBlockSize;
+  private final boolean hasSeveralNameNodes;
+  private final DFSClient client;
+  private final DFSClient dataClient;
+  private final ThreadPoolExecutor backgroundExecutor;
+  private final DataNodeProber prober;
+  private final ReplicaPlacer placer;
+  private final HdfsReadableFile.Context readContext;
+
+  private HdfsFileStore(Settings settings) throws IOException {
+    root = settings.get(HdfsSettings.ROOT).replaceFirst("/+$", "");
+    checkArgument(
+        root.startsWith("/"),
+        "invalid setting %s=%s: expected an absolute path other than /",
+        HdfsSettings.ROOT.key(),
+        settings.get(HdfsSettings.ROOT));
+    dataBlockSize = settings.get(HdfsSettings.DATA_BLOCK_SIZE);
+    checkArgument(
+        dataBlockSize >= MIN_DATA_BLOCK_SIZE && dataBlockSize % BLOCK_SIZE_UNIT == 0,
+        "invalid setting %s=%s: expected whole megabytes, at least 64MB",
+        HdfsSettings.DATA_BLOCK_SIZE.key(),
+        dataBlockSize);
+    writerHost = settings.get(RuntimeSettings.NODE_HOST);
+    writerRack = settings.get(RuntimeSettings.NODE_RACK);
+    Duration responseTimeout = settings.get(HdfsSettings.DATANODE_RESPONSE_TIMEOUT);
+
+    Configuration configuration = HdfsDefaults.createClientConfiguration(settings);
+    UserGroupInformation.setConfiguration(configuration);
+    hasSeveralNameNodes = HdfsDefaults.hasSeveralNameNodes(configuration);
+    client = createClient(configuration, Map.of());
+    dataClient = createClient(configuration, Map.of("dfs.client-write-packet-size", "1048576"));
+    DFSClient shortTimeoutClient =
+        createClient(
+            configuration,
+            Map.of(
+                "dfs.client.socket-timeout",
+                Long.toString(responseTimeout.toMillis()),
+                // Pooled connections keep their timeout, so this client needs its own pool.
+                "dfs.client.context",
+                "froe-timeout-" + responseTimeout.toMillis()));
+    backgroundExecutor =
+        new ThreadPoolExecutor(
+            BACKGROUND_THREAD_COUNT,
+            BACKGROUND_THREAD_COUNT,
+            10,
+            SECONDS,
+            new LinkedBlockingQueue<>(),
+            new ThreadFactoryBuilder().setDaemon(true).setNameFormat("froe-hdfs-%d").build());
+    backgroundExecutor.allowCoreThreadTimeOut(true);
+    prober = new DataNodeProber(client, configuration, backgroundExecutor);
+    placer = new ReplicaPlacer(client, prober, responseTimeout);
+    readContext =
+        new HdfsReadableFile.Context(
+            client,
+            prober,
+            new BlockFetcher(shortTimeoutClient, configuration),
+            new BlockFetcher(client, configuration));
+  }
+
+  /** Creates the HDFS clients. The first call that needs the NameNode connects to it. */
+  public static HdfsFileStore connect(Settings settings) throws IOException {
+    return new HdfsFileStore(settings);
+  }
+
+  @Override
+  public void createDirectories(String path) throws IOException {
+    client.mkdirs(resolvePath(path), null, /* createParent= */ true);
+  }
+
+  @Override
+  public WritableFile createLogFile(String path, long maxLength, Set<String> avoidedNodes)
+      throws IOException {
+    long blockSize = (maxLength / BLOCK_SIZE_UNIT + 1) * BLOCK_SIZE_UNIT;
+    PlacementPreference preference =
+        new PlacementPreference(writerHost, writerRack, avoidedNodes, /* prefersLocal= */ false);
+    return createFile(client, resolvePath(path), preference, blockSize, maxLength);
+  }
+
+  @Override
+  public WritableFile createDataFile(String path) throws IOException {
+    PlacementPreference preference =
+        new PlacementPreference(writerHost, writerRack, Set.of(), /* prefersLocal= */ true);
+    return createFile(dataClient, resolvePath(path), preference, dataBlockSize, Long.MAX_VALUE);
+  }
+
+  @Override
+  public ReadableFile openFile(String path) throws IOException {
+    return new HdfsReadableFile(readContext, resolvePath(path));
+  }
+
+  @Override
+  public List<FileEntry> listDirectory(String path) throws IOException {
+    List<FileEntry> entries = new ArrayList<>();
+    byte[] lastName = HdfsFileStatus.EMPTY_NAME;
+    while (true) {
+      DirectoryListing page = client.listPaths(resolvePath(path), lastName);
+      if (page == null) {
+        throw new FileNotFoundException("directory=" + resolvePath(path) + " does not exist");
+      }
+      for (HdfsFileStatus status : page.getPartialListing()) {
+        entries.add(new FileEntry(status.getLocalName(), status.isDirectory(), status.getLen()));
+      }
+      if (!page.hasMore()) {
+        return entries;
+      }
+      lastName = page.getLastName();
+    }
+  }
+
+  @Override
+  public boolean exists(String path) throws IOException {
+    return client.exists(resolvePath(path));
+  }
+
+  @Override
+  public boolean confirmExists(String path) throws IOException {
+    if (!hasSeveralNameNodes) {
+      return exists(path);
+    }
+    try {
+      // A replaced NameNode still answers reads, but the JournalNodes reject its writes.
+      client.setTimes(resolvePath(path), System.currentTimeMillis(), /* atime= */ -1);
+      return true;
+    } catch (FileNotFoundException e) {
+      return false;
+    }
+  }
+
+  @Override
+  public void rename(String source, String destination) throws IOException {
+    try {
+      client.rename(resolvePath(source), resolvePath(destination), Options.Rename.NONE);
+    } catch (IOException e) {
+      throw translateAlreadyExists(e, resolvePath(destination));
+    }
+  }
+
+  @Override
+  public void delete(String path) throws IOException {
+    client.delete(resolvePath(path), /* recursive= */ true);
+  }
+
+  @Override
+  public boolean recoverLease(String path) throws IOException {
+    LocatedBlocks blocks = client.getLocatedBlocks(resolvePath(path), 0, 1);
+    if (!blocks.isUnderConstruction()) {
+      return true;
+    }
+    // Recovery deletes a block that its participants lack, even if another node did not answer.
+    LocatedBlock last = blocks.getLastLocatedBlock();
+    if (last != null
+        && !blocks.isLastBlockComplete()
+        && last.getBlockSize() > 0
+        && prober.findVisibleLength(last, Long.MIN_VALUE).isEmpty()) {
+      throw new IOException(
+          String.format(
+              "lease recovery of file=%s is postponed: none of nodes=%s answers with its replica",
+              resolvePath(path), Arrays.toString(last.getLocations())));
+    }
+    return client.getNamenode().recoverLease(resolvePath(path), client.getClientName());
+  }
+
+  @Override
+  public boolean isFileClosed(String path) throws IOException {
+    return client.isFileClosed(resolvePath(path));
+  }
+
+  @Override
+  public List<String> getReplicaHosts(String path) throws IOException {
+    LocatedBlocks blocks = client.getLocatedBlocks(resolvePath(path), 0, 1);
+    LocatedBlock first =
+        blocks.locatedBlockCount() > 0 ? blocks.get(0) : blocks.getLastLocatedBlock();
+    return first == null
+        ? List.of()
+        : Arrays.stream(first.getLocations()).map(DatanodeInfo::getHostName).toList();
+  }
+
+  /** Releases the clients. Files that are still open are closed first, which may block. */
+  @Override
+  public void close() throws IOException {
+    closer.close();
+  }
+
+  private DFSClient createClient(Configuration base, Map<String, String> overrides)
+      throws IOException {
+    Configuration configuration = new Configuration(base);
+    overrides.forEach(configuration::set);
+    return closer.register(new DFSClient(FileSystem.getDefaultUri(configuration), configuration));
+  }
+
+  private WritableFile createFile(
+      DFSClient writer, String path, PlacementPreference preference, long blockSize, long maxLength)
+      throws IOException {
+    InetSocketAddress[] favoredNodes =
+        placer.chooseNodes(preference, blockSize).stream()
+            .map(node -> InetSocketAddress.createUnresolved(node.getIpAddr(), node.getXferPort()))
+            .toArray(InetSocketAddress[]::new);
+    DFSOutputStream stream;
+    try {
+      stream =
+          writer.create(
+              path,
+              /* permission= */ null,
+              EnumSet.of(CreateFlag.CREATE, CreateFlag.SYNC_BLOCK, CreateFlag.SHOULD_REPLICATE),
+              /* createParent= */ false,
+              (short) REPLICA_COUNT,
+              blockSize,
+              /* progress= */ null,
+              /* buffersize= */ 0,
+              /* checksumOpt= */ null,
+              favoredNodes.length == 0 ? null : favoredNodes);
+    } catch (IOException e) {
+      throw translateAlreadyExists(e, path);
+    }
+    WritableFile file =
+        new HdfsWritableFile(path, stream, blockSize, maxLength, backgroundExecutor);
+    if (stream.getFileEncryptionInfo() != null) {
+      file.abort();
+      throw new IOException("file=" + path + " is in an encryption zone, which is not supported");
+    }
+    return file;
+  }
+
+  private String resolvePath(String path) {
+    checkArgument(path.startsWith("/"), "path=%s is not absolute", path);
+    return path.equals("/") ? root : root + path;
+  }
+
+  private static IOException translateAlreadyExists(IOException failure, String path) {
+    boolean isBeingCreated =
+        failure instanceof RemoteException remote
+            && remote.getClassName().equals(AlreadyBeingCreatedException.class.getName());
+    if (isBeingCreated || failure instanceof org.apache.hadoop.fs.FileAlreadyExistsException) {
+      return new FileAlreadyExistsException(path);
+    }
+    return failure;
+  }
+}

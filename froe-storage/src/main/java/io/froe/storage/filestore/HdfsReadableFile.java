@@ -1,0 +1,207 @@
+package io.froe.storage.filestore;
+
+import io.froe.runtime.filestore.ReadableFile;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.apache.hadoop.fs.ChecksumException;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Positional reads that choose their own replicas.
+ *
+ * <p>A read first tries the unsuspected replicas with a short socket timeout, on the calling
+ * thread. If none succeeds, it asks the NameNode for current locations, and tries all with the long
+ * timeout. Thread-safe, and holds no connection between reads.
+ */
+final class HdfsReadableFile implements ReadableFile {
+  private static final Logger logger = LoggerFactory.getLogger(HdfsReadableFile.class);
+
+  /** What all files of one store share. */
+  record Context(
+      DFSClient client,
+      DataNodeProber prober,
+      BlockFetcher shortTimeoutFetcher,
+      BlockFetcher longTimeoutFetcher) {}
+
+  private interface BlockRead {
+    void readBlock(long position, ByteBuffer output) throws IOException;
+  }
+
+  private final Context context;
+  private final String path;
+  private final long length;
+  private volatile LocatedBlocks locations;
+
+  HdfsReadableFile(Context context, String path) throws IOException {
+    this.context = context;
+    this.path = path;
+    locations = context.client().getLocatedBlocks(path, 0, Long.MAX_VALUE);
+    LocatedBlock last = locations.getLastLocatedBlock();
+    length =
+        last == null || locations.isLastBlockComplete()
+            ? locations.getFileLength()
+            : last.getStartOffset() + findVisibleLength(last);
+  }
+
+  @Override
+  public long getLength() {
+    return length;
+  }
+
+  @Override
+  public void readFully(long position, byte[] buffer, int offset, int count) throws IOException {
+    readBlocks(position, buffer, offset, count, this::readFromAnyReplica);
+  }
+
+  @Override
+  public void readFullyFromReplica(
+      int replicaIndex, long position, byte[] buffer, int offset, int count) throws IOException {
+    readBlocks(
+        position,
+        buffer,
+        offset,
+        count,
+        (start, output) -> {
+          LocatedBlock block = findBlock(start);
+          DatanodeInfo[] nodes = block.getLocations().clone();
+          if (replicaIndex >= nodes.length) {
+            throw new IOException("file=" + path + " has only replicaCount=" + nodes.length);
+          }
+          Arrays.sort(nodes, Comparator.comparing(DatanodeInfo::getDatanodeUuid));
+          fetchBytes(context.longTimeoutFetcher(), block, nodes[replicaIndex], start, output);
+        });
+  }
+
+  @Override
+  public void close() {}
+
+  /** Each running replica shows at least the bytes of every sync that has returned. */
+  private long findVisibleLength(LocatedBlock block) throws IOException {
+    // The first sync in a block gives the NameNode a length, and returns only after that.
+    if (block.getBlockSize() == 0) {
+      return 0;
+    }
+    return context
+        .prober()
+        .findVisibleLength(block, /* minLength= */ 0)
+        .orElseThrow(
+            () -> new IOException("file=" + path + " is open, and no replica reports a length"));
+  }
+
+  private void readBlocks(long position, byte[] buffer, int offset, int count, BlockRead read)
+      throws IOException {
+    Objects.checkFromIndexSize(offset, count, buffer.length);
+    if (position < 0 || count > length - position) {
+      throw new EOFException(
+          String.format(
+              "file=%s has length=%d, so count=%d bytes at position=%d cannot be read",
+              path, length, count, position));
+    }
+    for (int doneCount = 0; doneCount < count; ) {
+      long start = position + doneCount;
+      int partLength = (int) Math.min(count - doneCount, getBlockEnd(findBlock(start)) - start);
+      read.readBlock(start, ByteBuffer.wrap(buffer, offset + doneCount, partLength).slice());
+      doneCount += partLength;
+    }
+  }
+
+  private void readFromAnyReplica(long position, ByteBuffer output) throws IOException {
+    List<IOException> failures = new ArrayList<>();
+    List<DatanodeInfo> corruptNodes = new ArrayList<>();
+    for (boolean isLastRound : new boolean[] {false, true}) {
+      if (isLastRound) {
+        locations = context.client().getLocatedBlocks(path, 0, Long.MAX_VALUE);
+      }
+      BlockFetcher fetcher =
+          isLastRound ? context.longTimeoutFetcher() : context.shortTimeoutFetcher();
+      LocatedBlock block = findBlock(position);
+      for (DatanodeInfo node : orderReplicas(block, /* includesSuspects= */ isLastRound)) {
+        try {
+          fetchBytes(fetcher, block, node, position, output.clear());
+          reportCorruptReplicas(block, corruptNodes);
+          return;
+        } catch (ChecksumException e) {
+          corruptNodes.add(node);
+          failures.add(e);
+        } catch (IOException e) {
+          context.prober().suspectNode(node);
+          failures.add(e);
+        }
+      }
+    }
+    IOException failure =
+        new IOException(
+            "no replica of file="
+                + path
+                + " is readable at position="
+                + position
+                + ": "
+                + failures);
+    failures.forEach(failure::addSuppressed);
+    throw failure;
+  }
+
+  private List<DatanodeInfo> orderReplicas(LocatedBlock block, boolean includesSuspects) {
+    List<DatanodeInfo> nodes = new ArrayList<>();
+    List<DatanodeInfo> suspects = new ArrayList<>();
+    for (DatanodeInfo node : block.getLocations()) {
+      (context.prober().isSuspect(node) ? suspects : nodes).add(node);
+    }
+    if (includesSuspects) {
+      nodes.addAll(suspects);
+    }
+    return nodes;
+  }
+
+  private void fetchBytes(
+      BlockFetcher fetcher, LocatedBlock block, DatanodeInfo node, long position, ByteBuffer output)
+      throws IOException {
+    fetcher.fetchBytes(path, block, !locations.isUnderConstruction(), node, position, output);
+  }
+
+  /** Has HDFS replace replicas that failed a checksum where another replica passed it. */
+  private void reportCorruptReplicas(LocatedBlock block, List<DatanodeInfo> nodes) {
+    if (nodes.isEmpty()) {
+      return;
+    }
+    logger.warn("file={} has corrupt replicas on nodes={}", path, nodes);
+    try {
+      LocatedBlock report = new LocatedBlock(block.getBlock(), nodes.toArray(DatanodeInfo[]::new));
+      context.client().reportBadBlocks(new LocatedBlock[] {report});
+    } catch (IOException e) {
+      logger.warn("Cannot report the corrupt replicas of file={}", path, e);
+    }
+  }
+
+  private LocatedBlock findBlock(long position) throws IOException {
+    LocatedBlocks blocks = locations;
+    LocatedBlock last = blocks.getLastLocatedBlock();
+    if (last != null && position >= last.getStartOffset()) {
+      return last;
+    }
+    int index = blocks.findBlock(position);
+    if (index < 0) {
+      throw new IOException("file=" + path + " no longer has a block at position=" + position);
+    }
+    return blocks.get(index);
+  }
+
+  /** The NameNode's size of the last block is out of date while the file is open. */
+  private long getBlockEnd(LocatedBlock block) {
+    LocatedBlock last = locations.getLastLocatedBlock();
+    return last == null || block.getStartOffset() >= last.getStartOffset()
+        ? length
+        : block.getStartOffset() + block.getBlockSize();
+  }
+}

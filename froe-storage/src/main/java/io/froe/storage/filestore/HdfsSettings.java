@@ -1,0 +1,39 @@
+package io.froe.storage.filestore;
+
+import io.froe.runtime.Setting;
+import java.time.Duration;
+
+/** Settings of the connection to HDFS. */
+public final class HdfsSettings {
+  /** A setting {@code hdfs.KEY} sets Hadoop's property {@code KEY}. */
+  public static final String PASS_THROUGH_PREFIX = "hdfs.";
+
+  public static final Setting<String> NAMENODES =
+      Setting.defineString(
+          "store.namenodes",
+          "127.0.0.1:8020",
+          "RPC address of the NameNode as host:port, or a comma-separated list for an HA group.");
+  public static final Setting<String> HADOOP_CONF_DIRECTORY =
+      Setting.defineString(
+          "store.hadoop-conf-directory",
+          "",
+          "Directory with the core-site.xml and hdfs-site.xml of an existing HDFS. Its fs.defaultFS"
+              + " is used unless store.namenodes is set.");
+  public static final Setting<String> ROOT =
+      Setting.defineString(
+          "store.root", "/froe", "HDFS directory that holds this cluster's files.");
+  public static final Setting<Duration> NAMENODE_RETRY_TIMEOUT =
+      Setting.defineDuration(
+          "store.namenode-retry-timeout",
+          "30s",
+          "Approximate time for which one call is retried while NameNodes refuse connections.");
+  public static final Setting<Duration> DATANODE_RESPONSE_TIMEOUT =
+      Setting.defineDuration(
+          "store.datanode-response-timeout",
+          "150ms",
+          "Silence of a DataNode after which reads and new files use other DataNodes.");
+  public static final Setting<Long> DATA_BLOCK_SIZE =
+      Setting.defineSize("store.data-block-size", "256MB", "HDFS block size of data files.");
+
+  private HdfsSettings() {}
+}

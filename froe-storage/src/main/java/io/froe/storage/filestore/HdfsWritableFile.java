@@ -1,0 +1,134 @@
+package io.froe.storage.filestore;
+
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.WritableFile;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.apache.hadoop.hdfs.DFSOutputStream;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An HDFS stream whose syncs prove three replicas. HDFS itself accepts a pipeline of one node, and
+ * returns normally from some syncs on a closed stream, so the pipeline is checked after each.
+ *
+ * <p>One task uses it at a time; {@link #getPipelineNodes} is thread-safe.
+ */
+final class HdfsWritableFile implements WritableFile {
+  private static final Logger logger = LoggerFactory.getLogger(HdfsWritableFile.class);
+
+  /** Far below a block, so that the pipeline of every block is seen between two slices. */
+  private static final int MAX_SLICE_LENGTH = 1 << 20;
+
+  private final String path;
+  private final DFSOutputStream stream;
+  private final long blockSize;
+  private final long maxLength;
+  private final Executor backgroundExecutor;
+  private long length;
+  private long syncedLength;
+  private @Nullable IOException failure;
+  private volatile DatanodeInfo[] pipeline = new DatanodeInfo[0];
+
+  HdfsWritableFile(
+      String path,
+      DFSOutputStream stream,
+      long blockSize,
+      long maxLength,
+      Executor backgroundExecutor) {
+    this.path = path;
+    this.stream = stream;
+    this.blockSize = blockSize;
+    this.maxLength = maxLength;
+    this.backgroundExecutor = backgroundExecutor;
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int count) throws IOException {
+    checkUsable();
+    try {
+      if (count > maxLength - length) {
+        throw new IOException("file=" + path + " would exceed maxLength=" + maxLength);
+      }
+      for (int written = 0; written < count; written += MAX_SLICE_LENGTH) {
+        stream.write(bytes, offset + written, Math.min(MAX_SLICE_LENGTH, count - written));
+        checkPipeline(/* isRequired= */ false);
+      }
+      length += count;
+    } catch (IOException e) {
+      failure = e;
+      throw e;
+    }
+  }
+
+  @Override
+  public void sync() throws IOException {
+    checkUsable();
+    try {
+      stream.hsync();
+      // A block that has just been filled is synced by its end, and has no pipeline any more.
+      checkPipeline(/* isRequired= */ length % blockSize != 0);
+      syncedLength = length;
+    } catch (IOException e) {
+      failure = e;
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      checkUsable();
+      if (syncedLength < length) {
+        sync();
+      }
+      stream.close();
+    } catch (IOException e) {
+      abort();
+      throw e;
+    }
+  }
+
+  @Override
+  public void abort() {
+    failure = new IOException("file=" + path + " was aborted");
+    backgroundExecutor.execute(
+        () -> {
+          try {
+            stream.close();
+          } catch (IOException e) {
+            logger.debug("Released the failed stream of file={}", path, e);
+          }
+        });
+  }
+
+  @Override
+  public Set<String> getPipelineNodes() {
+    return Arrays.stream(pipeline).map(DatanodeInfo::getXferAddr).collect(toImmutableSet());
+  }
+
+  private void checkUsable() throws IOException {
+    if (failure != null) {
+      throw new IOException("file=" + path + " has failed: " + failure.getMessage(), failure);
+    }
+  }
+
+  private void checkPipeline(boolean isRequired) throws IOException {
+    DatanodeInfo[] nodes = stream.getPipeline();
+    if (nodes != null) {
+      pipeline = nodes;
+    }
+    if (nodes == null ? isRequired : nodes.length < FileStore.REPLICA_COUNT) {
+      throw new IOException(
+          String.format(
+              "file=%s has pipelineLength=%d, expected %d, so its data is not durable",
+              path, nodes == null ? 0 : nodes.length, FileStore.REPLICA_COUNT));
+    }
+  }
+}

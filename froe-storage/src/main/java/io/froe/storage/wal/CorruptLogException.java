@@ -1,0 +1,16 @@
+package io.froe.storage.wal;
+
+import java.io.IOException;
+
+/** Reports log content that is missing or invalid on every replica that could be read. */
+public final class CorruptLogException extends IOException {
+  private static final long serialVersionUID = 1;
+
+  CorruptLogException(String message) {
+    super(message);
+  }
+
+  CorruptLogException(String path, long offset, String problem) {
+    this("logFile=" + path + " is corrupt at offset=" + offset + ": " + problem);
+  }
+}

@@ -1,0 +1,152 @@
+package io.froe.storage.wal;
+
+import io.froe.protocol.LogExtent;
+import io.froe.runtime.Environment;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.ReadableFile;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The reads and copies that a sealer makes of one log file. Thread-safe; every method blocks. */
+final class FencedFile {
+  /**
+   * The first two batches of a file.
+   *
+   * @param header null if the writer died before it had written the header
+   * @param link null if the file never became current, and so acknowledged nothing
+   */
+  record Preamble(@Nullable FileHeader header, @Nullable FileLink link) {}
+
+  /**
+   * The end of the last file.
+   *
+   * @param acknowledged the longest prefix that the file itself records as synced
+   * @param completeLength the end of the last complete batch
+   */
+  record Tail(FilePrefix acknowledged, long completeLength) {}
+
+  private final Environment environment;
+  private final FileStore fileStore;
+  private final String path;
+  private final long number;
+
+  FencedFile(Environment environment, FileStore fileStore, String directory, long number) {
+    this.environment = environment;
+    this.fileStore = fileStore;
+    this.path = LogFileNames.getPath(directory, number);
+    this.number = number;
+  }
+
+  String getPath() {
+    return path;
+  }
+
+  Preamble readPreamble() throws IOException {
+    try (ReadableFile file = fileStore.openFile(path)) {
+      BatchReader reader = new BatchReader(file, path, file.getLength());
+      reader.setReadAheadEnd(2 * Chunks.LENGTH);
+      if (reader.getLength() == 0) {
+        return new Preamble(null, null);
+      }
+      FileHeader header =
+          FileHeader.decodePayload(
+              reader.readControlPayload(0, BatchHeader.Type.FILE_HEADER, FileHeader.LENGTH));
+      if (header.fileNumber() != number) {
+        throw new CorruptLogException(path, 0, "the header has fileNumber=" + header.fileNumber());
+      }
+      if (reader.getLength() == Chunks.LENGTH) {
+        return new Preamble(header, null);
+      }
+      FileLink link =
+          FileLink.decodePayload(
+              reader.readControlPayload(Chunks.LENGTH, BatchHeader.Type.LINK, FileLink.LENGTH));
+      if (link.fileNumber() >= number) {
+        throw new CorruptLogException(path, Chunks.LENGTH, "no earlier file is named in " + link);
+      }
+      return new Preamble(header, link);
+    }
+  }
+
+  /** Finds the end of a file that has a link. Only an incomplete last batch is left out. */
+  Tail findTail() throws IOException {
+    try (ReadableFile file = fileStore.openFile(path)) {
+      // Rejects a file that has become shorter than the preamble that was read from it.
+      BatchReader reader =
+          new BatchReader(file, path, Math.max(file.getLength(), 2 * Chunks.LENGTH));
+      long lastStart = reader.findBatchStart(reader.getLength() - Chunks.LENGTH);
+      BatchHeader last = reader.readHeader(lastStart);
+      long lastEnd = lastStart + last.getStoredLength();
+      if (lastEnd > reader.getLength()) {
+        environment.reachProbe("wal.seal-torn-tail");
+        return new Tail(last.acknowledged(), lastStart);
+      }
+      return new Tail(last.acknowledged(), lastEnd);
+    }
+  }
+
+  /** Returns whether the file store knows of fewer than three replicas. */
+  boolean isUnderReplicated() throws IOException {
+    return fileStore.getReplicaHosts(path).size() < FileStore.REPLICA_COUNT;
+  }
+
+  /** Returns the extent of {@code prefix}, or empty if it holds no record. */
+  Optional<LogExtent> createExtent(FilePrefix prefix) throws IOException {
+    return createExtent(path, prefix);
+  }
+
+  /**
+   * Copies the records in {@code [start, end)} to a new file that is synced on three replicas.
+   *
+   * @return the extent of the new file, or empty if there is no record to copy
+   */
+  Optional<LogExtent> copyRecords(long start, long end) throws IOException {
+    LogFile copy = null;
+    try (ReadableFile file = fileStore.openFile(path)) {
+      BatchReader reader = new BatchReader(file, path, end);
+      reader.setReadAheadEnd(end);
+      for (long offset = start; offset < end; ) {
+        BatchHeader header = reader.readHeader(offset);
+        if (header.getRecordBytes() > 0) {
+          byte[] payload = reader.readPayload(offset, header);
+          if (copy == null) {
+            copy = createCopy(end - offset);
+          }
+          copy.copyBatch(header, payload);
+        }
+        offset += header.getStoredLength();
+      }
+      if (copy == null) {
+        return Optional.empty();
+      }
+      copy.getOutput().close();
+    } catch (IOException e) {
+      if (copy != null) {
+        copy.getOutput().abort();
+      }
+      throw e;
+    }
+    return createExtent(copy.getPath(), copy.getWrittenPrefix());
+  }
+
+  private LogFile createCopy(long maxLength) throws IOException {
+    environment.reachProbe("wal.seal-copy");
+    String copyPath = LogFileNames.getCopyPath(path, environment.nextRandomLong());
+    return new LogFile(copyPath, number, fileStore.createLogFile(copyPath, maxLength, Set.of()));
+  }
+
+  private Optional<LogExtent> createExtent(String extentPath, FilePrefix prefix)
+      throws IOException {
+    if (prefix.recordBytes() == 0) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        LogExtent.newBuilder()
+            .setPath(extentPath)
+            .setLength(prefix.length())
+            .setUncompressedLength(prefix.recordBytes())
+            .addAllReplicaHosts(fileStore.getReplicaHosts(extentPath))
+            .build());
+  }
+}

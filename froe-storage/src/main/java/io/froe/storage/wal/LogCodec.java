@@ -1,0 +1,62 @@
+package io.froe.storage.wal;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import java.util.Arrays;
+import net.jpountz.lz4.LZ4Exception;
+import net.jpountz.lz4.LZ4Factory;
+import org.jspecify.annotations.Nullable;
+
+/** The compression of a batch's payload. */
+public enum LogCodec {
+  NONE(0),
+  LZ4(1),
+  ZSTD(2);
+
+  private static final LZ4Factory LZ4_FACTORY = LZ4Factory.fastestInstance();
+  private static final int ZSTD_LEVEL = 1;
+
+  private final byte storedId;
+
+  LogCodec(int storedId) {
+    this.storedId = (byte) storedId;
+  }
+
+  byte getStoredId() {
+    return storedId;
+  }
+
+  static @Nullable LogCodec findByStoredId(byte storedId) {
+    return Arrays.stream(values())
+        .filter(codec -> codec.storedId == storedId)
+        .findFirst()
+        .orElse(null);
+  }
+
+  byte[] compressBytes(byte[] source) {
+    return switch (this) {
+      case NONE -> source;
+      case LZ4 -> LZ4_FACTORY.fastCompressor().compress(source);
+      case ZSTD -> Zstd.compress(source, ZSTD_LEVEL);
+    };
+  }
+
+  /** Returns the number of bytes written to {@code output}, or -1 for malformed input. */
+  long decompressBytes(byte[] source, int sourceLength, byte[] output, int maxOutputLength) {
+    try {
+      return switch (this) {
+        case NONE -> {
+          System.arraycopy(source, 0, output, 0, Math.min(sourceLength, maxOutputLength));
+          yield sourceLength;
+        }
+        case LZ4 ->
+            LZ4_FACTORY
+                .safeDecompressor()
+                .decompress(source, 0, sourceLength, output, 0, maxOutputLength);
+        case ZSTD -> Zstd.decompressByteArray(output, 0, maxOutputLength, source, 0, sourceLength);
+      };
+    } catch (LZ4Exception | ZstdException e) {
+      return -1;
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package io.froe.storage.wal;
+
+import com.google.common.collect.Comparators;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Creates a log's files, and closes those that the writer has left.
+ *
+ * <p>Invariants: file numbers have no gaps, because a number is left behind only once its file is
+ * known to exist; a returned file has a synced header. Thread-safe, but one creation runs at a
+ * time.
+ */
+final class LogFileSupplier {
+  private static final Logger logger = LoggerFactory.getLogger(LogFileSupplier.class);
+
+  /** Bounds the threads that are blocked in syncs of abandoned files. */
+  private static final int MAX_ABANDONED_SYNC_COUNT = 8;
+
+  private static final int CLOSE_THREAD_COUNT = 4;
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofMinutes(2);
+
+  private final Environment environment;
+  private final FileStore fileStore;
+  private final Settings settings;
+  private final String directory;
+  private final long maxFileLength;
+  private final Executor syncExecutor;
+  private final Executor closeExecutor;
+  private final AtomicInteger abandonedSyncCount = new AtomicInteger();
+
+  private long nextFileNumber = LogFileNames.FIRST_FILE_NUMBER;
+  private volatile boolean isStopped;
+
+  LogFileSupplier(
+      Environment environment, FileStore fileStore, Settings settings, String directory) {
+    this.environment = environment;
+    this.fileStore = fileStore;
+    this.settings = settings;
+    this.directory = directory;
+    // A file below the size limit has room for a link and for the longest batch.
+    maxFileLength =
+        Chunks.roundUpToChunk(settings.get(LogSettings.FILE_SIZE))
+            + 3 * Chunks.LENGTH
+            + Chunks.getStoredLength(BatchHeader.MAX_UNCOMPRESSED_LENGTH);
+    syncExecutor = environment.createExecutor("log-header", MAX_ABANDONED_SYNC_COUNT + 1);
+    closeExecutor = environment.createExecutor("log-close", CLOSE_THREAD_COUNT);
+  }
+
+  long getMaxFileLength() {
+    return maxFileLength;
+  }
+
+  boolean canAbandonSync() {
+    return abandonedSyncCount.get() < MAX_ABANDONED_SYNC_COUNT;
+  }
+
+  void stopRetries() {
+    isStopped = true;
+  }
+
+  /**
+   * Creates the next file, retrying through any outage. Blocks.
+   *
+   * @throws FileNotFoundException if the directory is gone, or after {@link #stopRetries}
+   */
+  LogFile createFile(Set<String> avoidedNodes) throws FileNotFoundException {
+    Duration retryDelay = MIN_RETRY_DELAY;
+    Duration syncTimeout = settings.get(LogSettings.SLOW_SYNC_TIMEOUT).multipliedBy(2);
+    while (!isStopped) {
+      String path = LogFileNames.getPath(directory, nextFileNumber);
+      try {
+        environment.reachProbe("wal.create-file");
+        LogFile file =
+            new LogFile(
+                path, nextFileNumber, fileStore.createLogFile(path, maxFileLength, avoidedNodes));
+        nextFileNumber++;
+        if (syncHeader(file, syncTimeout)) {
+          return file;
+        }
+        avoidedNodes = file.getOutput().getPipelineNodes();
+        syncTimeout = Comparators.min(syncTimeout.multipliedBy(2), CLOSE_TIMEOUT);
+      } catch (FileNotFoundException e) {
+        throw e;
+      } catch (FileAlreadyExistsException e) {
+        environment.reachProbe("wal.skip-file-of-unknown-create");
+        nextFileNumber++;
+      } catch (IOException e) {
+        logger.warn("Cannot create logFile={}; retrying: {}", path, e.toString());
+      }
+      environment.sleep(retryDelay);
+      retryDelay = Comparators.min(retryDelay.multipliedBy(2), MAX_RETRY_DELAY);
+    }
+    throw new FileNotFoundException("the writer of logDirectory=" + directory + " has stopped");
+  }
+
+  /** Closes {@code file}, on which nothing is outstanding, in the background. */
+  void retireFile(LogFile file, boolean isIntact) {
+    closeExecutor.execute(() -> closeFile(file, isIntact));
+  }
+
+  /** Closes {@code file} in the background, once its outstanding {@code sync} has ended. */
+  void retireFileAfterSync(LogFile file, CompletableFuture<?> sync) {
+    abandonedSyncCount.incrementAndGet();
+    sync.whenComplete(
+        (unused, failure) -> {
+          abandonedSyncCount.decrementAndGet();
+          retireFile(file, failure == null);
+        });
+  }
+
+  private boolean syncHeader(LogFile file, Duration timeout) {
+    FileHeader header =
+        new FileHeader(
+            file.getNumber(),
+            settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY),
+            settings.get(LogSettings.READ_LEASE));
+    CompletableFuture<@Nullable Void> sync =
+        Environment.submitTask(
+            syncExecutor,
+            () -> {
+              file.writeControlBatch(BatchHeader.Type.FILE_HEADER, header.encodePayload());
+              file.syncBatches();
+              return null;
+            });
+    try {
+      environment.await(CompletableFuture.anyOf(sync, environment.createDelay(timeout)));
+      if (sync.isDone() || !canAbandonSync()) {
+        environment.await(sync);
+        return true;
+      }
+      logger.warn("Abandoning logFile={}: its header sync exceeds {}", file.getPath(), timeout);
+    } catch (IOException e) {
+      logger.warn("Abandoning logFile={}: {}", file.getPath(), e.toString());
+    }
+    environment.reachProbe("wal.abandon-new-file");
+    retireFileAfterSync(file, sync);
+    return false;
+  }
+
+  private void closeFile(LogFile file, boolean isIntact) {
+    if (isIntact) {
+      try {
+        file.getOutput().close();
+        return;
+      } catch (IOException e) {
+        logger.warn("Cannot close logFile={}: {}", file.getPath(), e.toString());
+      }
+    }
+    file.getOutput().abort();
+    // HDFS replaces a lost replica only once the file is closed.
+    LeaseRecovery recovery = new LeaseRecovery(environment, fileStore, settings, file.getPath());
+    pollRecovery(file, recovery, environment.getMonotonicNanos());
+  }
+
+  private void pollRecovery(LogFile file, LeaseRecovery recovery, long startNanos) {
+    try {
+      if (isStopped || recovery.pollClosed()) {
+        return;
+      }
+    } catch (FileNotFoundException e) {
+      logger.debug("logFile={} was trimmed or sealed before it closed", file.getPath(), e);
+      return;
+    }
+    Duration elapsed = Duration.ofNanos(environment.getMonotonicNanos() - startNanos);
+    if (elapsed.compareTo(CLOSE_TIMEOUT) > 0) {
+      logger.warn("logFile={} is still open after {}; a sealer closes it", file.getPath(), elapsed);
+      return;
+    }
+    environment.schedule(
+        MAX_RETRY_DELAY,
+        () -> closeExecutor.execute(() -> pollRecovery(file, recovery, startNanos)));
+  }
+}

@@ -1,0 +1,116 @@
+package io.froe.storage.wal;
+
+import io.froe.protocol.LogExtent;
+import io.froe.protocol.SealedLog;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fences the writer of a log, and fixes the log's content.
+ *
+ * <p>When sealing returns, the writer acknowledges no later sync, its read lease ends within {@link
+ * LogSettings#READ_LEASE}, and every byte of the result has been synced on three replicas. Sealing
+ * can be repeated after any failure. Two results may differ in records that were never
+ * acknowledged, so the caller records one of them durably before it acts.
+ *
+ * <p>Thread-safe; every method blocks.
+ */
+public final class LogSealer {
+  private static final Logger logger = LoggerFactory.getLogger(LogSealer.class);
+  private static final int THREAD_COUNT = 16;
+  private static final Duration RENAME_RETRY_DELAY = Duration.ofMillis(100);
+
+  private final Environment environment;
+  private final FileStore fileStore;
+  private final Settings settings;
+  private final Executor executor;
+
+  public LogSealer(Environment environment, FileStore fileStore, Settings settings) {
+    this.environment = environment;
+    this.fileStore = fileStore;
+    this.settings = settings;
+    executor = environment.createExecutor("log-seal", THREAD_COUNT);
+  }
+
+  /** Seals the log of a writer that may be alive. */
+  public SealedLog seal(
+      String directory, String sealedDirectory, long firstFileNumber, Consumer<LogExtent> onExtent)
+      throws IOException {
+    return seal(directory, sealedDirectory, firstFileNumber, WriterState.POSSIBLY_ALIVE, onExtent);
+  }
+
+  /** Calls {@link #renameDirectory}, then {@link #sealRenamed}. */
+  public SealedLog seal(
+      String directory,
+      String sealedDirectory,
+      long firstFileNumber,
+      WriterState writerState,
+      Consumer<LogExtent> onExtent)
+      throws IOException {
+    renameDirectory(directory, sealedDirectory);
+    return sealRenamed(sealedDirectory, firstFileNumber, writerState, onExtent);
+  }
+
+  /**
+   * Renames a log's directory, so that its writer can create no file. It retries until the outcome
+   * is known. Among callers with different destinations, at most one succeeds.
+   *
+   * @throws FileNotFoundException if neither directory exists
+   */
+  public void renameDirectory(String directory, String sealedDirectory) throws IOException {
+    while (!tryRename(directory, sealedDirectory)) {
+      environment.sleep(RENAME_RETRY_DELAY);
+    }
+    environment.reachProbe("wal.seal-renamed");
+  }
+
+  /**
+   * Seals a log whose directory has been renamed to {@code sealedDirectory}.
+   *
+   * @param firstFileNumber lower files have been trimmed, and are left out
+   * @param onExtent receives each extent of the result as soon as it is known, before this method
+   *     returns; from several threads, and in any order
+   * @throws CorruptLogException if a file is missing, truncated or corrupt
+   */
+  public SealedLog sealRenamed(
+      String sealedDirectory,
+      long firstFileNumber,
+      WriterState writerState,
+      Consumer<LogExtent> onExtent)
+      throws IOException {
+    return new SealAttempt(environment, fileStore, settings, executor, sealedDirectory, onExtent)
+        .sealFiles(Math.max(firstFileNumber, LogFileNames.FIRST_FILE_NUMBER), writerState);
+  }
+
+  private boolean tryRename(String source, String destination) throws FileNotFoundException {
+    IOException failure;
+    try {
+      fileStore.rename(source, destination);
+      return true;
+    } catch (IOException e) {
+      failure = e;
+    }
+    try {
+      if (fileStore.exists(destination)) {
+        environment.reachProbe("wal.seal-found-renamed");
+        return true;
+      }
+    } catch (IOException e) {
+      logger.warn("Cannot check logDirectory={}; retrying: {}", destination, e.toString());
+      return false;
+    }
+    if (failure instanceof FileNotFoundException notFound) {
+      throw notFound;
+    }
+    logger.warn("Cannot rename logDirectory={}; retrying: {}", source, failure.toString());
+    return false;
+  }
+}

@@ -1,0 +1,54 @@
+package io.froe.storage.wal;
+
+import io.froe.runtime.Setting;
+import java.time.Duration;
+
+/** Settings of the log writer and the log sealer. */
+public final class LogSettings {
+  public static final Setting<Long> FILE_SIZE =
+      Setting.defineSize(
+          "log.file-size", "200MB", "Uncompressed size at which a log moves to its next file.");
+  public static final Setting<Long> BATCH_SIZE =
+      Setting.defineSize(
+          "log.batch-size", "128KB", "Uncompressed size of the records compressed together.");
+  public static final Setting<Long> MAX_SYNC_SIZE =
+      Setting.defineSize(
+          "log.max-sync-size", "4MB", "Uncompressed size of the batches written by one sync.");
+  public static final Setting<LogCodec> CODEC =
+      Setting.defineEnum("log.codec", LogCodec.LZ4, "Compression of log batches.");
+  public static final Setting<Duration> READ_LEASE =
+      Setting.defineDuration(
+          "log.read-lease",
+          "200ms",
+          "Time for which a log sync lets its server answer reads. Each recovery waits it out."
+              + " With 0, every read waits for a log sync and relies on no clock.");
+  public static final Setting<Duration> SLOW_SYNC_TIMEOUT =
+      Setting.defineDuration(
+          "log.slow-sync-timeout",
+          "300ms",
+          "Duration of a sync after which the log switches to its standby file. It doubles while"
+              + " switches repeat.");
+  public static final Setting<Duration> IDLE_SYNC_INTERVAL =
+      Setting.defineDuration(
+          "log.idle-sync-interval",
+          "5s",
+          "Interval at which an idle log syncs, so that it leaves a file that has lost a replica.");
+  public static final Setting<Duration> DIRECTORY_CHECK_INTERVAL =
+      Setting.defineDuration(
+          "log.directory-check-interval",
+          "200ms",
+          "Interval at which a writer asks the NameNode whether its log has been fenced.");
+  public static final Setting<Duration> DIRECTORY_CHECK_VALIDITY =
+      Setting.defineDuration(
+          "log.directory-check-validity",
+          "20s",
+          "Time for which a writer keeps acknowledging without an answer from the NameNode. It is"
+              + " also the wait before a log file that HDFS cannot close is sealed by a copy.");
+  public static final Setting<Duration> LEASE_RECOVERY_RETRY_DELAY =
+      Setting.defineDuration(
+          "log.lease-recovery-retry-delay",
+          "1s",
+          "First delay before the lease recovery of a log file is restarted. It doubles each time.");
+
+  private LogSettings() {}
+}

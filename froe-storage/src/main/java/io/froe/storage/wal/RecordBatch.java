@@ -1,0 +1,50 @@
+package io.froe.storage.wal;
+
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+
+/**
+ * Consecutive appended records. Immutable, so a sync on an abandoned file and its repetition on the
+ * next file can share it.
+ */
+final class RecordBatch {
+  /** The stored form of the records. */
+  record Payload(LogCodec codec, byte[] bytes) {}
+
+  private final int length;
+  private final long endPosition;
+  private final long firstAppendNanos;
+  private final Supplier<Payload> payload;
+
+  RecordBatch(byte[] records, long endPosition, long firstAppendNanos, LogCodec codec) {
+    this.length = records.length;
+    this.endPosition = endPosition;
+    this.firstAppendNanos = firstAppendNanos;
+    this.payload = Suppliers.memoize(() -> compressRecords(records, codec));
+  }
+
+  int getLength() {
+    return length;
+  }
+
+  long getEndPosition() {
+    return endPosition;
+  }
+
+  long getFirstAppendNanos() {
+    return firstAppendNanos;
+  }
+
+  /** Compresses the records on the first call. The result is never longer than the records. */
+  Payload getPayload() {
+    return payload.get();
+  }
+
+  private static Payload compressRecords(byte[] records, LogCodec codec) {
+    boolean fitsOneChunk = Chunks.getStoredLength(records.length) == Chunks.LENGTH;
+    byte[] compressed = fitsOneChunk ? records : codec.compressBytes(records);
+    return compressed.length < records.length
+        ? new Payload(codec, compressed)
+        : new Payload(LogCodec.NONE, records);
+  }
+}

@@ -1,0 +1,304 @@
+package io.froe.storage.wal;
+
+import com.google.common.collect.Comparators;
+import io.froe.protocol.LogExtent;
+import io.froe.protocol.SealedLog;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileEntry;
+import io.froe.runtime.filestore.FileStore;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt to fix the content of a renamed log directory.
+ *
+ * <p>It walks down from the highest file to the first one with a link, which is the last file that
+ * the writer used, and follows the links from there. A file is read only once it is fenced: closed,
+ * or still open after the writer's last directory check has expired. Files that no link names are
+ * never waited for.
+ *
+ * <p>Confined to the calling task, except for the reads of closed files, which run on {@code
+ * executor} and touch no mutable state.
+ */
+final class SealAttempt {
+  private static final Logger logger = LoggerFactory.getLogger(SealAttempt.class);
+  private static final int MAX_STEP_ATTEMPT_COUNT = 4;
+  private static final Duration STEP_RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration FALLBACK_RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** Allows for monotonic clocks whose rates differ by up to a tenth. */
+  private static final int CLOCK_MARGIN_DIVISOR = 10;
+
+  private interface Step<T> {
+    T runStep() throws IOException;
+  }
+
+  /** A closed file's preamble, with its predecessor's extent if that file was closed too. */
+  private record ClosedFile(FencedFile.Preamble preamble, Optional<LogExtent> predecessorExtent) {}
+
+  private final Environment environment;
+  private final FileStore fileStore;
+  private final Settings settings;
+  private final Executor executor;
+  private final String directory;
+  private final Consumer<LogExtent> onExtent;
+  private final long startNanos;
+
+  private final NavigableMap<Long, LeaseRecovery> recoveriesByFileNumber = new TreeMap<>();
+  private final NavigableMap<Long, CompletableFuture<ClosedFile>> closedFiles = new TreeMap<>();
+  private final Deque<LogExtent> extents = new ArrayDeque<>();
+  private Duration fallbackDelay;
+  private Duration writerReadLease = Duration.ZERO;
+
+  SealAttempt(
+      Environment environment,
+      FileStore fileStore,
+      Settings settings,
+      Executor executor,
+      String directory,
+      Consumer<LogExtent> onExtent) {
+    this.environment = environment;
+    this.fileStore = fileStore;
+    this.settings = settings;
+    this.executor = executor;
+    this.directory = directory;
+    this.onExtent = onExtent;
+    startNanos = environment.getMonotonicNanos();
+    fallbackDelay = addClockMargin(settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY));
+  }
+
+  SealedLog sealFiles(long firstFileNumber, WriterState writerState) throws IOException {
+    NavigableSet<Long> numbers = listFileNumbers(firstFileNumber);
+    NavigableSet<Long> closedNumbers = findClosedFiles(numbers, writerState);
+    for (long number : closedNumbers) {
+      closedFiles.put(
+          number, Environment.submitTask(executor, () -> readClosedFile(number, closedNumbers)));
+    }
+    try {
+      if (writerState == WriterState.POSSIBLY_ALIVE && !recoveriesByFileNumber.isEmpty()) {
+        environment.sleep(addClockMargin(settings.get(LogSettings.DIRECTORY_CHECK_INTERVAL)));
+      }
+      for (long number : numbers.descendingSet()) {
+        FileLink link = awaitPreamble(number).link();
+        if (link != null) {
+          addLastFile(number);
+          addLinkedFiles(number, link, firstFileNumber);
+          break;
+        }
+      }
+    } finally {
+      for (CompletableFuture<ClosedFile> closedFile : closedFiles.values()) {
+        environment.await(closedFile.handle((unused, failure) -> true));
+      }
+    }
+    Duration extraLease = writerReadLease.minus(settings.get(LogSettings.READ_LEASE));
+    if (extraLease.compareTo(Duration.ZERO) > 0) {
+      environment.sleep(addClockMargin(extraLease));
+    }
+    environment.reachProbe("wal.seal-finished");
+    return SealedLog.newBuilder().addAllExtents(extents).build();
+  }
+
+  private NavigableSet<Long> listFileNumbers(long firstFileNumber) throws IOException {
+    NavigableSet<Long> numbers = new TreeSet<>();
+    for (FileEntry entry : retryStep(() -> fileStore.listDirectory(directory))) {
+      LogFileNames.parseFileNumber(entry.name()).ifPresent(numbers::add);
+    }
+    numbers.headSet(firstFileNumber).clear();
+    boolean mayBeEmpty = firstFileNumber == LogFileNames.FIRST_FILE_NUMBER;
+    long expectedCount = Math.max(numbers.size(), mayBeEmpty ? 0 : 1);
+    for (long number = firstFileNumber; number < firstFileNumber + expectedCount; number++) {
+      if (!numbers.contains(number)) {
+        throw new CorruptLogException(
+            "logFile=" + getFile(number).getPath() + " is missing, so the log cannot be sealed");
+      }
+    }
+    environment.reachProbe("wal.seal-listed");
+    return numbers;
+  }
+
+  /** Registers a lease recovery for each open file, and returns the numbers of the others. */
+  private NavigableSet<Long> findClosedFiles(NavigableSet<Long> numbers, WriterState writerState)
+      throws IOException {
+    NavigableSet<Long> closedNumbers = new TreeSet<>();
+    for (long number : numbers.descendingSet()) {
+      String path = getFile(number).getPath();
+      if (retryStep(() -> fileStore.isFileClosed(path))) {
+        closedNumbers.add(number);
+        continue;
+      }
+      LeaseRecovery recovery = new LeaseRecovery(environment, fileStore, settings, path);
+      recoveriesByFileNumber.put(number, recovery);
+      if (writerState == WriterState.EXITED) {
+        recovery.pollClosed();
+      }
+    }
+    return closedNumbers;
+  }
+
+  /** Announces the predecessor's extent, so that its split can start during lease recovery. */
+  private ClosedFile readClosedFile(long number, NavigableSet<Long> closedNumbers)
+      throws IOException {
+    FencedFile.Preamble preamble = retryStep(getFile(number)::readPreamble);
+    FileLink link = preamble.link();
+    Optional<LogExtent> extent = Optional.empty();
+    if (link != null && closedNumbers.contains(link.fileNumber())) {
+      extent = retryStep(() -> getFile(link.fileNumber()).createExtent(link.acknowledged()));
+    }
+    extent.ifPresent(onExtent);
+    return new ClosedFile(preamble, extent);
+  }
+
+  /** Waits until the file is fenced, then reads its first batches. */
+  private FencedFile.Preamble awaitPreamble(long number) throws IOException {
+    CompletableFuture<ClosedFile> closedFile = closedFiles.get(number);
+    FencedFile.Preamble preamble =
+        closedFile == null ? awaitOpenFile(number) : environment.await(closedFile).preamble();
+    if (preamble.header() != null) {
+      writerReadLease = Comparators.max(writerReadLease, preamble.header().readLease());
+    }
+    return preamble;
+  }
+
+  private FencedFile.Preamble awaitOpenFile(long number) throws IOException {
+    Duration nextFallback = Duration.ZERO;
+    while (true) {
+      for (LeaseRecovery recovery : recoveriesByFileNumber.headMap(number, true).values()) {
+        recovery.pollClosed();
+      }
+      if (isClosed(number)) {
+        return retryStep(getFile(number)::readPreamble);
+      }
+      Duration elapsed = Duration.ofNanos(environment.getMonotonicNanos() - startNanos);
+      if (elapsed.compareTo(Comparators.max(fallbackDelay, nextFallback)) >= 0) {
+        FencedFile.Preamble preamble = tryReadOpenFile(number, elapsed);
+        if (preamble != null) {
+          return preamble;
+        }
+        nextFallback = elapsed.plus(FALLBACK_RETRY_DELAY);
+      }
+      environment.sleep(LeaseRecovery.getPollInterval(elapsed));
+    }
+  }
+
+  /** Returns null if the file is unreadable, or if its writer may still acknowledge a sync. */
+  private FencedFile.@Nullable Preamble tryReadOpenFile(long number, Duration elapsed)
+      throws IOException {
+    FencedFile file = getFile(number);
+    try {
+      FencedFile.Preamble preamble = file.readPreamble();
+      if (preamble.header() != null) {
+        Duration writerDelay = addClockMargin(preamble.header().directoryCheckValidity());
+        fallbackDelay = Comparators.max(fallbackDelay, writerDelay);
+      }
+      if (elapsed.compareTo(fallbackDelay) < 0) {
+        return null;
+      }
+      environment.reachProbe("wal.seal-timed-fallback");
+      logger.warn("Sealing logFile={}, still open after {}, by a copy", file.getPath(), elapsed);
+      return preamble;
+    } catch (FileNotFoundException | CorruptLogException e) {
+      throw e;
+    } catch (IOException e) {
+      logger.warn("logFile={} is neither closed nor readable: {}", file.getPath(), e.toString());
+      return null;
+    }
+  }
+
+  /** Replaces the bytes that may not be on three disks by a copy. */
+  private void addLastFile(long number) throws IOException {
+    FencedFile file = getFile(number);
+    boolean isCopiedWhole = needsWholeCopy(number);
+    FencedFile.Tail tail = retryStep(file::findTail);
+    FilePrefix kept = isCopiedWhole ? FilePrefix.EMPTY : tail.acknowledged();
+    announceExtent(retryStep(() -> file.createExtent(kept)), extents::addLast);
+    announceExtent(
+        retryStep(() -> file.copyRecords(kept.length(), tail.completeLength())), extents::addLast);
+  }
+
+  private void addLinkedFiles(long lastNumber, FileLink lastLink, long firstFileNumber)
+      throws IOException {
+    long successorNumber = lastNumber;
+    FileLink link = lastLink;
+    while (link.fileNumber() >= firstFileNumber) {
+      long number = link.fileNumber();
+      FencedFile file = getFile(number);
+      FilePrefix prefix = link.acknowledged();
+      link = awaitPreamble(number).link();
+      if (link == null) {
+        throw new CorruptLogException(
+            file.getPath(), Chunks.LENGTH, "it ends before acknowledgedLength=" + prefix.length());
+      }
+      CompletableFuture<ClosedFile> closedSuccessor = closedFiles.get(successorNumber);
+      if (closedSuccessor != null && closedFiles.containsKey(number)) {
+        environment.await(closedSuccessor).predecessorExtent().ifPresent(extents::addFirst);
+      } else if (!closedFiles.containsKey(number) && needsWholeCopy(number)) {
+        announceExtent(retryStep(() -> file.copyRecords(0, prefix.length())), extents::addFirst);
+      } else {
+        announceExtent(retryStep(() -> file.createExtent(prefix)), extents::addFirst);
+      }
+      successorNumber = number;
+    }
+  }
+
+  /** HDFS restores the replicas of no open file, and those of a closed one only after a delay. */
+  private boolean needsWholeCopy(long number) throws IOException {
+    if (!isClosed(number)) {
+      return true;
+    }
+    boolean isUnderReplicated = retryStep(getFile(number)::isUnderReplicated);
+    if (isUnderReplicated) {
+      environment.reachProbe("wal.seal-restore-replicas");
+    }
+    return isUnderReplicated;
+  }
+
+  private boolean isClosed(long number) {
+    LeaseRecovery recovery = recoveriesByFileNumber.get(number);
+    return recovery == null || recovery.isClosed();
+  }
+
+  private void announceExtent(Optional<LogExtent> extent, Consumer<LogExtent> destination) {
+    extent.ifPresent(destination.andThen(onExtent));
+  }
+
+  /** Retries a few times, because a new attempt would start its wait for the fallback again. */
+  private <T> T retryStep(Step<T> step) throws IOException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return step.runStep();
+      } catch (FileNotFoundException e) {
+        throw e;
+      } catch (IOException e) {
+        if (attemptCount == MAX_STEP_ATTEMPT_COUNT) {
+          throw e;
+        }
+        logger.warn("Retrying a step of sealing logDirectory={}: {}", directory, e.toString());
+        environment.sleep(STEP_RETRY_DELAY.multipliedBy(attemptCount));
+      }
+    }
+  }
+
+  private FencedFile getFile(long number) {
+    return new FencedFile(environment, fileStore, directory, number);
+  }
+
+  private static Duration addClockMargin(Duration duration) {
+    return duration.plus(duration.dividedBy(CLOCK_MARGIN_DIVISOR));
+  }
+}

@@ -1,0 +1,7 @@
+/**
+ * The write-ahead log of table servers and of the catalog: writer, sealer and reader. Records are
+ * opaque bytes. The format is specified in {@code docs/formats/log.md}.
+ *
+ * <p>Depends on the runtime interfaces and on protocol messages only.
+ */
+package io.froe.storage.wal;
