@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import io.froe.runtime.Settings;
+import io.froe.transport.security.Credentials;
 import io.grpc.Channel;
 import io.grpc.ConnectivityState;
 import io.grpc.Deadline;
@@ -34,20 +35,23 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   private static final long RECONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final int KEEPALIVE_SECONDS = 10;
 
+  private final Credentials credentials;
   private final Map<String, Peer> peersByEndpoint = new ConcurrentHashMap<>();
   private final Queue<Server> servers = new ConcurrentLinkedQueue<>();
 
   private record Peer(ManagedChannel channel, AtomicLong lastReconnectNanos) {}
 
-  private GrpcTransport() {}
+  private GrpcTransport(Credentials credentials) {
+    this.credentials = credentials;
+  }
 
-  public static GrpcTransport create(@SuppressWarnings("unused") Settings settings) {
-    return new GrpcTransport();
+  public static GrpcTransport create(Settings settings) {
+    return new GrpcTransport(Credentials.loadFrom(settings));
   }
 
   @Override
   public Channel getChannel(String endpoint) {
-    Peer peer = peersByEndpoint.computeIfAbsent(endpoint, GrpcTransport::createPeer);
+    Peer peer = peersByEndpoint.computeIfAbsent(endpoint, this::createPeer);
     // The backoff of gRPC grows to two minutes, during which a restarted peer would be unreachable.
     if (peer.channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
       long now = System.nanoTime();
@@ -62,18 +66,20 @@ public final class GrpcTransport implements Transport, AutoCloseable {
 
   @Override
   public void listen(String endpoint, List<ServerServiceDefinition> services) throws IOException {
-    Server server =
-        NettyServerBuilder.forAddress(resolveAddress(endpoint))
+    InetSocketAddress address = resolveAddress(endpoint);
+    credentials.checkListenAddress(address);
+    NettyServerBuilder builder =
+        NettyServerBuilder.forAddress(address, credentials.createServerCredentials())
             .directExecutor()
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
             .keepAliveTime(6 * KEEPALIVE_SECONDS, SECONDS)
             .permitKeepAliveTime(KEEPALIVE_SECONDS / 2, SECONDS)
             .permitKeepAliveWithoutCalls(true)
-            .addServices(services)
-            .build();
+            .addServices(services);
+    credentials.createServerInterceptors().forEach(builder::intercept);
     try {
-      servers.add(server.start());
+      servers.add(builder.build().start());
     } catch (IOException e) {
       throw new IOException(
           "cannot listen at " + endpoint + ": " + Throwables.getRootCause(e).getMessage(), e);
@@ -105,11 +111,12 @@ public final class GrpcTransport implements Transport, AutoCloseable {
     peersByEndpoint.values().forEach(peer -> peer.channel.shutdownNow());
   }
 
-  private static Peer createPeer(String endpoint) {
+  private Peer createPeer(String endpoint) {
     HostAndPort address = HostAndPort.fromString(endpoint);
     ManagedChannel channel =
-        NettyChannelBuilder.forAddress(address.getHost(), address.getPort())
-            .usePlaintext()
+        NettyChannelBuilder.forAddress(
+                address.getHost(), address.getPort(), credentials.createChannelCredentials())
+            .intercept(credentials.createClientInterceptors())
             .directExecutor()
             .disableRetry()
             .proxyDetector(target -> null)

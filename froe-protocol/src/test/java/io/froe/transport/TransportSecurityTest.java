@@ -1,0 +1,171 @@
+package io.froe.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.CheckAndMutateRowRequest;
+import com.google.bigtable.v2.MutateRowRequest;
+import com.google.common.hash.Hashing;
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.CommitRequest;
+import io.froe.protocol.CoordinatorServiceGrpc;
+import io.froe.protocol.DirectServiceGrpc;
+import io.froe.protocol.FenceServerRequest;
+import io.froe.protocol.RangeRequest;
+import io.froe.protocol.ScanRequest;
+import io.froe.runtime.Settings;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import okhttp3.tls.HeldCertificate;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The services implement nothing, so UNIMPLEMENTED shows that a call was allowed. */
+class TransportSecurityTest {
+  private static final HeldCertificate CA =
+      new HeldCertificate.Builder().certificateAuthority(0).build();
+
+  @TempDir static Path directory;
+  private static GrpcTransport server;
+  private static String endpoint;
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    StringBuilder tokens = new StringBuilder("# role hash\r\n\r\n");
+    for (String role : List.of("read", "write", "admin")) {
+      tokens.append(
+          role + "  " + Hashing.sha256().hashString(role + "-token", UTF_8) + " name\r\n");
+    }
+    server =
+        GrpcTransport.create(
+            createCertificateSettings("node", CA)
+                .withValues(Map.of("security.accepted-tokens-file", writeFile(tokens.toString()))));
+    try (ServerSocket socket = new ServerSocket(0)) {
+      endpoint = "127.0.0.1:" + socket.getLocalPort();
+    }
+    server.listen(
+        endpoint,
+        List.of(
+            new BigtableGrpc.BigtableImplBase() {}.bindService(),
+            new DirectServiceGrpc.DirectServiceImplBase() {}.bindService(),
+            new AdminServiceGrpc.AdminServiceImplBase() {}.bindService(),
+            new CoordinatorServiceGrpc.CoordinatorServiceImplBase() {}.bindService()));
+  }
+
+  @AfterAll
+  static void stopServer() {
+    server.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"read, ADDDD", "write, AAADD", "admin, AAAAD", "node, AAAAA", "other, UUUUU"})
+  void allowsCallsByCertificateRole(String role, String expected) throws IOException {
+    assertThat(callEachKind(createCertificateSettings(role, CA))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"read, ADDDD", "write, AAADD", "admin, AAAAD", "node, UUUUU"})
+  void allowsCallsByTokenRole(String role, String expected) throws IOException {
+    Settings settings =
+        Settings.createFrom(
+            Map.of(
+                "security.ca-file", writeFile(CA.certificatePem()),
+                "security.token-file", writeFile(role + "-token\n")));
+    assertThat(callEachKind(settings)).isEqualTo(expected);
+  }
+
+  @Test
+  void refusesPlaintextAndUntrustedCertificates() throws IOException {
+    HeldCertificate otherCa = new HeldCertificate.Builder().certificateAuthority(0).build();
+    assertThat(callEachKind(Settings.DEFAULTS)).doesNotContain("A");
+    assertThat(callEachKind(createCertificateSettings("node", otherCa))).doesNotContain("A");
+  }
+
+  @Test
+  void refusesToListenBeyondLoopbackWithoutTls() {
+    try (GrpcTransport transport = GrpcTransport.create(Settings.DEFAULTS)) {
+      assertThatThrownBy(() -> transport.listen("0.0.0.0:0", List.of()))
+          .hasMessageContaining("--insecure");
+    }
+  }
+
+  @Test
+  void namesTheLineOfAnInvalidToken() throws IOException {
+    Settings settings =
+        createCertificateSettings("node", CA)
+            .withValues(
+                Map.of("security.accepted-tokens-file", writeFile("\nnode " + "0".repeat(64))));
+    assertThatThrownBy(() -> GrpcTransport.create(settings)).hasMessageContaining("line 2");
+  }
+
+  /** Returns a letter for a read, two writes, an admin call and an internal call. */
+  private static String callEachKind(Settings settings) {
+    RangeRequest scan = RangeRequest.newBuilder().setScan(ScanRequest.getDefaultInstance()).build();
+    RangeRequest write =
+        RangeRequest.newBuilder()
+            .setCheckAndMutate(CheckAndMutateRowRequest.getDefaultInstance())
+            .build();
+    try (GrpcTransport client = GrpcTransport.create(settings)) {
+      return callMethod(client, DirectServiceGrpc.getExecuteRequestMethod(), scan)
+          + callMethod(client, DirectServiceGrpc.getExecuteRequestMethod(), write)
+          + callMethod(
+              client, BigtableGrpc.getMutateRowMethod(), MutateRowRequest.getDefaultInstance())
+          + callMethod(
+              client,
+              AdminServiceGrpc.getFenceServerMethod(),
+              FenceServerRequest.getDefaultInstance())
+          + callMethod(
+              client, CoordinatorServiceGrpc.getCommitMethod(), CommitRequest.getDefaultInstance());
+    }
+  }
+
+  private static <Q> String callMethod(
+      GrpcTransport client, MethodDescriptor<Q, ?> method, Q request) {
+    Status.Code code =
+        UnaryCalls.startCall(
+                client.getChannel(endpoint),
+                method,
+                request,
+                client.createDeadline(Duration.ofSeconds(60)))
+            .handle((response, failure) -> Status.fromThrowable(failure).getCode())
+            .join();
+    return switch (code) {
+      case UNIMPLEMENTED -> "A";
+      case PERMISSION_DENIED -> "D";
+      case UNAUTHENTICATED -> "U";
+      default -> "-";
+    };
+  }
+
+  private static Settings createCertificateSettings(String role, HeldCertificate issuer)
+      throws IOException {
+    HeldCertificate certificate =
+        new HeldCertificate.Builder()
+            .organizationalUnit(role)
+            .addSubjectAlternativeName("127.0.0.1")
+            .signedBy(issuer)
+            .build();
+    return Settings.createFrom(
+        Map.of(
+            "security.ca-file", writeFile(CA.certificatePem()),
+            "security.certificate-file", writeFile(certificate.certificatePem()),
+            "security.key-file", writeFile(certificate.privateKeyPkcs8Pem())));
+  }
+
+  private static String writeFile(String content) throws IOException {
+    return Files.writeString(Files.createTempFile(directory, "", ""), content).toString();
+  }
+}
