@@ -113,6 +113,11 @@ public final class BoundedSource implements CellSource {
     }
 
     @Override
+    public void setEndHint(byte[] hintKey) {
+      cursor.setEndHint(hintKey);
+    }
+
+    @Override
     public void close() {
       cursor.close();
     }

@@ -21,4 +21,10 @@ public interface CellCursor extends EntryStream {
    * if there is none. The cursor needs a seek afterwards. Reversed scans step back with this.
    */
   @Nullable Entry findLastBefore(@Nullable Entry target) throws IOException;
+
+  /**
+   * Allows the cursor to end instead of returning a row at or above {@code endKey}, so that it need
+   * not load a large neighbor of the rows that the caller reads. An empty key is unbounded.
+   */
+  default void setEndHint(byte[] endKey) {}
 }

@@ -179,15 +179,19 @@ public final class Entry {
         && Entries.compareRows(buffer, offset, other.buffer, other.offset) == 0;
   }
 
-  public boolean hasSameQualifier(Entry other) {
-    return Bytes.compare(
-            buffer,
-            getQualifierOffset(),
-            getQualifierLength(),
-            other.buffer,
-            other.getQualifierOffset(),
-            other.getQualifierLength())
-        == 0;
+  /** Returns whether row, family and qualifier are all equal. */
+  public boolean hasSameColumn(Entry other) {
+    int length = Integer.BYTES + Short.BYTES + getQualifierLength();
+    return getQualifierLength() == other.getQualifierLength()
+        && Bytes.compare(
+                buffer,
+                getRowEnd() + Entries.FAMILY_OFFSET,
+                length,
+                other.buffer,
+                other.getRowEnd() + Entries.FAMILY_OFFSET,
+                length)
+            == 0
+        && hasSameRow(other);
   }
 
   @Override

@@ -112,6 +112,13 @@ public final class MergingCursor implements CellCursor {
   }
 
   @Override
+  public void setEndHint(byte[] endKey) {
+    for (Input input : inputs) {
+      input.cursor.setEndHint(endKey);
+    }
+  }
+
+  @Override
   public void close() {
     for (Input input : inputs) {
       input.cursor.close();

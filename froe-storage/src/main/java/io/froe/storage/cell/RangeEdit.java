@@ -41,9 +41,13 @@ public final class RangeEdit {
     return entry.getTimestamp();
   }
 
-  /** Returns whether the interval contains the row of {@code rowEntry}. */
-  public boolean coversRow(Entry rowEntry) {
-    return rowEntry.compareRow(startKey) >= 0
-        && (endKey.length == 0 || rowEntry.compareRow(endKey) < 0);
+  /** Returns the inclusive start. The caller must not change the array. */
+  public byte[] getStartKey() {
+    return startKey;
+  }
+
+  /** Returns the exclusive end, empty if unbounded. The caller must not change the array. */
+  public byte[] getEndKey() {
+    return endKey;
   }
 }

@@ -1,0 +1,250 @@
+package io.froe.storage.row;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
+import io.froe.storage.cell.Bytes;
+import io.froe.storage.cell.Entry;
+import io.froe.storage.cell.EntryType;
+import io.froe.storage.cell.SeekKeys;
+import io.froe.storage.cell.Sequence;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the entries of one column into its visible versions, newest first. It is reused from column
+ * to column, and allocates nothing for a column of plain cells. Not thread-safe.
+ */
+final class ColumnResolver {
+  private final EntryWalker walker;
+  private final RangeEditIndex rangeEdits;
+  private final ReadHints hints;
+  private final Sequence readPoint;
+  private final long nowMicros;
+
+  private final Entry column = new Entry();
+  private final Entry version = new Entry();
+  private @Nullable Family family;
+  private @Nullable GcPolicy policy;
+  private long policyTimeMicros;
+
+  /** Entries at or before this sequence were deleted together with the whole column. */
+  private Sequence mask = Sequence.MIN;
+
+  private @Nullable ColumnHistory history;
+  private boolean hasVersion;
+  private long lastTimestamp;
+  private int aliveCount;
+  private int returnedCount;
+
+  ColumnResolver(
+      EntryWalker walker,
+      RangeEditIndex rangeEdits,
+      ReadHints hints,
+      Sequence readPoint,
+      long nowMicros) {
+    this.walker = walker;
+    this.rangeEdits = rangeEdits;
+    this.hints = hints;
+    this.readPoint = readPoint;
+    this.nowMicros = nowMicros;
+  }
+
+  /** Starts the column of {@code first}, which is the walker's current entry. */
+  void startColumn(Entry first, Family columnFamily, Sequence familyMask) {
+    column.wrap(first.getBuffer(), first.getOffset());
+    family = columnFamily;
+    mask = familyMask;
+    history = null;
+    hasVersion = false;
+    aliveCount = 0;
+    returnedCount = 0;
+    policy = columnFamily.gcPolicy();
+    policyTimeMicros = nowMicros;
+    if (!columnFamily.policyChanges().isEmpty()) {
+      addPolicyChanges(columnFamily);
+    }
+  }
+
+  private void addPolicyChanges(Family columnFamily) {
+    for (Family.PolicyChange change : columnFamily.policyChanges()) {
+      Sequence sequence = rangeEdits.getChangeSequence(change);
+      if (sequence.compareTo(readPoint) > 0) {
+        // The previous rule is still in force here, but collects nothing past the change's time.
+        policy = change.previousPolicy();
+        policyTimeMicros = Math.min(nowMicros, change.timeMicros());
+        return;
+      }
+      getHistory().addPolicyChange(sequence, change);
+    }
+  }
+
+  private ColumnHistory getHistory() {
+    if (history == null) {
+      history = new ColumnHistory();
+    }
+    return history;
+  }
+
+  /** Returns whether {@code entry} belongs to the current column. */
+  boolean isInColumn(Entry entry) {
+    return entry.hasSameColumn(column);
+  }
+
+  /**
+   * Consumes the walker's current entry, which is in the column and at or before the read point,
+   * and any later ones that it settles. Returns the visible version that it starts, if any.
+   */
+  @Nullable Entry resolveEntry(Entry entry) throws IOException {
+    switch (entry.getType()) {
+      case DELETE_COLUMN -> {
+        mask = Sequence.max(mask, entry.getSequence());
+        walker.skipTo(SeekKeys.withinColumn(entry, EntryType.DELETE_TIME_RANGE, Long.MAX_VALUE));
+      }
+      case DELETE_TIME_RANGE -> {
+        if (entry.isAfter(mask)) {
+          getHistory().addDelete(entry, findPolicyAt(entry));
+        }
+        walker.advance();
+      }
+      default -> {
+        return resolveCell(entry);
+      }
+    }
+    return null;
+  }
+
+  private GcPolicy findPolicyAt(Entry entry) {
+    for (Family.PolicyChange change : requireNonNull(family).policyChanges()) {
+      if (!entry.isAfter(rangeEdits.getChangeSequence(change))) {
+        return change.previousPolicy();
+      }
+    }
+    return family.gcPolicy();
+  }
+
+  private @Nullable Entry resolveCell(Entry entry) throws IOException {
+    long timestamp = entry.getTimestamp();
+    GcPolicy currentPolicy = requireNonNull(policy);
+    if (returnedCount >= hints.maxVersions()
+        || timestamp < hints.startMicros()
+        || ColumnHistory.isBelow(
+            timestamp, currentPolicy.getCutoffMicros(aliveCount, policyTimeMicros))) {
+      walker.skipTo(SeekKeys.afterColumn(entry));
+      return null;
+    }
+    if (hasVersion && timestamp == lastTimestamp) {
+      skipToTimestampsBelow(entry, timestamp);
+      return null;
+    }
+    boolean isSelected = ColumnHistory.isBelow(timestamp, hints.endMicros());
+    if (!isSelected
+        && !currentPolicy.dependsOnRank()
+        && (history == null || !history.dependsOnRank())) {
+      skipToTimestampsBelow(entry, hints.endMicros());
+      return null;
+    }
+    hasVersion = true;
+    lastTimestamp = timestamp;
+    Entry result = consumeVersion(entry, timestamp);
+    if (result == null) {
+      return null;
+    }
+    aliveCount++;
+    if (!isSelected) {
+      return null;
+    }
+    returnedCount++;
+    return result;
+  }
+
+  private void skipToTimestampsBelow(Entry entry, long bound) throws IOException {
+    walker.skipTo(
+        bound == Long.MIN_VALUE
+            ? SeekKeys.afterColumn(entry)
+            : SeekKeys.withinColumn(entry, EntryType.PUT, bound - 1));
+  }
+
+  /** Consumes the newest write of a timestamp, and returns the version unless it was removed. */
+  private @Nullable Entry consumeVersion(Entry newest, long timestamp) throws IOException {
+    version.wrap(newest.getBuffer(), newest.getOffset());
+    walker.advance();
+    if (!version.isAfter(mask)) {
+      return null;
+    }
+    Sequence floor = mask;
+    List<Entry> writes = List.of();
+    if (history != null) {
+      if (history.dependsOnRank()) {
+        writes = consumeWrites(timestamp);
+      }
+      floor = Sequence.max(mask, history.findLastRemoval(timestamp, writes));
+      if (!version.isAfter(floor)) {
+        return null;
+      }
+    }
+    return version.getType() == EntryType.PUT ? version : combineInputs(timestamp, floor, writes);
+  }
+
+  /** Returns the current version's newest write and all its older, unmasked ones. */
+  private List<Entry> consumeWrites(long timestamp) throws IOException {
+    List<Entry> writes = new ArrayList<>();
+    writes.add(version.duplicate());
+    for (Entry write; (write = consumeOlderWrite(timestamp, mask)) != null; ) {
+      writes.add(write);
+    }
+    return writes;
+  }
+
+  private @Nullable Entry consumeOlderWrite(long timestamp, Sequence floor) throws IOException {
+    Entry entry = walker.getCurrent();
+    if (entry == null
+        || !isInColumn(entry)
+        || entry.getTimestamp() != timestamp
+        || !entry.isAfter(floor)) {
+      return null;
+    }
+    Entry write = entry.duplicate();
+    walker.advance();
+    return write;
+  }
+
+  /**
+   * Returns a copy of the current version whose value combines all its inputs after {@code floor}.
+   *
+   * @param consumedWrites the result of {@link #consumeWrites}, or empty if it was not called
+   */
+  private Entry combineInputs(long timestamp, Sequence floor, List<Entry> consumedWrites)
+      throws IOException {
+    Aggregator aggregator = requireNonNull(family).aggregator();
+    if (aggregator == null) {
+      throw new IOException("entry=(" + version + ") is in a family that has no aggregator");
+    }
+    long value = getOperand(version);
+    for (int i = 1; ; i++) {
+      Entry write =
+          i < consumedWrites.size() ? consumedWrites.get(i) : consumeOlderWrite(timestamp, floor);
+      if (write == null || !write.isAfter(floor)) {
+        break;
+      }
+      value = aggregator.combine(value, getOperand(write));
+      if (write.getType() == EntryType.PUT) {
+        break;
+      }
+    }
+    Entry combined = version.copy();
+    System.arraycopy(
+        Longs.toByteArray(value), 0, combined.getBuffer(), combined.getValueOffset(), Long.BYTES);
+    return combined;
+  }
+
+  private static long getOperand(Entry write) throws IOException {
+    int valueOffset = write.getValueOffset();
+    if (write.getOffset() + write.getLength() - valueOffset != Long.BYTES) {
+      throw new IOException("entry=(" + write + ") of an aggregate cell is not 8 bytes long");
+    }
+    return Bytes.getBigEndianLong(write.getBuffer(), valueOffset);
+  }
+}

@@ -1,0 +1,136 @@
+package io.froe.storage.row;
+
+import io.froe.storage.cell.CellCursor;
+import io.froe.storage.cell.CellSource;
+import io.froe.storage.cell.EntryStream;
+import io.froe.storage.cell.MergingCursor;
+import io.froe.storage.cell.RangeEdit;
+import io.froe.storage.cell.ReadMode;
+import io.froe.storage.cell.Sequence;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a range at a read point, computed from its sources. Immutable and cheap to create.
+ *
+ * <p>The result equals that of applying each edit in sequence order to a map, with immediate
+ * garbage collection: a delete removes the cells that exist when it is applied, and a version that
+ * a GC rule has removed never returns. The order of the sources is irrelevant, and they may
+ * overlap.
+ *
+ * <p>The caller takes the sources and the read point together, so that no source was compacted past
+ * the read point, and takes the schema no earlier than the sources: entries of a family that the
+ * schema lacks count as dropped.
+ */
+public final class RowResolver {
+  private static final byte[] LOWEST_ROW = {0};
+
+  private final List<? extends CellSource> sources;
+  private final TableSchema schema;
+  private final Sequence readPoint;
+  private final long nowMicros;
+
+  /**
+   * Creates a resolver.
+   *
+   * @param readPoint later entries are invisible; for a read it lies in the range's current epoch,
+   *     so that GC rule changes of earlier epochs are in force
+   * @param nowMicros the time at which max-age rules are evaluated
+   */
+  public RowResolver(
+      List<? extends CellSource> sources, TableSchema schema, Sequence readPoint, long nowMicros) {
+    this.sources = sources;
+    this.schema = schema;
+    this.readPoint = readPoint;
+    this.nowMicros = nowMicros;
+  }
+
+  /** Returns the row, or null if it has no visible cell that the hints select. */
+  public @Nullable Row readRow(byte[] key, ReadHints hints, ReadMode readMode) throws IOException {
+    List<CellSource> candidates = new ArrayList<>(sources.size());
+    for (CellSource source : sources) {
+      if (key.length > 0 && source.mayContainRow(key, readMode)) {
+        candidates.add(source);
+      }
+    }
+    if (candidates.isEmpty()) {
+      return null;
+    }
+    byte[] endKey = Arrays.copyOf(key, key.length + 1);
+    try (RowCursor rows = openScanner(candidates, key, endKey, false, hints, readMode)) {
+      return rows.nextRow();
+    }
+  }
+
+  /** Opens a scan of {@code [startKey, endKey)}; an empty {@code endKey} is unbounded. */
+  public RowCursor scanRows(
+      byte[] startKey, byte[] endKey, boolean reversed, ReadHints hints, ReadMode readMode)
+      throws IOException {
+    byte[] firstKey = startKey.length == 0 ? LOWEST_ROW : startKey;
+    List<CellSource> candidates = new ArrayList<>(sources.size());
+    for (CellSource source : sources) {
+      if (source.mayContainRows(firstKey, endKey, readMode)) {
+        candidates.add(source);
+      }
+    }
+    return openScanner(candidates, firstKey, endKey, reversed, hints, readMode);
+  }
+
+  /**
+   * Returns the content of a file that replaces the sources, which may be any of the range's: this
+   * is a flush or a partial compaction. Entries after the read point are kept and mask nothing.
+   */
+  public EntryStream openPartialCompaction() throws IOException {
+    RangeEditIndex rangeEdits = indexRangeEdits(ReadMode.SEQUENTIAL);
+    return new PartialCompactionStream(
+        MergingCursor.open(sources, ReadMode.SEQUENTIAL), rangeEdits, readPoint);
+  }
+
+  /**
+   * Returns the content of a file that replaces all files of the range.
+   *
+   * <p>The sources must hold every edit up to the read point and no later one. {@code nowMicros}
+   * must not be after the time at which any later edit was applied: a time range delete can keep a
+   * version that an intersection rule would otherwise remove once it is old.
+   */
+  public EntryStream openFullCompaction() throws IOException {
+    RangeEditIndex rangeEdits = indexRangeEdits(ReadMode.SEQUENTIAL);
+    EntryWalker walker =
+        new EntryWalker(MergingCursor.open(sources, ReadMode.SEQUENTIAL), ReadMode.SEQUENTIAL);
+    return new FullCompactionStream(
+        walker, new CellResolver(walker, rangeEdits, schema, ReadHints.ALL, readPoint, nowMicros));
+  }
+
+  private RowCursor openScanner(
+      List<CellSource> candidates,
+      byte[] startKey,
+      byte[] endKey,
+      boolean reversed,
+      ReadHints hints,
+      ReadMode readMode)
+      throws IOException {
+    RangeEditIndex rangeEdits = indexRangeEdits(readMode);
+    CellCursor cursor = MergingCursor.open(candidates, readMode);
+    cursor.setEndHint(endKey);
+    EntryWalker walker = new EntryWalker(cursor, readMode);
+    CellResolver resolver =
+        new CellResolver(walker, rangeEdits, schema, hints, readPoint, nowMicros);
+    return new RowScanner(walker, resolver, startKey, endKey, reversed, hints.maxCells(), readMode);
+  }
+
+  private RangeEditIndex indexRangeEdits(ReadMode readMode) throws IOException {
+    List<RangeEdit> visibleEdits = new ArrayList<>();
+    for (CellSource source : sources) {
+      List<RangeEdit> edits = source.getRangeEdits(readMode);
+      for (int i = 0; i < edits.size(); i++) {
+        if (edits.get(i).getSequence().compareTo(readPoint) <= 0) {
+          visibleEdits.add(edits.get(i));
+        }
+      }
+    }
+    return new RangeEditIndex(visibleEdits);
+  }
+}

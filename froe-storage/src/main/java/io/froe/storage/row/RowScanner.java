@@ -1,0 +1,121 @@
+package io.froe.storage.row;
+
+import io.froe.storage.cell.Entry;
+import io.froe.storage.cell.ReadMode;
+import io.froe.storage.cell.SeekKeys;
+import io.froe.storage.cell.WouldBlockException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Assembles the visible cells of a key interval into rows, in either order. Not thread-safe. */
+final class RowScanner implements RowCursor {
+  /** The Bigtable API's limit on a readable row. */
+  private static final long MAX_ROW_BYTES = 256 << 20;
+
+  /** Counted per cell besides its qualifier and value, so that tiny cells are bounded too. */
+  private static final int CELL_OVERHEAD_BYTES = 64;
+
+  /** A larger row takes too long to encode on a network thread. */
+  private static final long MAX_CACHED_ONLY_ROW_BYTES = 1 << 20;
+
+  private final EntryWalker walker;
+  private final CellResolver resolver;
+  private final byte[] startKey;
+  private final byte[] endKey;
+  private final boolean isReversed;
+  private final int maxCells;
+  private final ReadMode readMode;
+  private boolean hasStarted;
+  private boolean hasEnded;
+
+  /** Creates a scanner of {@code [startKey, endKey)}, where only the end key may be empty. */
+  RowScanner(
+      EntryWalker walker,
+      CellResolver resolver,
+      byte[] startKey,
+      byte[] endKey,
+      boolean isReversed,
+      int maxCells,
+      ReadMode readMode) {
+    this.walker = walker;
+    this.resolver = resolver;
+    this.startKey = startKey;
+    this.endKey = endKey;
+    this.isReversed = isReversed;
+    this.maxCells = maxCells;
+    this.readMode = readMode;
+  }
+
+  @Override
+  public @Nullable Row nextRow() throws IOException {
+    walker.resetStepCount();
+    while (!hasEnded) {
+      Entry first = isReversed ? moveToPreviousRow() : moveToNextRow();
+      hasStarted = true;
+      if (first == null) {
+        hasEnded = true;
+      } else {
+        resolver.startRow(first);
+        Row row = collectCells();
+        if (row != null) {
+          return row;
+        }
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Entry moveToNextRow() throws IOException {
+    if (hasStarted) {
+      resolver.skipRow();
+    } else {
+      walker.seek(SeekKeys.beforeRow(startKey));
+    }
+    Entry first = walker.getCurrent();
+    return first == null || (endKey.length > 0 && first.compareRow(endKey) >= 0) ? null : first;
+  }
+
+  private @Nullable Entry moveToPreviousRow() throws IOException {
+    byte[] bound = hasStarted ? resolver.getRow().copyRow() : endKey;
+    Entry last = walker.findLastBefore(bound.length == 0 ? null : SeekKeys.beforeRow(bound));
+    if (last == null || last.compareRow(startKey) < 0) {
+      return null;
+    }
+    walker.seek(SeekKeys.beforeRow(last.copyRow()));
+    return walker.getCurrent();
+  }
+
+  private @Nullable Row collectCells() throws IOException {
+    Entry entry = resolver.nextCell();
+    if (entry == null) {
+      return null;
+    }
+    List<Cell> cells = new ArrayList<>(2);
+    long rowBytes = 0;
+    while (entry != null) {
+      Cell cell =
+          new Cell(
+              resolver.getFamily().name(),
+              entry.getQualifier(),
+              entry.getTimestamp(),
+              entry.getValue());
+      cells.add(cell);
+      rowBytes += CELL_OVERHEAD_BYTES + entry.getQualifierLength() + cell.value().size();
+      if (rowBytes > MAX_CACHED_ONLY_ROW_BYTES && readMode == ReadMode.CACHED_ONLY) {
+        throw new WouldBlockException();
+      }
+      if (rowBytes > MAX_ROW_BYTES) {
+        throw new RowTooLargeException(entry.copyRow(), MAX_ROW_BYTES);
+      }
+      entry = cells.size() < maxCells ? resolver.nextCell() : null;
+    }
+    return new Row(resolver.getRow().getRow(), cells);
+  }
+
+  @Override
+  public void close() {
+    walker.close();
+  }
+}

@@ -1,0 +1,92 @@
+package io.froe.storage.sstable;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.froe.runtime.Environment;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The uncompressed data, index and filter blocks of all SSTables of a server. Thread-safe.
+ *
+ * <p>Blocks are keyed by path, which is never reused, so the ranges that result from a split find
+ * their parent's blocks. Loads run outside the cache and hold no lock.
+ */
+public final class BlockCache {
+  private static final int OVERHEAD_BYTES_PER_BLOCK = 160;
+
+  /** A block above this fraction of the capacity is not cached: it would evict too many others. */
+  private static final int MAX_BLOCK_FRACTION_INVERSE = 32;
+
+  private final Environment environment;
+  private final Cache<Key, CachedBlock> blocks;
+  private final long maxBlockBytes;
+  private final int readAheadBytes;
+  private final Counter hits;
+  private final Counter misses;
+
+  private record Key(String path, long offset) {
+    @Override
+    public int hashCode() {
+      return path.hashCode() * 0x9E3779B9 + Long.hashCode(offset);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Key key && offset == key.offset && path.equals(key.path);
+    }
+  }
+
+  public BlockCache(Environment environment, Settings settings) {
+    this.environment = environment;
+    long capacityBytes =
+        (long)
+            (settings.get(RuntimeSettings.SERVER_MEMORY)
+                * settings.get(SsTableSettings.CACHE_FRACTION));
+    maxBlockBytes = capacityBytes / MAX_BLOCK_FRACTION_INVERSE;
+    readAheadBytes =
+        (int) Math.min(settings.get(SsTableSettings.READ_AHEAD), BlockFormat.MAX_CONTENT_LENGTH);
+    blocks =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(capacityBytes)
+            .weigher(
+                (Key key, CachedBlock block) -> block.getMemoryBytes() + OVERHEAD_BYTES_PER_BLOCK)
+            .build();
+    MeterRegistry registry = environment.getMeterRegistry();
+    hits = registry.counter("froe.block.cache.hits");
+    misses = registry.counter("froe.block.cache.misses");
+    registry.gauge("froe.block.cache.bytes", this, BlockCache::getMemoryBytes);
+  }
+
+  public long getMemoryBytes() {
+    return blocks.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  }
+
+  Environment getEnvironment() {
+    return environment;
+  }
+
+  int getReadAheadBytes() {
+    return readAheadBytes;
+  }
+
+  @Nullable CachedBlock findBlock(String path, long offset) {
+    CachedBlock block = blocks.getIfPresent(new Key(path, offset));
+    if (block != null) {
+      hits.increment();
+    }
+    return block;
+  }
+
+  /** Offers a block that was read because {@link #findBlock} missed it. */
+  void putBlock(String path, long offset, CachedBlock block) {
+    misses.increment();
+    if (block.getMemoryBytes() <= maxBlockBytes) {
+      blocks.put(new Key(path, offset), block);
+    }
+  }
+}

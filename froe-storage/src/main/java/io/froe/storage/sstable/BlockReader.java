@@ -1,0 +1,181 @@
+package io.froe.storage.sstable;
+
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.ReadableFile;
+import io.froe.storage.cell.ReadMode;
+import io.froe.storage.cell.WouldBlockException;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the verified blocks of one file, which it opens at the first read. A damaged block is read
+ * again from each replica. Thread-safe; the lock guards only the file reference.
+ */
+final class BlockReader {
+  private static final Logger logger = LoggerFactory.getLogger(BlockReader.class);
+  private static final int MAX_STORED_LENGTH =
+      BlockFormat.getMaxStoredLength(BlockFormat.MAX_CONTENT_LENGTH);
+
+  private final BlockCache cache;
+  private final FileStore fileStore;
+  private final String path;
+  private final long fileLength;
+  private volatile @Nullable ReadableFile file;
+  private boolean isClosed;
+
+  /** Turns a block's content into an object. */
+  interface Parser<T> {
+    T parse(byte[] content) throws CorruptBlockException;
+  }
+
+  BlockReader(BlockCache cache, FileStore fileStore, String path, long fileLength) {
+    this.cache = cache;
+    this.fileStore = fileStore;
+    this.path = path;
+    this.fileLength = fileLength;
+  }
+
+  long getFileLength() {
+    return fileLength;
+  }
+
+  int getReadAheadBytes() {
+    return cache.getReadAheadBytes();
+  }
+
+  @Nullable EntryBlock findCachedEntries(BlockHandle handle) {
+    return cache.findBlock(path, handle.offset()) instanceof EntryBlock block ? block : null;
+  }
+
+  void cacheBlock(BlockHandle handle, CachedBlock block) {
+    cache.putBlock(path, handle.offset(), block);
+  }
+
+  /** Returns a data or index block, through the cache unless the mode is sequential. */
+  EntryBlock getEntries(BlockHandle handle, ReadMode readMode) throws IOException {
+    EntryBlock block = readMode == ReadMode.SEQUENTIAL ? null : findCachedEntries(handle);
+    return block != null ? block : loadBlock(handle, readMode, BlockReader::parseNonEmptyEntries);
+  }
+
+  BloomFilter getFilter(BlockHandle handle, ReadMode readMode) throws IOException {
+    return cache.findBlock(path, handle.offset()) instanceof BloomFilter filter
+        ? filter
+        : loadBlock(handle, readMode, BloomFilter::new);
+  }
+
+  static EntryBlock parseNonEmptyEntries(byte[] content) throws CorruptBlockException {
+    if (content.length == 0) {
+      throw new CorruptBlockException("a data or index block has no entry");
+    }
+    return new EntryBlock(content);
+  }
+
+  private <T extends CachedBlock> T loadBlock(
+      BlockHandle handle, ReadMode readMode, Parser<T> parser) throws IOException {
+    if (readMode == ReadMode.CACHED_ONLY) {
+      throw new WouldBlockException();
+    }
+    T block = readBlock(handle, parser);
+    if (readMode != ReadMode.SEQUENTIAL) {
+      cacheBlock(handle, block);
+    }
+    return block;
+  }
+
+  /** Reads a block from the file. */
+  <T> T readBlock(BlockHandle handle, Parser<T> parser) throws IOException {
+    checkHandle(handle);
+    byte[] stored = new byte[handle.length()];
+    readBytes(handle.offset(), stored, stored.length);
+    return decodeBlock(stored, 0, handle, parser);
+  }
+
+  void checkHandle(BlockHandle handle) throws IOException {
+    if (handle.length() < BlockFormat.TRAILER_LENGTH
+        || handle.length() > MAX_STORED_LENGTH
+        || handle.offset() < 0
+        || handle.offset() > fileLength - handle.length()) {
+      throw new IOException(
+          String.format(
+              "corrupt sstable=%s: %s is not a valid extent of fileLength=%d; the read fails",
+              path, handle, fileLength));
+    }
+  }
+
+  void readBytes(long position, byte[] buffer, int length) throws IOException {
+    getFile().readFully(position, buffer, 0, length);
+  }
+
+  /** Decodes the block at {@code stored[offset]}, and turns to the replicas if it is damaged. */
+  <T> T decodeBlock(byte[] stored, int offset, BlockHandle handle, Parser<T> parser)
+      throws IOException {
+    try {
+      return parser.parse(BlockFormat.decode(stored, offset, handle));
+    } catch (CorruptBlockException e) {
+      return readFromReplicas(handle, parser, e);
+    }
+  }
+
+  private <T> T readFromReplicas(BlockHandle handle, Parser<T> parser, CorruptBlockException damage)
+      throws IOException {
+    cache.getEnvironment().reachProbe("sstable.retry-damaged-block");
+    String description =
+        String.format(
+            "corrupt block in sstable=%s at offset=%d, length=%d: %s",
+            path, handle.offset(), handle.length(), damage.getMessage());
+    IOException failure =
+        new IOException(description + "; no reachable replica is intact, so the read fails");
+    byte[] stored = new byte[handle.length()];
+    for (int replicaIndex = 0; replicaIndex < FileStore.REPLICA_COUNT; replicaIndex++) {
+      try {
+        getFile().readFullyFromReplica(replicaIndex, handle.offset(), stored, 0, stored.length);
+        T block = parser.parse(BlockFormat.decode(stored, 0, handle));
+        logger.warn("Found a {}; replicaIndex={} is intact", description, replicaIndex);
+        return block;
+      } catch (IOException e) {
+        failure.addSuppressed(e);
+      }
+    }
+    throw failure;
+  }
+
+  private ReadableFile getFile() throws IOException {
+    ReadableFile current = file;
+    if (current != null) {
+      return current;
+    }
+    ReadableFile opened = fileStore.openFile(path);
+    long actualLength = opened.getLength();
+    synchronized (this) {
+      if (file == null && !isClosed && actualLength == fileLength) {
+        file = opened;
+        return opened;
+      }
+      current = file;
+    }
+    opened.close();
+    if (current != null) {
+      return current;
+    }
+    throw new IOException(
+        actualLength == fileLength
+            ? "sstable=" + path + " is closed; the read fails"
+            : String.format(
+                "sstable=%s has actualLength=%d, but expectedLength=%d; the read fails",
+                path, actualLength, fileLength));
+  }
+
+  void close() {
+    ReadableFile opened;
+    synchronized (this) {
+      isClosed = true;
+      opened = file;
+      file = null;
+    }
+    if (opened != null) {
+      opened.close();
+    }
+  }
+}

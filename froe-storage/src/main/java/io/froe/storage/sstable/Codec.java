@@ -1,0 +1,81 @@
+package io.froe.storage.sstable;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Exception;
+import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4SafeDecompressor;
+
+/** The compression of a block. */
+public enum Codec {
+  NONE(0),
+  LZ4(1),
+  ZSTD(2);
+
+  private static final int ZSTD_LEVEL = 1;
+  private static final LZ4Compressor LZ4_COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
+  private static final LZ4SafeDecompressor LZ4_DECOMPRESSOR =
+      LZ4Factory.fastestInstance().safeDecompressor();
+
+  private final int code;
+
+  Codec(int code) {
+    this.code = code;
+  }
+
+  int getCode() {
+    return code;
+  }
+
+  static Codec forCode(int code) throws CorruptBlockException {
+    return switch (code) {
+      case 0 -> NONE;
+      case 1 -> LZ4;
+      case 2 -> ZSTD;
+      default -> throw new CorruptBlockException("unknown codec=" + code);
+    };
+  }
+
+  /** Returns an output size that suffices for every codec. */
+  static int getMaxCompressedLength(int length) {
+    return length + length / 128 + 128;
+  }
+
+  /** Writes to the start of {@code output} and returns the compressed length. */
+  int compress(byte[] input, int offset, int length, byte[] output) {
+    return switch (this) {
+      case NONE -> {
+        System.arraycopy(input, offset, output, 0, length);
+        yield length;
+      }
+      case LZ4 -> LZ4_COMPRESSOR.compress(input, offset, length, output, 0, output.length);
+      case ZSTD ->
+          (int) Zstd.compressByteArray(output, 0, output.length, input, offset, length, ZSTD_LEVEL);
+    };
+  }
+
+  /** Fills all of {@code output}, or throws. */
+  void decompress(byte[] input, int offset, int length, byte[] output)
+      throws CorruptBlockException {
+    long actualLength;
+    try {
+      actualLength =
+          switch (this) {
+            case NONE -> {
+              System.arraycopy(input, offset, output, 0, Math.min(length, output.length));
+              yield length;
+            }
+            case LZ4 ->
+                LZ4_DECOMPRESSOR.decompress(input, offset, length, output, 0, output.length);
+            case ZSTD -> Zstd.decompressByteArray(output, 0, output.length, input, offset, length);
+          };
+    } catch (LZ4Exception | ZstdException e) {
+      throw new CorruptBlockException("codec=" + this + " rejects the block: " + e.getMessage());
+    }
+    if (actualLength != output.length) {
+      throw new CorruptBlockException(
+          "expectedLength=" + output.length + ", but actualLength=" + actualLength);
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.froe.storage.sstable;
+
+import io.froe.storage.cell.Entries;
+import io.froe.storage.cell.Entry;
+import java.util.Arrays;
+
+/** Sorted entries, end to end: a data block, an index block or a summary. Immutable. */
+final class EntryBlock implements CachedBlock {
+  private final byte[] content;
+  private final int[] offsets;
+  private final int entryCount;
+
+  /** Checks the framing of every entry, and finds their offsets. */
+  EntryBlock(byte[] content) throws CorruptBlockException {
+    int[] found = new int[Math.min(content.length / 128, 1024) + 8];
+    int count = 0;
+    for (int offset = 0; offset < content.length; offset += Entries.getLength(content, offset)) {
+      if (!Entries.isWellFormed(content, offset, content.length)) {
+        throw new CorruptBlockException("malformed entry at blockOffset=" + offset);
+      }
+      if (count == found.length) {
+        found = Arrays.copyOf(found, 2 * count);
+      }
+      found[count++] = offset;
+    }
+    this.content = content;
+    offsets = found;
+    entryCount = count;
+  }
+
+  int getEntryCount() {
+    return entryCount;
+  }
+
+  Entry wrapEntry(int index, Entry view) {
+    return view.wrap(content, offsets[index]);
+  }
+
+  /** Returns the first index from {@code low} whose entry is not below target, or the count. */
+  int findLowerBound(int low, Entry target) {
+    int high = entryCount;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (Entries.compare(content, offsets[middle], target.getBuffer(), target.getOffset()) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Returns the extent of the block that index entry {@code index} describes. */
+  BlockHandle getChildHandle(int index) {
+    return BlockHandle.decode(content, getEntryEnd(index) - BlockHandle.ENCODED_LENGTH);
+  }
+
+  /** Returns the extent of the Bloom filter of root index entry {@code index}. */
+  BlockHandle getFilterHandle(int index) {
+    return BlockHandle.decode(content, getEntryEnd(index) - 2 * BlockHandle.ENCODED_LENGTH);
+  }
+
+  /** Returns whether the data block of index entry {@code index} holds entries of one row only. */
+  boolean isChildSingleRow(int index) {
+    return content[getEntryEnd(index) - BlockHandle.ENCODED_LENGTH - 1] != 0;
+  }
+
+  private int getEntryEnd(int index) {
+    return offsets[index] + Entries.getLength(content, offsets[index]);
+  }
+
+  @Override
+  public int getMemoryBytes() {
+    return content.length + offsets.length * Integer.BYTES;
+  }
+}

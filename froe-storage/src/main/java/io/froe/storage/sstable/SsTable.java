@@ -1,0 +1,175 @@
+package io.froe.storage.sstable;
+
+import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.storage.cell.CellCursor;
+import io.froe.storage.cell.CellSource;
+import io.froe.storage.cell.Entry;
+import io.froe.storage.cell.RangeEdit;
+import io.froe.storage.cell.ReadMode;
+import io.froe.storage.cell.SeekKeys;
+import io.froe.storage.cell.WouldBlockException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reader of one SSTable. Thread-safe.
+ *
+ * <p>Creating it does no I/O. The first read loads the footer, the summary and the root index;
+ * index partitions, filters and data go through the block cache.
+ */
+public final class SsTable implements CellSource, AutoCloseable {
+  /** A larger root index, which very long keys can cause, is left to the block cache. */
+  private static final int MAX_RETAINED_ROOT_BYTES = 256 << 10;
+
+  private static final int MIN_SAMPLE_COUNT = 32;
+
+  private final BlockReader reader;
+  private final String path;
+  private volatile @Nullable Overview overview;
+
+  /** A row key, and about how many bytes of the file precede it. */
+  public record RowSample(ByteString row, long offset) {}
+
+  /** What stays in memory after the first read. */
+  private static final class Overview {
+    final Footer footer;
+    final ImmutableList<RangeEdit> rangeEdits;
+    final @Nullable EntryBlock rootIndex;
+
+    /** The lowest and highest row keys; both empty if the file has only range edits, or nothing. */
+    final byte[] firstRow;
+
+    final byte[] lastRow;
+
+    Overview(Footer footer, EntryBlock summary, EntryBlock root) {
+      ImmutableList.Builder<RangeEdit> edits = ImmutableList.builder();
+      byte[] lowestRow = {};
+      Entry entry = new Entry();
+      for (int i = 0; i < summary.getEntryCount(); i++) {
+        if (summary.wrapEntry(i, entry).isRangeEdit()) {
+          edits.add(new RangeEdit(entry));
+        } else {
+          lowestRow = entry.copyRow();
+        }
+      }
+      this.footer = footer;
+      rangeEdits = edits.build();
+      rootIndex = root.getMemoryBytes() <= MAX_RETAINED_ROOT_BYTES ? root : null;
+      firstRow = lowestRow;
+      int partitionCount = root.getEntryCount();
+      lastRow =
+          partitionCount == 0 ? lowestRow : root.wrapEntry(partitionCount - 1, entry).copyRow();
+    }
+  }
+
+  /** Creates a reader of the file at {@code path}, which the catalog says has {@code length}. */
+  public SsTable(BlockCache blockCache, FileStore fileStore, String path, long length) {
+    reader = new BlockReader(blockCache, fileStore, path, length);
+    this.path = path;
+  }
+
+  @Override
+  public CellCursor openCursor(ReadMode readMode) {
+    return new SsTableCursor(this, reader, readMode);
+  }
+
+  @Override
+  public boolean mayContainRow(byte[] row, ReadMode readMode) throws IOException {
+    Overview loaded = getOverview(readMode);
+    if (Arrays.compareUnsigned(row, loaded.firstRow) < 0
+        || Arrays.compareUnsigned(row, loaded.lastRow) > 0) {
+      return false;
+    }
+    // A row is in the filter of the partition where it starts.
+    EntryBlock root = getRootIndex(readMode);
+    int index = root.findLowerBound(0, SeekKeys.beforeRow(row));
+    return index < root.getEntryCount()
+        && reader
+            .getFilter(root.getFilterHandle(index), readMode)
+            .mayContain(BloomFilter.hashRow(row, 0, row.length));
+  }
+
+  @Override
+  public boolean mayContainRows(byte[] startKey, byte[] endKey, ReadMode readMode)
+      throws IOException {
+    Overview loaded = getOverview(readMode);
+    return Arrays.compareUnsigned(startKey, loaded.lastRow) <= 0
+        && (endKey.length == 0 || Arrays.compareUnsigned(loaded.firstRow, endKey) < 0);
+  }
+
+  @Override
+  public List<RangeEdit> getRangeEdits(ReadMode readMode) throws IOException {
+    return getOverview(readMode).rangeEdits;
+  }
+
+  /** Reads the bytes that were given to {@link SsTableWriter#finish}. Blocks. */
+  public byte[] readMetadata() throws IOException {
+    return reader.readBlock(getOverview(ReadMode.BLOCKING).footer.metadata(), content -> content);
+  }
+
+  /** Returns row keys at about even distances, in order; a large row repeats. Blocks. */
+  public List<RowSample> sampleRowKeys() throws IOException {
+    EntryBlock root = getRootIndex(ReadMode.BLOCKING);
+    List<RowSample> samples = new ArrayList<>();
+    if (root.getEntryCount() >= MIN_SAMPLE_COUNT) {
+      addSamples(root, samples);
+    } else {
+      for (int i = 0; i < root.getEntryCount(); i++) {
+        addSamples(reader.getEntries(root.getChildHandle(i), ReadMode.BLOCKING), samples);
+      }
+    }
+    return samples;
+  }
+
+  private static void addSamples(EntryBlock index, List<RowSample> samples) {
+    Entry entry = new Entry();
+    for (int i = 0; i < index.getEntryCount(); i++) {
+      if (!index.wrapEntry(i, entry).isRangeEdit()) {
+        samples.add(
+            new RowSample(ByteString.copyFrom(entry.copyRow()), index.getChildHandle(i).getEnd()));
+      }
+    }
+  }
+
+  /** Releases the file. Later reads that miss the cache fail. */
+  @Override
+  public void close() {
+    reader.close();
+  }
+
+  EntryBlock getRootIndex(ReadMode readMode) throws IOException {
+    Overview loaded = getOverview(readMode);
+    return loaded.rootIndex != null
+        ? loaded.rootIndex
+        : reader.getEntries(loaded.footer.rootIndex(), readMode);
+  }
+
+  IOException createIndexException(Entry target) {
+    return new IOException(
+        "corrupt sstable=" + path + ": its index and its blocks disagree at key=" + target);
+  }
+
+  private Overview getOverview(ReadMode readMode) throws IOException {
+    Overview loaded = overview;
+    if (loaded == null) {
+      if (readMode == ReadMode.CACHED_ONLY) {
+        throw new WouldBlockException();
+      }
+      long footerOffset = reader.getFileLength() - Footer.STORED_LENGTH;
+      Footer footer =
+          reader.readBlock(new BlockHandle(footerOffset, Footer.STORED_LENGTH), Footer::decode);
+      loaded =
+          new Overview(
+              footer,
+              reader.readBlock(footer.summary(), EntryBlock::new),
+              reader.readBlock(footer.rootIndex(), EntryBlock::new));
+      overview = loaded;
+    }
+    return loaded;
+  }
+}

@@ -1,0 +1,28 @@
+package io.froe.storage.sstable;
+
+import io.froe.runtime.Setting;
+
+/** Settings of SSTables and the block cache. */
+public final class SsTableSettings {
+  public static final Setting<Long> BLOCK_SIZE =
+      Setting.defineSize("sstable.block-size", "16KB", "Uncompressed size of a data block.");
+  public static final Setting<Integer> BLOCKS_PER_PARTITION =
+      Setting.defineInteger(
+          "sstable.blocks-per-partition",
+          128,
+          1,
+          "Data blocks that share one index partition and one Bloom filter.");
+  public static final Setting<Codec> CODEC =
+      Setting.defineEnum("sstable.codec", Codec.LZ4, "Compression of new blocks.");
+  public static final Setting<Integer> FILTER_BITS_PER_ROW =
+      Setting.defineInteger(
+          "sstable.filter-bits-per-row", 10, 1, "Size of the Bloom filters, per row key.");
+  public static final Setting<Long> READ_AHEAD =
+      Setting.defineSize(
+          "sstable.read-ahead", "2MB", "Largest read of a scan or a compaction from one file.");
+  public static final Setting<Double> CACHE_FRACTION =
+      Setting.defineDouble(
+          "sstable.cache-fraction", 0.15, "Fraction of server.memory for the block cache.");
+
+  private SsTableSettings() {}
+}

@@ -1,0 +1,164 @@
+package io.froe.storage.sstable;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.WritableFile;
+import io.froe.storage.cell.Entries;
+import io.froe.storage.cell.Entry;
+import io.froe.storage.cell.EntryStream;
+import java.io.IOException;
+import java.util.Arrays;
+
+/**
+ * Writes one SSTable from entries in strictly ascending order. Blocks; not thread-safe.
+ *
+ * <p>Memory holds one data block, one partition and the root index. After an exception, the caller
+ * aborts the file.
+ */
+public final class SsTableWriter {
+  private static final int MAX_BLOCK_BYTES = 16 << 20;
+  private static final byte[] EMPTY = {};
+
+  private final WritableFile file;
+  private final Codec codec;
+  private final int blockBytes;
+  private final int blocksPerPartition;
+  private final int filterBitsPerRow;
+
+  private final BlockBuilder data = new BlockBuilder();
+  private final BlockBuilder partition = new BlockBuilder();
+  private final BlockBuilder root = new BlockBuilder();
+  private final BlockBuilder summary = new BlockBuilder();
+  private final Entry lastEntry = new Entry();
+  private long[] rowHashes = new long[16];
+  private int rowHashCount;
+  private boolean hasRow;
+  private byte[] stored = EMPTY;
+  private long fileLength;
+  private long entryCount;
+
+  public SsTableWriter(Settings settings, WritableFile file) {
+    this.file = file;
+    codec = settings.get(SsTableSettings.CODEC);
+    blockBytes = (int) Math.min(settings.get(SsTableSettings.BLOCK_SIZE), MAX_BLOCK_BYTES);
+    blocksPerPartition = settings.get(SsTableSettings.BLOCKS_PER_PARTITION);
+    filterBitsPerRow = settings.get(SsTableSettings.FILTER_BITS_PER_ROW);
+  }
+
+  public void add(Entry entry) throws IOException {
+    boolean startsRow = entryCount == 0 || checkOrder(entry);
+    // An entry larger than a block gets its own, so that reads of its neighbors do not load it.
+    if (data.getLength() > 0 && (long) data.getLength() + entry.getLength() > blockBytes) {
+      writeDataBlock();
+    }
+    if (entry.isRangeEdit()) {
+      summary.addEntry(entry);
+    } else if (startsRow) {
+      addRow(entry);
+    }
+    data.addEntry(entry);
+    entryCount++;
+  }
+
+  /** Adds the rest of {@code entries}, which the caller closes. */
+  public void addAll(EntryStream entries) throws IOException {
+    for (Entry entry = entries.next(); entry != null; entry = entries.next()) {
+      add(entry);
+    }
+  }
+
+  public long getEntryCount() {
+    return entryCount;
+  }
+
+  /** Returns the bytes written to the file so far. */
+  public long getFileLength() {
+    return fileLength;
+  }
+
+  /** Writes the rest, syncs and closes the file, and returns its length. */
+  public long finish(byte[] metadata) throws IOException {
+    if (data.getLength() > 0) {
+      writeDataBlock();
+    }
+    if (partition.getLength() > 0) {
+      writePartition();
+    }
+    Footer footer =
+        new Footer(
+            writeBlock(codec, metadata, metadata.length), writeBlock(summary), writeBlock(root));
+    byte[] footerContent = footer.encode();
+    writeBlock(Codec.NONE, footerContent, footerContent.length);
+    file.close();
+    return fileLength;
+  }
+
+  /** Returns whether {@code entry} has another row than the last entry. */
+  private boolean checkOrder(Entry entry) {
+    data.wrapLastEntry(lastEntry);
+    int rowOrder =
+        Entries.compareRows(
+            lastEntry.getBuffer(), lastEntry.getOffset(), entry.getBuffer(), entry.getOffset());
+    checkArgument(
+        rowOrder < 0 || lastEntry.compareKey(entry) < 0,
+        "entry=(%s) does not sort after lastEntry=(%s); the file is abandoned",
+        entry,
+        lastEntry);
+    return rowOrder != 0;
+  }
+
+  private void addRow(Entry entry) {
+    if (!hasRow) {
+      hasRow = true;
+      summary.addKey(entry, EMPTY);
+    }
+    if (rowHashCount == rowHashes.length) {
+      rowHashes = Arrays.copyOf(rowHashes, 2 * rowHashCount);
+    }
+    rowHashes[rowHashCount++] =
+        BloomFilter.hashRow(entry.getBuffer(), entry.getRowOffset(), entry.getRowLength());
+  }
+
+  private void writeDataBlock() throws IOException {
+    byte[] indexValue = new byte[1 + BlockHandle.ENCODED_LENGTH];
+    indexValue[0] = (byte) (data.isSingleRow() ? 1 : 0);
+    writeBlock(data).encode(indexValue, 1);
+    partition.addKey(data.wrapLastEntry(lastEntry), indexValue);
+    data.clear();
+    if (partition.getEntryCount() == blocksPerPartition) {
+      writePartition();
+    }
+  }
+
+  private void writePartition() throws IOException {
+    byte[] filter = BloomFilter.encode(rowHashes, rowHashCount, filterBitsPerRow);
+    byte[] indexValue = new byte[2 * BlockHandle.ENCODED_LENGTH];
+    writeBlock(Codec.NONE, filter, filter.length).encode(indexValue, 0);
+    writeBlock(partition).encode(indexValue, BlockHandle.ENCODED_LENGTH);
+    root.addKey(partition.wrapLastEntry(lastEntry), indexValue);
+    partition.clear();
+    rowHashCount = 0;
+  }
+
+  private BlockHandle writeBlock(BlockBuilder builder) throws IOException {
+    return writeBlock(codec, builder.getContent(), builder.getLength());
+  }
+
+  private BlockHandle writeBlock(Codec blockCodec, byte[] content, int length) throws IOException {
+    if (length > BlockFormat.MAX_CONTENT_LENGTH) {
+      throw new IOException(
+          String.format(
+              "blockLength=%d exceeds maxBlockLength=%d; the file is abandoned",
+              length, BlockFormat.MAX_CONTENT_LENGTH));
+    }
+    if (stored.length < BlockFormat.getMaxStoredLength(length)) {
+      stored = new byte[BlockFormat.getMaxStoredLength(length)];
+    }
+    int storedLength = BlockFormat.encode(blockCodec, content, 0, length, fileLength, stored);
+    file.write(stored, 0, storedLength);
+    BlockHandle handle = new BlockHandle(fileLength, storedLength);
+    fileLength += storedLength;
+    return handle;
+  }
+}
