@@ -1,0 +1,179 @@
+package io.froe.storage.edit;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import io.froe.storage.cell.Bytes;
+import io.froe.storage.cell.Entries;
+import io.froe.storage.cell.EntryType;
+import io.froe.storage.token.WriteToken;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the log record of one edit at a time, in a reused buffer; {@link EditFormat} has the
+ * layout.
+ *
+ * <p>Call {@link #beginEdit}, add the mutations, then call {@link #finishEdit}. Only the last step
+ * needs the range lock, and its cost does not depend on the size of the edit. Not thread-safe.
+ */
+public final class EditEncoder {
+  private static final int BODY_OFFSET = EditFormat.HEADER_LENGTH + Long.BYTES;
+  private static final int MAX_PREFIX_OVERHEAD = 48;
+  private static final int MAX_MUTATION_OVERHEAD = 24;
+
+  private byte[] buffer = new byte[256];
+  private int end;
+  private int flags;
+  private int rowOffset;
+  private int rowKeyLength;
+  private int mutationCount;
+  private long storedBytes;
+  private long earliestDeleteMicros;
+
+  /**
+   * Starts an edit.
+   *
+   * @param result the reply to a repeat of {@code token}; ignored without a token
+   */
+  public void beginEdit(ByteString rowKey, @Nullable WriteToken token, ByteString result) {
+    end = BODY_OFFSET;
+    flags = EditFormat.VERSION << EditFormat.VERSION_SHIFT;
+    rowKeyLength = rowKey.size();
+    mutationCount = 0;
+    storedBytes = 0;
+    earliestDeleteMicros = Long.MAX_VALUE;
+    reserve(MAX_PREFIX_OVERHEAD + result.size() + rowKeyLength);
+    if (token != null) {
+      flags |= EditFormat.HAS_TOKEN;
+      Bytes.putLong(buffer, end, token.clientId());
+      Bytes.putInt(buffer, end + Long.BYTES, (int) token.getCreatedSeconds());
+      end = Bytes.putVarint(buffer, end + Long.BYTES + Integer.BYTES, token.watermark());
+      end = Bytes.putVarint(buffer, end, token.requestNumber() - token.watermark());
+      if (!result.isEmpty()) {
+        flags |= EditFormat.HAS_RESULT;
+        storedBytes = result.size();
+        putBytes(result);
+      }
+    }
+    putBytes(rowKey);
+    rowOffset = end - rowKeyLength;
+  }
+
+  /** Encodes an edit of the rows in {@code [startKey, endKey)}, with the fields of a range edit. */
+  public void encodeRangeEdit(EntryType type, byte[] startKey, byte[] endKey, long schemaVersion) {
+    beginEdit(ByteString.EMPTY, null, ByteString.EMPTY);
+    putUncheckedMutation(
+        type.getCode(),
+        0,
+        ByteString.copyFrom(startKey),
+        schemaVersion,
+        ByteString.copyFrom(endKey));
+  }
+
+  /** Adds a mutation, with the fields that an entry of {@code type} has. */
+  public void addMutation(
+      EntryType type, int familyId, ByteString qualifier, long timestampMicros, ByteString value)
+      throws InvalidRequestException {
+    putMutation(type.getCode(), familyId, qualifier, timestampMicros, value);
+  }
+
+  /** Adds a cell whose timestamp {@link #finishEdit} supplies. */
+  void addCellAtServerTime(EntryType type, int familyId, ByteString qualifier, ByteString value)
+      throws InvalidRequestException {
+    useServerTimestamp();
+    putMutation(type.getCode() | EditFormat.USES_SERVER_TIMESTAMP, familyId, qualifier, 0, value);
+  }
+
+  /** Makes the record carry a server-assigned timestamp. */
+  public void useServerTimestamp() {
+    flags |= EditFormat.HAS_SERVER_TIMESTAMP;
+  }
+
+  public boolean needsServerTimestamp() {
+    return (flags & EditFormat.HAS_SERVER_TIMESTAMP) != 0;
+  }
+
+  void setDeleteTime(long wallMicros) {
+    earliestDeleteMicros = Math.min(earliestDeleteMicros, wallMicros);
+  }
+
+  /** Returns when the first time-range delete was applied, or {@code Long.MAX_VALUE}. */
+  public long getEarliestDeleteMicros() {
+    return earliestDeleteMicros;
+  }
+
+  public int getMutationCount() {
+    return mutationCount;
+  }
+
+  /** Completes the record. {@code serverTimestamp} is stored only if the edit needs one. */
+  public void finishEdit(long epoch, long counter, long serverTimestamp) {
+    checkArgument(
+        (epoch | counter) <= EditFormat.MAX_SEQUENCE_FIELD,
+        "epoch=%s or counter=%s does not fit 48 bits",
+        epoch,
+        counter);
+    int start = getOffset();
+    Bytes.putLong(buffer, start, flags | epoch << Byte.SIZE);
+    Bytes.putInt(buffer, start + EditFormat.COUNTER_OFFSET, (int) counter);
+    Bytes.putShort(
+        buffer, start + EditFormat.COUNTER_OFFSET + Integer.BYTES, (int) (counter >>> 32));
+    if (needsServerTimestamp()) {
+      Bytes.putLong(buffer, EditFormat.HEADER_LENGTH, serverTimestamp);
+    }
+  }
+
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
+  /** Returns the offset of the row key in {@link #getBuffer}. */
+  public int getRowOffset() {
+    return rowOffset;
+  }
+
+  /** Returns the offset of the record in {@link #getBuffer}. */
+  public int getOffset() {
+    return needsServerTimestamp() ? 0 : Long.BYTES;
+  }
+
+  /** Returns the length of the record. */
+  public int getLength() {
+    return end - getOffset();
+  }
+
+  private void putMutation(
+      int typeByte, int familyId, ByteString qualifier, long timestampMicros, ByteString value)
+      throws InvalidRequestException {
+    ApiLimits.checkQualifier(qualifier);
+    ApiLimits.checkSize("value", value.size(), ApiLimits.MAX_VALUE_BYTES);
+    storedBytes += Entries.MAX_OVERHEAD + rowKeyLength + qualifier.size() + value.size();
+    ApiLimits.checkSize("the write to one row", storedBytes, ApiLimits.MAX_EDIT_BYTES);
+    putUncheckedMutation(typeByte, familyId, qualifier, timestampMicros, value);
+  }
+
+  private void putUncheckedMutation(
+      int typeByte, int familyId, ByteString qualifier, long timestampMicros, ByteString value) {
+    reserve(MAX_MUTATION_OVERHEAD + qualifier.size() + value.size());
+    buffer[end] = (byte) typeByte;
+    end = Bytes.putVarint(buffer, end + 1, familyId);
+    putBytes(qualifier);
+    Bytes.putLong(buffer, end, timestampMicros);
+    end += Long.BYTES;
+    putBytes(value);
+    mutationCount++;
+  }
+
+  private void putBytes(ByteString bytes) {
+    end = Bytes.putVarint(buffer, end, bytes.size());
+    bytes.copyTo(buffer, end);
+    end += bytes.size();
+  }
+
+  private void reserve(int byteCount) {
+    if (end + byteCount > buffer.length) {
+      buffer = Arrays.copyOf(buffer, Math.max(end + byteCount, buffer.length + buffer.length / 2));
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.froe.storage.edit;
+
+/**
+ * The layout of an edit's log record. Fixed-width integers are little-endian.
+ *
+ * <pre>
+ * u8 version (high 4 bits) and flags, u48 epoch, u48 counter
+ * if HAS_SERVER_TIMESTAMP: i64 timestamp
+ * if HAS_TOKEN: i64 client id, u32 creation second, varint watermark, varint number - watermark
+ * if HAS_RESULT: varint length, result
+ * varint length, row key
+ * until the end of the record, mutations:
+ *   u8 entry type and USES_SERVER_TIMESTAMP, varint family id, varint length, qualifier,
+ *   i64 timestamp, varint length, value
+ * </pre>
+ */
+final class EditFormat {
+  static final int VERSION = 1;
+  static final int VERSION_SHIFT = 4;
+  static final int HAS_SERVER_TIMESTAMP = 1;
+  static final int HAS_TOKEN = 2;
+  static final int HAS_RESULT = 4;
+
+  /** In a mutation's first byte: the header's timestamp replaces the mutation's. */
+  static final int USES_SERVER_TIMESTAMP = 0x40;
+
+  static final int EPOCH_OFFSET = 1;
+  static final int COUNTER_OFFSET = 7;
+  static final int HEADER_LENGTH = 13;
+  static final long MAX_SEQUENCE_FIELD = (1L << 48) - 1;
+
+  private EditFormat() {}
+}

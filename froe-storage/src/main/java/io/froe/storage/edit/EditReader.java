@@ -1,0 +1,205 @@
+package io.froe.storage.edit;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.froe.storage.cell.Bytes;
+import io.froe.storage.cell.Entries;
+import io.froe.storage.cell.EntryEncoder;
+import io.froe.storage.cell.EntryType;
+import io.froe.storage.token.TokenTable;
+
+/**
+ * Turns log records into entries, with no allocation. The write path and recovery both use it, so a
+ * replayed edit has the same entries as its first application.
+ *
+ * <p>An edit may have no mutation: it then records only the result of a conditional write.
+ *
+ * <p>Callers have verified a checksum over the record. A record of another version or with
+ * inconsistent lengths causes an {@link IllegalArgumentException} or an {@link
+ * IndexOutOfBoundsException}. Not thread-safe.
+ */
+public final class EditReader {
+  /** The length below which the static accessors must not be used. */
+  public static final int MIN_RECORD_LENGTH = EditFormat.HEADER_LENGTH + 1;
+
+  private static final EntryType[] TYPES_BY_CODE = indexTypesByCode();
+
+  private byte[] buffer = {};
+  private int position;
+  private int end;
+  private int flags;
+  private long epoch;
+  private long counter;
+  private long serverTimestamp;
+  private int tokenOffset;
+  private int resultOffset;
+  private int resultLength;
+  private int rowOffset;
+  private int rowLength;
+  private int mutationIndex;
+
+  /** Returns the epoch of the record at {@code offset}. */
+  public static long getEpoch(byte[] record, int offset) {
+    return Bytes.getLong(record, offset + EditFormat.EPOCH_OFFSET) & EditFormat.MAX_SEQUENCE_FIELD;
+  }
+
+  /** Returns the counter of the record at {@code offset}. */
+  public static long getCounter(byte[] record, int offset) {
+    return Bytes.getLong(record, offset + EditFormat.HEADER_LENGTH - Long.BYTES) >>> 16;
+  }
+
+  /** Moves to the first mutation of a record. */
+  public void reset(byte[] record, int offset, int length) {
+    flags = record[offset] & 0xFF;
+    checkArgument(
+        length >= MIN_RECORD_LENGTH && flags >>> EditFormat.VERSION_SHIFT == EditFormat.VERSION,
+        "edit has length=%s and version=%s, which this release cannot read",
+        length,
+        flags >>> EditFormat.VERSION_SHIFT);
+    if (buffer != record) {
+      buffer = record;
+    }
+    end = offset + length;
+    epoch = getEpoch(record, offset);
+    counter = getCounter(record, offset);
+    position = offset + EditFormat.HEADER_LENGTH;
+    serverTimestamp = 0;
+    if ((flags & EditFormat.HAS_SERVER_TIMESTAMP) != 0) {
+      serverTimestamp = Bytes.getLong(record, position);
+      position += Long.BYTES;
+    }
+    if (hasToken()) {
+      tokenOffset = position;
+      position += Long.BYTES + Integer.BYTES;
+      position = Bytes.skipVarint(record, Bytes.skipVarint(record, position));
+      resultLength = (flags & EditFormat.HAS_RESULT) == 0 ? 0 : readLength();
+      resultOffset = position;
+      position += resultLength;
+    }
+    rowLength = readLength();
+    rowOffset = position;
+    position += rowLength;
+    mutationIndex = 0;
+  }
+
+  public long getEpoch() {
+    return epoch;
+  }
+
+  public long getCounter() {
+    return counter;
+  }
+
+  /** Returns the timestamp that the server assigned for this edit, or 0 if there is none. */
+  public long getServerTimestamp() {
+    return serverTimestamp;
+  }
+
+  /** Returns the offset of the row key in the record's buffer. */
+  public int getRowOffset() {
+    return rowOffset;
+  }
+
+  /** Returns the length of the row key, which is 0 for an edit of a key interval. */
+  public int getRowLength() {
+    return rowLength;
+  }
+
+  public boolean hasToken() {
+    return (flags & EditFormat.HAS_TOKEN) != 0;
+  }
+
+  /** Records the edit's token, if it has one. The order of edits does not matter. */
+  public void addTokenTo(TokenTable tokens) {
+    if (!hasToken()) {
+      return;
+    }
+    int watermarkOffset = tokenOffset + Long.BYTES + Integer.BYTES;
+    long watermark = Bytes.getVarint(buffer, watermarkOffset);
+    tokens.addRequest(
+        Bytes.getLong(buffer, tokenOffset),
+        watermark + Bytes.getVarint(buffer, Bytes.skipVarint(buffer, watermarkOffset)),
+        watermark,
+        Integer.toUnsignedLong(Bytes.getInt(buffer, tokenOffset + Long.BYTES)),
+        resultLength == 0
+            ? ByteString.EMPTY
+            : ByteString.copyFrom(buffer, resultOffset, resultLength));
+  }
+
+  public boolean hasNextEntry() {
+    return position < end;
+  }
+
+  /** Returns an upper bound on the bytes that {@link #addNextEntry} needs in its output. */
+  public int getMaxNextEntryLength() {
+    int cursor = Bytes.skipVarint(buffer, position + 1);
+    int qualifierLength = (int) Bytes.getVarint(buffer, cursor);
+    cursor = Bytes.skipVarint(buffer, cursor) + qualifierLength + Long.BYTES;
+    return Entries.MAX_OVERHEAD
+        + rowLength
+        + qualifierLength
+        + (int) Bytes.getVarint(buffer, cursor);
+  }
+
+  /** Appends the entry of the next mutation, and returns its offset in the output's buffer. */
+  @CanIgnoreReturnValue
+  public int addNextEntry(EntryEncoder output) {
+    int typeByte = buffer[position++];
+    int familyId = readVarint();
+    int qualifierLength = readLength();
+    int qualifierOffset = position;
+    position += qualifierLength;
+    long timestampMicros =
+        (typeByte & EditFormat.USES_SERVER_TIMESTAMP) == 0
+            ? Bytes.getLong(buffer, position)
+            : serverTimestamp;
+    position += Long.BYTES;
+    int valueLength = readLength();
+    int valueOffset = position;
+    position += valueLength;
+    return output
+        .setRow(buffer, rowOffset, rowLength)
+        .setSequence(epoch, counter, mutationIndex++)
+        .addEntry(
+            TYPES_BY_CODE[(typeByte & ~EditFormat.USES_SERVER_TIMESTAMP) - 1],
+            familyId,
+            buffer,
+            qualifierOffset,
+            qualifierLength,
+            timestampMicros,
+            buffer,
+            valueOffset,
+            valueLength);
+  }
+
+  private int readVarint() {
+    int value = buffer[position];
+    if (value >= 0) {
+      position++;
+      return value;
+    }
+    value = (int) Bytes.getVarint(buffer, position);
+    position = Bytes.skipVarint(buffer, position);
+    return value;
+  }
+
+  private int readLength() {
+    int length = readVarint();
+    checkArgument(
+        length >= 0 && length <= end - position,
+        "edit with epoch=%s and counter=%s has a field that ends after the record",
+        epoch,
+        counter);
+    return length;
+  }
+
+  private static EntryType[] indexTypesByCode() {
+    EntryType[] types = new EntryType[EntryType.values().length];
+    for (EntryType type : EntryType.values()) {
+      types[type.getCode() - 1] = type;
+    }
+    return types;
+  }
+}

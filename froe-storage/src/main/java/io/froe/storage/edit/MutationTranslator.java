@@ -1,0 +1,201 @@
+package io.froe.storage.edit;
+
+import static io.froe.storage.edit.InvalidRequestException.formatInvalidArgument;
+
+import com.google.bigtable.admin.v2.Table.TimestampGranularity;
+import com.google.bigtable.v2.Mutation;
+import com.google.bigtable.v2.TimestampRange;
+import com.google.bigtable.v2.Value;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
+import io.froe.runtime.Environment;
+import io.froe.storage.cell.Bytes;
+import io.froe.storage.cell.EntryType;
+import io.froe.storage.row.Family;
+import io.froe.storage.row.TableSchema;
+import java.util.List;
+
+/** Validates Bigtable mutations against a schema, and adds them to an edit. Thread-safe. */
+public final class MutationTranslator {
+  private static final long SERVER_TIME = -1;
+  private static final int MAX_QUOTED_NAME_LENGTH = 80;
+
+  private final Environment environment;
+  private final TableSchema schema;
+  private final long granularityMicros;
+
+  public MutationTranslator(Environment environment, TableSchema schema) {
+    this.environment = environment;
+    this.schema = schema;
+    granularityMicros =
+        schema.getDescriptor().getGranularity() == TimestampGranularity.MICROS ? 1 : 1000;
+  }
+
+  public TableSchema getSchema() {
+    return schema;
+  }
+
+  /** Returns the wall time at the table's granularity. */
+  public long getServerTimestamp() {
+    long wallMicros = environment.getWallMicros();
+    return wallMicros - wallMicros % granularityMicros;
+  }
+
+  /** Adds all mutations. After an exception the edit must be discarded. */
+  public void addMutations(List<Mutation> mutations, EditEncoder edit)
+      throws InvalidRequestException {
+    for (int index = 0; index < mutations.size(); index++) {
+      addMutation(mutations.get(index), edit);
+    }
+  }
+
+  /** Returns the family {@code name}, which must not be an aggregate family. */
+  public Family getPlainFamily(String name) throws InvalidRequestException {
+    Family family = getFamily(name);
+    if (family.aggregator() != null) {
+      throw formatInvalidArgument(
+          "family=%s is an aggregate family; write to it with AddToCell or MergeToCell", name);
+    }
+    return family;
+  }
+
+  private Family getFamily(String name) throws InvalidRequestException {
+    Family family = schema.findFamily(name);
+    if (family == null) {
+      throw new InvalidRequestException(
+          Code.NOT_FOUND,
+          String.format(
+              "family=%s does not exist in table=%s",
+              name.substring(0, Math.min(name.length(), MAX_QUOTED_NAME_LENGTH)),
+              schema.getTableName()));
+    }
+    return family;
+  }
+
+  private void addMutation(Mutation mutation, EditEncoder edit) throws InvalidRequestException {
+    switch (mutation.getMutationCase()) {
+      case SET_CELL -> {
+        Mutation.SetCell cell = mutation.getSetCell();
+        int familyId = getPlainFamily(cell.getFamilyName()).id();
+        ByteString qualifier = cell.getColumnQualifier();
+        if (cell.getTimestampMicros() == SERVER_TIME) {
+          edit.addCellAtServerTime(EntryType.PUT, familyId, qualifier, cell.getValue());
+        } else {
+          long timestampMicros = alignTimestamp(cell.getTimestampMicros(), mutation);
+          edit.addMutation(EntryType.PUT, familyId, qualifier, timestampMicros, cell.getValue());
+        }
+      }
+      case ADD_TO_CELL -> {
+        Mutation.AddToCell cell = mutation.getAddToCell();
+        addAggregateInput(
+            mutation,
+            cell.getFamilyName(),
+            cell.getColumnQualifier(),
+            cell.getTimestamp(),
+            cell.getInput(),
+            edit);
+      }
+      case MERGE_TO_CELL -> {
+        Mutation.MergeToCell cell = mutation.getMergeToCell();
+        addAggregateInput(
+            mutation,
+            cell.getFamilyName(),
+            cell.getColumnQualifier(),
+            cell.getTimestamp(),
+            cell.getInput(),
+            edit);
+      }
+      case DELETE_FROM_COLUMN -> addColumnDelete(mutation.getDeleteFromColumn(), edit);
+      case DELETE_FROM_FAMILY -> {
+        int familyId = getFamily(mutation.getDeleteFromFamily().getFamilyName()).id();
+        edit.addMutation(EntryType.DELETE_FAMILY, familyId, ByteString.EMPTY, 0, ByteString.EMPTY);
+      }
+      case DELETE_FROM_ROW ->
+          edit.addMutation(EntryType.DELETE_ROW, 0, ByteString.EMPTY, 0, ByteString.EMPTY);
+      case MUTATION_NOT_SET -> throw formatInvalidArgument("a mutation has no type set");
+    }
+  }
+
+  private void addColumnDelete(Mutation.DeleteFromColumn delete, EditEncoder edit)
+      throws InvalidRequestException {
+    int familyId = getFamily(delete.getFamilyName()).id();
+    ByteString qualifier = delete.getColumnQualifier();
+    TimestampRange timeRange = delete.getTimeRange();
+    long startMicros = timeRange.getStartTimestampMicros();
+    long endMicros =
+        timeRange.getEndTimestampMicros() == 0 ? Long.MAX_VALUE : timeRange.getEndTimestampMicros();
+    if (startMicros < 0 || startMicros > endMicros) {
+      throw formatInvalidArgument(
+          "time_range has start_timestamp_micros=%d and end_timestamp_micros=%d, expected"
+              + " 0 <= start <= end, or end=0",
+          startMicros, timeRange.getEndTimestampMicros());
+    }
+    if (startMicros == 0 && endMicros == Long.MAX_VALUE) {
+      edit.addMutation(EntryType.DELETE_COLUMN, familyId, qualifier, 0, ByteString.EMPTY);
+      return;
+    }
+    byte[] value = new byte[2 * Long.BYTES];
+    Bytes.putLong(value, 0, startMicros);
+    long wallMicros = environment.getWallMicros();
+    Bytes.putLong(value, Long.BYTES, wallMicros);
+    edit.setDeleteTime(wallMicros);
+    edit.addMutation(
+        EntryType.DELETE_TIME_RANGE, familyId, qualifier, endMicros, ByteString.copyFrom(value));
+  }
+
+  private void addAggregateInput(
+      Mutation mutation,
+      String familyName,
+      Value qualifier,
+      Value timestamp,
+      Value input,
+      EditEncoder edit)
+      throws InvalidRequestException {
+    Family family = getFamily(familyName);
+    if (family.aggregator() == null) {
+      throw formatInvalidArgument(
+          "family=%s is not an aggregate family; write to it with SetCell", familyName);
+    }
+    if (!qualifier.hasRawValue() || !timestamp.hasRawTimestampMicros()) {
+      throw formatInvalidArgument(
+          "column_qualifier has kind=%s and timestamp has kind=%s, expected RAW_VALUE and"
+              + " RAW_TIMESTAMP_MICROS",
+          qualifier.getKindCase(), timestamp.getKindCase());
+    }
+    long timestampMicros = alignTimestamp(timestamp.getRawTimestampMicros(), mutation);
+    if (mutation.hasMergeToCell() && input.getKindCase() == Value.KindCase.KIND_NOT_SET) {
+      return;
+    }
+    ByteString operand =
+        switch (input.getKindCase()) {
+          case INT_VALUE -> ByteString.copyFrom(Longs.toByteArray(input.getIntValue()));
+          case BYTES_VALUE -> input.getBytesValue();
+          default -> input.getRawValue();
+        };
+    if (operand.size() != Long.BYTES) {
+      throw formatInvalidArgument(
+          "input for family=%s has kind=%s, expected INT_VALUE or 8 big-endian bytes",
+          familyName, input.getKindCase());
+    }
+    edit.addMutation(
+        EntryType.AGGREGATE_INPUT, family.id(), qualifier.getRawValue(), timestampMicros, operand);
+  }
+
+  private long alignTimestamp(long timestampMicros, Mutation mutation)
+      throws InvalidRequestException {
+    if (timestampMicros < 0 || timestampMicros == Long.MAX_VALUE) {
+      throw formatInvalidArgument(
+          "timestamp_micros=%d is outside [0, 2^63 - 1); only SetCell accepts -1 for server time",
+          timestampMicros);
+    }
+    long remainder = granularityMicros == 1 ? 0 : timestampMicros % 1000;
+    if (remainder != 0
+        && mutation.getTimestampOrigin() != Mutation.TimestampOrigin.CLIENT_AUTO_GENERATED) {
+      throw formatInvalidArgument(
+          "timestamp_micros=%d is not a multiple of 1000, and table=%s has granularity=MILLIS",
+          timestampMicros, schema.getTableName());
+    }
+    return timestampMicros - remainder;
+  }
+}

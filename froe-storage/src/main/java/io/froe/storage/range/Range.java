@@ -1,0 +1,351 @@
+package io.froe.storage.range;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.bigtable.v2.Mutation;
+import com.google.bigtable.v2.ReadModifyWriteRowResponse;
+import com.google.bigtable.v2.ReadModifyWriteRule;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.froe.protocol.CommitRequest;
+import io.froe.protocol.DataFile;
+import io.froe.protocol.RangeClosed;
+import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.RangeState;
+import io.froe.protocol.SequenceNumber;
+import io.froe.storage.cell.CellSource;
+import io.froe.storage.cell.ReadMode;
+import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.row.ReadHints;
+import io.froe.storage.row.Row;
+import io.froe.storage.row.RowCursor;
+import io.froe.storage.row.TableSchema;
+import io.froe.storage.token.TokenTable;
+import io.froe.storage.token.WriteToken;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One assignment of a row range to this server. Blind writes go through a {@link WriteBatch}.
+ *
+ * <p>The state only advances: {@code RECOVERING} (with pending logs), {@code SERVING}, {@code
+ * CLOSING} (requests are refused), {@code UNASSIGNED} (memory and files are released).
+ *
+ * <p>Thread-safe. A method blocks only if its comment says so, or with a blocking {@link ReadMode}.
+ * The caller of a read must check the log's read lease after it has the data. Conditional writes
+ * check it themselves.
+ */
+public final class Range {
+  private static final Logger logger = LoggerFactory.getLogger(Range.class);
+
+  final RangeCore core;
+  final RangeWriter writer;
+  private final RangeTokens tokens;
+  private final EarlyWrites earlyWrites;
+  private final ConditionalWriter conditionalWriter;
+  private final RangeReader reader;
+  private final RangeFlusher flusher;
+  private final RangeCompactor compactor;
+  private final CompletableFuture<Void> recoveryEnd = new CompletableFuture<>();
+
+  private Range(RangeCore core) {
+    this.core = core;
+    tokens = new RangeTokens(core);
+    earlyWrites = new EarlyWrites(core);
+    writer = new RangeWriter(core, tokens, earlyWrites);
+    conditionalWriter = new ConditionalWriter(core, tokens, writer);
+    reader = new RangeReader(core);
+    flusher = new RangeFlusher(core, tokens, earlyWrites);
+    compactor = new RangeCompactor(core, flusher);
+  }
+
+  /** Opens a range without waiting for I/O. With pending logs it needs {@link #completeReplay}. */
+  public static Range open(RangeContext context, RangeDescriptor descriptor, TableSchema schema) {
+    Range range = new Range(new RangeCore(context, descriptor, schema));
+    range.setSchema(schema);
+    if (range.getState() == RangeState.SERVING) {
+      range.endRecovery();
+    }
+    return range;
+  }
+
+  /** Returns the descriptor with which the range was opened. */
+  public RangeDescriptor getDescriptor() {
+    return core.descriptor;
+  }
+
+  public long getEpoch() {
+    return core.epoch;
+  }
+
+  public RangeState getState() {
+    return core.state;
+  }
+
+  public TableSchema getSchema() {
+    return core.getSchema();
+  }
+
+  /**
+   * Uses {@code schema} from now on, unless it is older than the current one. The future completes
+   * when its GC rules apply to reads.
+   */
+  @CanIgnoreReturnValue
+  public CompletableFuture<Void> setSchema(TableSchema schema) {
+    return writer.setSchema(schema);
+  }
+
+  /**
+   * Returns a future that completes when a request that got {@link WriteOutcome#NOT_READY} should
+   * be tried again: the replay has ended, or the range was dropped. It never fails.
+   */
+  public CompletableFuture<Void> awaitReady() {
+    List<CompletableFuture<Void>> obstacles = new ArrayList<>(List.of(recoveryEnd));
+    synchronized (core) {
+      obstacles.addAll(writer.reservedRows.values());
+      CompletableFuture<Void> tokenLoad = tokens.getActiveLoad();
+      if (tokenLoad != null) {
+        obstacles.add(tokenLoad);
+      }
+    }
+    return CompletableFuture.allOf(obstacles.toArray(new CompletableFuture<?>[0]));
+  }
+
+  /**
+   * Blocks to write replayed edits that exceed the replay's memory to a file, for {@link
+   * RecoveredRun#files}. Returns no file if there is no entry.
+   */
+  public List<DataFile> writeReplayedEdits(
+      FileAttempt attempt, CellSource entries, SequenceNumber lastSequence) throws IOException {
+    return flusher.writeSources(attempt, List.of(entries), new TokenTable(), lastSequence);
+  }
+
+  /** Starts to serve with the edits of all pending logs. A stopped range releases the run. */
+  public void completeReplay(RecoveredRun run) {
+    checkArgument(
+        Set.copyOf(run.coveredLogs()).equals(Set.copyOf(core.descriptor.getPendingLogsList())),
+        "the run for %s has coveredLogs=%s, which are not the range's pending logs",
+        core,
+        run.coveredLogs());
+    synchronized (core) {
+      if (core.isStopped()) {
+        run.releaseAction().run();
+        return;
+      }
+      checkState(core.state == RangeState.RECOVERING, "%s has already been replayed", core);
+      core.layers.addRun(run);
+      tokens.addTokens(run.tokens());
+      core.maxServerTimestamp = Math.max(core.maxServerTimestamp, run.maxServerTimestamp());
+      earlyWrites.clear();
+      core.state = RangeState.SERVING;
+    }
+    core.context.environment.reachProbe("range.replay-completed");
+    endRecovery();
+  }
+
+  /** Returns the selected cells of a row, or null if there are none. */
+  public @Nullable Row readRow(ByteString rowKey, ReadHints hints, ReadMode readMode)
+      throws RangeUnavailableException, IOException {
+    return reader.readRow(rowKey, hints, readMode);
+  }
+
+  /**
+   * Opens a snapshot of the range's rows in {@code [startKey, endKey)}; an empty {@code endKey} is
+   * unbounded. The range's files are kept until the cursor is closed.
+   */
+  public RowCursor scanRows(
+      ByteString startKey,
+      ByteString endKey,
+      boolean isReversed,
+      ReadHints hints,
+      ReadMode readMode)
+      throws RangeUnavailableException, IOException {
+    return reader.scanRows(new KeyBounds(startKey, endKey), isReversed, hints, readMode);
+  }
+
+  /**
+   * Applies {@code trueMutations} if the row has cells that {@code hints} select and that {@code
+   * predicate} accepts, and otherwise {@code falseMutations}.
+   *
+   * @return whether the predicate matched. If the future fails with an {@link
+   *     InvalidRequestException}, nothing was applied; after any other failure the outcome is
+   *     unknown. An exception from the call itself means that this attempt applied nothing.
+   */
+  public CompletableFuture<Boolean> checkAndMutate(
+      ByteString rowKey,
+      ReadHints hints,
+      Predicate<Row> predicate,
+      List<Mutation> trueMutations,
+      List<Mutation> falseMutations,
+      @Nullable WriteToken token,
+      ReadMode readMode)
+      throws InvalidRequestException, RangeUnavailableException, IOException {
+    CheckAndMutate operation =
+        new CheckAndMutate(
+            core.translator, rowKey, hints, predicate, trueMutations, falseMutations, token);
+    return conditionalWriter.executeOperation(rowKey, operation, token, readMode);
+  }
+
+  /** Applies {@code rules} in order. Failures mean the same as for {@link #checkAndMutate}. */
+  public CompletableFuture<ReadModifyWriteRowResponse> readModifyWrite(
+      ByteString rowKey,
+      List<ReadModifyWriteRule> rules,
+      @Nullable WriteToken token,
+      ReadMode readMode)
+      throws InvalidRequestException, RangeUnavailableException, IOException {
+    ReadModifyWrite operation = new ReadModifyWrite(core.translator, rowKey, rules, token);
+    return conditionalWriter.executeOperation(rowKey, operation, token, readMode);
+  }
+
+  /**
+   * Deletes this range's rows in {@code [startKey, endKey)} with one edit; an empty {@code endKey}
+   * is unbounded. The future completes when the edit is durable and visible.
+   */
+  public CompletableFuture<Void> dropRows(ByteString startKey, ByteString endKey)
+      throws RangeUnavailableException {
+    return writer.dropRows(new KeyBounds(startKey, endKey));
+  }
+
+  /**
+   * Blocks until every edit applied before the call is in a committed file. After a failure nothing
+   * is lost, and the call can be repeated.
+   *
+   * <p>A recovering range cannot flush. It appends its early writes to the current log file
+   * instead, which frees the older files but no memory.
+   */
+  public void flush() throws IOException {
+    flusher.flush();
+  }
+
+  /** Returns whether {@code compact(false)} has work to do. Idle ranges must be asked too. */
+  public boolean needsCompaction() {
+    return compactor.needsCompaction();
+  }
+
+  /**
+   * Blocks for one compaction: of the files that the policy selects or, if {@code isFull}, of all
+   * edits so far. Does nothing unless the range is serving. A failure changes nothing.
+   */
+  public void compact(boolean isFull) throws IOException {
+    compactor.compact(isFull);
+  }
+
+  /**
+   * Blocks until the range has flushed all its edits, stopped serving and committed its close. A
+   * recovering range first waits for its replay, unless it has accepted no write. After a failure
+   * the call can be repeated.
+   */
+  public void close() throws IOException {
+    synchronized (core) {
+      if (core.state == RangeState.RECOVERING && core.lastCounter == 0) {
+        core.state = RangeState.CLOSING;
+      }
+    }
+    if (!core.isStopped()) {
+      core.context.environment.await(recoveryEnd);
+      flusher.flush();
+    }
+    RangeClosed.Builder commit =
+        RangeClosed.newBuilder().setRangeId(core.descriptor.getId()).setEpoch(core.epoch);
+    synchronized (core) {
+      if (core.isReleased()) {
+        return;
+      }
+      core.state = RangeState.CLOSING;
+      commit.setLastCounter(core.lastCounter);
+    }
+    recoveryEnd.complete(null);
+    core.context.environment.reachProbe("range.stopped-serving");
+    flusher.flush();
+    core.context.environment.reachProbe("range.before-close-commit");
+    if (!core.isReleased()
+        && !core.context.catalog.commit(
+            CommitRequest.newBuilder().setRangeClosed(commit).build())) {
+      throw new IOException("the catalog rejected the close of " + core);
+    }
+    drop();
+  }
+
+  /** Stops serving and frees memory and files, with no flush: the catalog needs no edit of it. */
+  public void drop() {
+    synchronized (core) {
+      core.state = RangeState.UNASSIGNED;
+      core.layers.releaseAll();
+      tokens.releaseAll();
+      earlyWrites.clear();
+    }
+    recoveryEnd.complete(null);
+  }
+
+  public RangeStatistics getStatistics() {
+    synchronized (core) {
+      RecoveredRun run = core.layers.getRun();
+      long memoryBytes = run == null ? 0 : run.memoryBytes();
+      long editCount = 0;
+      long editBytes = 0;
+      long oldestLogPosition = RangeStatistics.NO_LOG_POSITION;
+      for (WriteBuffer buffer : core.layers.getUnflushedBuffers()) {
+        memoryBytes += buffer.accountedBytes;
+        editCount += buffer.editCount;
+        editBytes += buffer.editBytes;
+        oldestLogPosition = Math.min(oldestLogPosition, buffer.oldestLogPosition);
+      }
+      List<FileReference> files = core.layers.getFiles();
+      return new RangeStatistics(
+          memoryBytes,
+          editCount,
+          editBytes,
+          oldestLogPosition,
+          files.size(),
+          files.stream().mapToLong(FileReference::getEstimatedBytes).sum(),
+          core.lastCounter,
+          reader.getReadCount(),
+          run != null);
+    }
+  }
+
+  /** Blocks to find the key that halves the range's bytes; null if it has too few rows. */
+  public @Nullable ByteString findSplitKey() throws IOException {
+    return SplitKeyFinder.findKeyBySize(core, getStatistics().unflushedBytes());
+  }
+
+  /** Returns the key that halves the recent requests; null if they are for a single row. */
+  public @Nullable ByteString findLoadSplitKey() {
+    return SplitKeyFinder.findKeyByLoad(core);
+  }
+
+  @Override
+  public String toString() {
+    return core.toString();
+  }
+
+  private void endRecovery() {
+    recoveryEnd.complete(null);
+    synchronized (core) {
+      if (core.layers.getFiles().stream().anyMatch(FileReference::hasBounds)) {
+        core.context.metadataExecutor.execute(this::measureInheritedFiles);
+      }
+    }
+  }
+
+  private void measureInheritedFiles() {
+    try (RangeView view = core.layers.acquireView()) {
+      for (FileReference file :
+          view == null ? List.<FileReference>of() : view.getCommittedFiles()) {
+        if (file.hasBounds()) {
+          file.sampleKeys();
+        }
+      }
+    } catch (IOException e) {
+      logger.warn("{} cannot measure its inherited files; its size stays an estimate", core, e);
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.froe.storage.range;
+
+import io.froe.runtime.Environment;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.storage.sstable.BlockCache;
+import io.froe.storage.wal.LogWriter;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The services, parsed settings and memory counters that a server's ranges share. Thread-safe. */
+public final class RangeContext {
+  final Environment environment;
+  final Settings settings;
+  final FileStore fileStore;
+  final LogWriter log;
+  final RangeCatalog catalog;
+  final OpenFiles openFiles;
+  final Executor metadataExecutor;
+  final CompactionPolicy compactionPolicy;
+  final long tokenWindowMicros;
+  final long maxTokenBytes;
+  final long maxEarlyWriteBytes;
+
+  final AtomicLong memoryBytes = new AtomicLong();
+  final AtomicLong tokenBytes = new AtomicLong();
+  final AtomicLong earlyWriteBytes = new AtomicLong();
+
+  public RangeContext(
+      Environment environment,
+      Settings settings,
+      FileStore fileStore,
+      LogWriter log,
+      BlockCache blockCache,
+      RangeCatalog catalog) {
+    this.environment = environment;
+    this.settings = settings;
+    this.fileStore = fileStore;
+    this.log = log;
+    this.catalog = catalog;
+    openFiles = new OpenFiles(blockCache, fileStore, catalog);
+    metadataExecutor =
+        environment.createExecutor("range-metadata", settings.get(RangeSettings.METADATA_THREADS));
+    compactionPolicy = new CompactionPolicy(settings);
+    tokenWindowMicros = settings.get(RangeSettings.TOKEN_WINDOW).toNanos() / 1000;
+    long heapBytes = settings.get(RuntimeSettings.SERVER_MEMORY);
+    maxTokenBytes = (long) (heapBytes * settings.get(RangeSettings.TOKEN_MEMORY_FRACTION));
+    maxEarlyWriteBytes =
+        settings.get(RangeSettings.EARLY_WRITES)
+            ? (long) (heapBytes * settings.get(RangeSettings.EARLY_WRITE_MEMORY_FRACTION))
+            : 0;
+    environment.getMeterRegistry().gauge("froe.range.memory.bytes", memoryBytes);
+    environment.getMeterRegistry().gauge("froe.token.memory.bytes", tokenBytes);
+    environment.getMeterRegistry().gauge("froe.range.early.write.bytes", earlyWriteBytes);
+  }
+
+  /** Returns the memory of all memtables and recovered runs. */
+  public long getMemoryBytes() {
+    return memoryBytes.get();
+  }
+
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  public Settings getSettings() {
+    return settings;
+  }
+
+  public RangeCatalog getCatalog() {
+    return catalog;
+  }
+
+  public LogWriter getLog() {
+    return log;
+  }
+}

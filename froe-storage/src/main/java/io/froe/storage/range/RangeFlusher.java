@@ -1,0 +1,159 @@
+package io.froe.storage.range;
+
+import io.froe.protocol.CommitRequest;
+import io.froe.protocol.DataFile;
+import io.froe.protocol.RangeFlushed;
+import io.froe.protocol.RangeState;
+import io.froe.protocol.SequenceNumber;
+import io.froe.storage.cell.CellSource;
+import io.froe.storage.cell.EntryStream;
+import io.froe.storage.cell.Sequence;
+import io.froe.storage.row.RowResolver;
+import io.froe.storage.row.TableSchema;
+import io.froe.storage.token.TokenTable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a range's edits from memory to committed files.
+ *
+ * <p>A snapshot fixes its sequence interval when it is taken, and stays in the range's layers, with
+ * its claim on the log, until the catalog accepts its commit. After a failure the next flush writes
+ * the same snapshot to a new file before it takes another. Thread-safe: flushes run one at a time.
+ */
+final class RangeFlusher {
+  static final Comparator<SequenceNumber> SEQUENCE_ORDER =
+      Comparator.comparingLong(SequenceNumber::getEpoch)
+          .thenComparingLong(SequenceNumber::getCounter);
+
+  /** The edits of one flush; {@code commit} lacks only the file that is written for them. */
+  private record Snapshot(
+      List<CellSource> sources,
+      TokenTable tokens,
+      long lastCounter,
+      long lastLogPosition,
+      RangeFlushed commit) {}
+
+  private final RangeCore core;
+  private final RangeContext context;
+  private final RangeTokens tokens;
+  private final EarlyWrites earlyWrites;
+  private final TaskMutex mutex;
+
+  // Guarded by the mutex.
+  private SequenceNumber flushedSequence;
+  private @Nullable Snapshot uncommittedSnapshot;
+
+  RangeFlusher(RangeCore core, RangeTokens tokens, EarlyWrites earlyWrites) {
+    this.core = core;
+    this.tokens = tokens;
+    this.earlyWrites = earlyWrites;
+    context = core.context;
+    mutex = new TaskMutex(context.environment);
+    flushedSequence = core.descriptor.getFlushedSequence();
+  }
+
+  /** See {@link Range#flush}. */
+  void flush() throws IOException {
+    mutex.runExclusively(
+        () -> {
+          if (core.state == RangeState.RECOVERING) {
+            earlyWrites.appendAgain();
+            return;
+          }
+          if (uncommittedSnapshot != null) {
+            context.environment.reachProbe("flush.retry");
+            flushSnapshot(uncommittedSnapshot);
+          }
+          uncommittedSnapshot = takeSnapshot();
+          if (uncommittedSnapshot != null) {
+            context.environment.reachProbe("flush.snapshot-taken");
+            flushSnapshot(uncommittedSnapshot);
+          }
+        });
+  }
+
+  private @Nullable Snapshot takeSnapshot() {
+    synchronized (core) {
+      RecoveredRun run = core.layers.getRun();
+      if (run == null && core.layers.getActiveBuffer().editCount == 0) {
+        return null;
+      }
+      RangeFlushed.Builder commit =
+          RangeFlushed.newBuilder()
+              .setRangeId(core.descriptor.getId())
+              .setEpoch(core.epoch)
+              .setFrom(flushedSequence)
+              .setMaxServerTimestamp(core.maxServerTimestamp);
+      List<CellSource> sources = new ArrayList<>();
+      sources.add(core.layers.freezeActiveBuffer().memtable);
+      if (run != null) {
+        sources.addAll(run.sources());
+        commit
+            .addAllFiles(run.files())
+            .addAllCoveredLogs(run.coveredLogs())
+            .setTo(Collections.max(List.of(flushedSequence, run.lastSequence()), SEQUENCE_ORDER));
+      }
+      if (core.lastCounter > 0) {
+        commit.setTo(SequenceNumber.newBuilder().setEpoch(core.epoch).setCounter(core.lastCounter));
+      }
+      return new Snapshot(
+          sources, tokens.takeChanges(), core.lastCounter, core.lastLogPosition, commit.build());
+    }
+  }
+
+  private void flushSnapshot(Snapshot snapshot) throws IOException {
+    if (!core.isReleased()) {
+      // A file omits deleted cells, so no read may see it at an earlier read point.
+      core.awaitVisible(snapshot.lastCounter(), snapshot.lastLogPosition());
+      try (FileAttempt attempt = context.catalog.allocateFile()) {
+        List<DataFile> files =
+            writeSources(attempt, snapshot.sources(), snapshot.tokens(), snapshot.commit().getTo());
+        commitFlush(snapshot.commit().toBuilder().addAllFiles(files).build());
+      }
+    }
+    uncommittedSnapshot = null;
+  }
+
+  /** Writes the entries of {@code sources}, none of which is after {@code lastSequence}. Blocks. */
+  List<DataFile> writeSources(
+      FileAttempt attempt,
+      List<CellSource> sources,
+      TokenTable savedTokens,
+      SequenceNumber lastSequence)
+      throws IOException {
+    TableSchema schema = core.getSchema();
+    RowResolver resolver =
+        new RowResolver(
+            sources,
+            schema,
+            Sequence.afterEdit(lastSequence.getEpoch(), lastSequence.getCounter()),
+            context.environment.getWallMicros());
+    try (EntryStream entries = resolver.openPartialCompaction()) {
+      return new DataFileWriter(core, schema, /* isFullCompaction= */ false, "flush")
+          .writeFile(attempt, entries, savedTokens, lastSequence);
+    }
+  }
+
+  private void commitFlush(RangeFlushed commit) throws IOException {
+    context.environment.reachProbe("flush.before-commit");
+    if (!context.catalog.commit(CommitRequest.newBuilder().setRangeFlushed(commit).build())) {
+      context.environment.reachProbe("flush.rejected");
+      throw new IOException(
+          String.format(
+              "the catalog rejected the flush of %s up to counter=%d; its edits stay in the log",
+              core, commit.getTo().getCounter()));
+    }
+    context.environment.reachProbe("flush.committed");
+    flushedSequence = commit.getTo();
+    synchronized (core) {
+      if (!core.isReleased()) {
+        core.layers.completeFlush(commit.getFilesList());
+      }
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.froe.storage.range;
+
+import com.google.protobuf.ByteString;
+import io.froe.storage.cell.ReadMode;
+import io.froe.storage.row.ReadHints;
+import io.froe.storage.row.Row;
+import io.froe.storage.row.RowCursor;
+import io.froe.storage.row.RowResolver;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the durable state of a range, without the range lock.
+ *
+ * <p>A read checks the state before it takes its view, so that the view holds the recovered run,
+ * and again after it takes its read point, so that no later owner existed at that time unless this
+ * server is fenced. Thread-safe.
+ */
+final class RangeReader {
+  private final RangeCore core;
+  private final AtomicLong readCount = new AtomicLong();
+
+  RangeReader(RangeCore core) {
+    this.core = core;
+  }
+
+  long getReadCount() {
+    return readCount.get();
+  }
+
+  @Nullable Row readRow(ByteString rowKey, ReadHints hints, ReadMode readMode)
+      throws RangeUnavailableException, IOException {
+    byte[] key = rowKey.toByteArray();
+    core.checkContainsRow(key);
+    core.checkServing();
+    try (RangeView view = core.acquireView()) {
+      Row row = createResolver(view).readRow(key, hints, readMode);
+      countRead(key);
+      return row;
+    }
+  }
+
+  RowCursor scanRows(KeyBounds interval, boolean isReversed, ReadHints hints, ReadMode readMode)
+      throws RangeUnavailableException, IOException {
+    KeyBounds bounds = core.bounds.intersectWith(interval);
+    core.checkServing();
+    RangeView view = core.acquireView();
+    RowCursor rows = null;
+    try {
+      rows =
+          createResolver(view)
+              .scanRows(bounds.getStartKey(), bounds.getEndKey(), isReversed, hints, readMode);
+      countRead(bounds.getStartKey());
+      return new ViewCursor(view, rows);
+    } finally {
+      if (rows == null) {
+        view.close();
+      }
+    }
+  }
+
+  private RowResolver createResolver(RangeView view) throws RangeUnavailableException {
+    long counter = core.getVisibleCounter();
+    core.checkServing();
+    return core.createResolver(view, counter);
+  }
+
+  private void countRead(byte[] key) {
+    core.keySampler.offerKey(readCount.incrementAndGet(), key, 0, key.length);
+  }
+
+  /** Holds a view for as long as its cursor is open. */
+  private static final class ViewCursor implements RowCursor {
+    private final RangeView view;
+    private final RowCursor rows;
+    private boolean isClosed;
+
+    ViewCursor(RangeView view, RowCursor rows) {
+      this.view = view;
+      this.rows = rows;
+    }
+
+    @Override
+    public @Nullable Row nextRow() throws IOException {
+      return rows.nextRow();
+    }
+
+    @Override
+    public void close() {
+      if (!isClosed) {
+        isClosed = true;
+        rows.close();
+        view.close();
+      }
+    }
+  }
+}

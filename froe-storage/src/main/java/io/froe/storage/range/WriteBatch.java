@@ -1,0 +1,91 @@
+package io.froe.storage.range;
+
+import com.google.bigtable.v2.Mutation;
+import com.google.protobuf.ByteString;
+import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.token.WriteToken;
+import io.froe.storage.wal.LogWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes to any ranges of one server that share one wait for the log. Each write is atomic by
+ * itself, and cannot be withdrawn once it is accepted.
+ *
+ * <p>Never blocks, and allocates nothing per write. Not thread-safe, and used for one commit.
+ */
+public final class WriteBatch {
+  private static final int INITIAL_CAPACITY = 4;
+
+  private final RangeContext context;
+  private final EditWorkspace workspace = new EditWorkspace();
+  private final long nowMicros;
+  private RangeCore[] ranges = new RangeCore[INITIAL_CAPACITY];
+  private long[] counters = new long[INITIAL_CAPACITY];
+  private int rangeCount;
+  private long lastLogPosition;
+
+  public WriteBatch(RangeContext context) {
+    this.context = context;
+    nowMicros = context.environment.getWallMicros();
+  }
+
+  /**
+   * Applies the mutations of one row, unless the range has already applied {@code token}.
+   *
+   * @throws InvalidRequestException if the write or its token is refused. With the code {@code
+   *     FAILED_PRECONDITION}, the range no longer knows whether it applied an earlier attempt.
+   */
+  public WriteOutcome add(
+      Range range, ByteString rowKey, List<Mutation> mutations, @Nullable WriteToken token)
+      throws InvalidRequestException {
+    if (token != null) {
+      RangeTokens.validateToken(context, token, nowMicros);
+    }
+    WriteOutcome outcome = range.writer.writeRow(workspace, rowKey, mutations, token);
+    if (outcome == WriteOutcome.ACCEPTED) {
+      lastLogPosition = Math.max(lastLogPosition, workspace.logPosition);
+      if (rangeCount == 0 || ranges[rangeCount - 1] != range.core) {
+        addRange(range.core);
+      }
+      counters[rangeCount - 1] = workspace.counter;
+    }
+    return outcome;
+  }
+
+  /**
+   * Returns a future that completes when all accepted writes are durable and visible to reads. It
+   * fails only if the log is fenced or closed, and their outcome is then unknown.
+   */
+  public CompletableFuture<Void> commit() {
+    RangeCore[] writtenRanges = ranges;
+    long[] writtenCounters = counters;
+    int count = rangeCount;
+    return awaitLog(
+        context.log,
+        lastLogPosition,
+        () -> {
+          for (int index = 0; index < count; index++) {
+            writtenRanges[index].publishCounter(writtenCounters[index]);
+          }
+        },
+        workspace.needsReadLease);
+  }
+
+  /** Runs {@code publication} once {@code logPosition} is durable, then checks the read lease. */
+  static CompletableFuture<Void> awaitLog(
+      LogWriter log, long logPosition, Runnable publication, boolean needsReadLease) {
+    CompletableFuture<Void> visibility = log.awaitDurable(logPosition).thenRun(publication);
+    return needsReadLease ? visibility.thenCompose(unused -> log.awaitReadLease()) : visibility;
+  }
+
+  private void addRange(RangeCore range) {
+    if (rangeCount == ranges.length) {
+      ranges = Arrays.copyOf(ranges, 4 * rangeCount);
+      counters = Arrays.copyOf(counters, 4 * rangeCount);
+    }
+    ranges[rangeCount++] = range;
+  }
+}

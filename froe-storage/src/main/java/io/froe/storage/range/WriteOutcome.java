@@ -1,0 +1,11 @@
+package io.froe.storage.range;
+
+/** What a range did with a valid write. */
+public enum WriteOutcome {
+  /** Applied, now or by an earlier attempt with the same token; final once the batch commits. */
+  ACCEPTED,
+  /** Not applied. The write can be tried again after {@link Range#awaitReady}. */
+  NOT_READY,
+  /** Not applied: the range has stopped serving on this server, or does not contain the row. */
+  NOT_OWNED
+}

@@ -1,0 +1,202 @@
+package io.froe.storage.token;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tokens that one range has applied.
+ *
+ * <p>Invariant: a token that was added is never reported as {@link Status#NEW} again. The table
+ * forgets a token only by raising a bound that rejects it: its client's watermark, or the expiry
+ * horizon. The invariant therefore does not depend on any clock.
+ *
+ * <p>Adding and merging are commutative and idempotent, so a table can be rebuilt from log records
+ * and data files in any order. Not thread-safe.
+ */
+public final class TokenTable {
+  /** What the table knows about a token. */
+  public enum Status {
+    NEW,
+    APPLIED,
+    /** The token is below its client's watermark. Whether it was applied is unknown. */
+    SETTLED,
+    /** The token is older than the expiry horizon. Whether it was applied is unknown. */
+    EXPIRED
+  }
+
+  private static final int FORMAT_VERSION = 1;
+
+  private final Map<Long, ClientHistory> historiesByClient = new HashMap<>();
+  private long horizonSeconds;
+  private boolean isHorizonDirty;
+  private long memoryBytes;
+  private long cachedClientId;
+  private @Nullable ClientHistory cachedHistory;
+
+  public Status getStatus(WriteToken token) {
+    ClientHistory history = findHistory(token.clientId());
+    if (history != null) {
+      if (token.requestNumber() < history.getWatermark()) {
+        return Status.SETTLED;
+      }
+      if (history.containsRequest(token.requestNumber())) {
+        return Status.APPLIED;
+      }
+    }
+    return token.getCreatedSeconds() < horizonSeconds ? Status.EXPIRED : Status.NEW;
+  }
+
+  /** Returns the result that was added with an {@link Status#APPLIED} token. */
+  public ByteString getResult(WriteToken token) {
+    ClientHistory history = findHistory(token.clientId());
+    return history == null ? ByteString.EMPTY : history.getResult(token.requestNumber());
+  }
+
+  /** Returns whether adding {@code token} lets the table forget earlier requests. */
+  public boolean advancesWatermark(WriteToken token) {
+    ClientHistory history = findHistory(token.clientId());
+    return history != null && token.watermark() > history.getWatermark();
+  }
+
+  /**
+   * Records an applied request.
+   *
+   * @param result the reply of a conditional write; empty for any other write
+   */
+  public void addRequest(
+      long clientId, long requestNumber, long watermark, long createdSeconds, ByteString result) {
+    ClientHistory history = getOrCreateHistory(clientId);
+    memoryBytes -= history.getMemoryBytes();
+    history.addRequest(requestNumber, watermark, createdSeconds, result);
+    history.isDirty = true;
+    memoryBytes += history.getMemoryBytes();
+  }
+
+  /** Adds the content of {@code other}. Its unflushed changes remain unflushed in this table. */
+  public void mergeFrom(TokenTable other) {
+    horizonSeconds = Math.max(horizonSeconds, other.horizonSeconds);
+    isHorizonDirty |= other.isHorizonDirty;
+    other.historiesByClient.forEach(this::mergeHistory);
+  }
+
+  /** Forgets each client whose tokens were all created before {@code cutoffSeconds}. */
+  public void expireClients(long cutoffSeconds) {
+    cachedHistory = null;
+    for (Iterator<ClientHistory> iterator = historiesByClient.values().iterator();
+        iterator.hasNext(); ) {
+      ClientHistory history = iterator.next();
+      if (history.getLastCreatedSeconds() < cutoffSeconds) {
+        horizonSeconds = Math.max(horizonSeconds, history.getLastCreatedSeconds() + 1);
+        isHorizonDirty |= history.isDirty;
+        memoryBytes -= history.getMemoryBytes();
+        iterator.remove();
+      }
+    }
+  }
+
+  public int getClientCount() {
+    return historiesByClient.size();
+  }
+
+  /** Returns a creation time above which every token is new to this table; 0 if it is empty. */
+  public long getLastCreatedSeconds() {
+    return historiesByClient.values().stream()
+        .mapToLong(ClientHistory::getLastCreatedSeconds)
+        .reduce(horizonSeconds, Math::max);
+  }
+
+  public long getMemoryBytes() {
+    return memoryBytes;
+  }
+
+  /** Returns a copy of what was added since the previous call, for the next data file. */
+  public TokenTable takeChanges() {
+    TokenTable changes = new TokenTable();
+    historiesByClient.forEach(
+        (clientId, history) -> {
+          if (history.isDirty) {
+            changes.mergeHistory(clientId, history);
+            history.isDirty = false;
+          }
+        });
+    if (isHorizonDirty) {
+      changes.horizonSeconds = horizonSeconds;
+      isHorizonDirty = false;
+    }
+    return changes;
+  }
+
+  /** Returns the stored form, which is empty if the table rejects no token. */
+  public ByteString toByteString() {
+    if (historiesByClient.isEmpty() && horizonSeconds == 0) {
+      return ByteString.EMPTY;
+    }
+    ByteString.Output bytes = ByteString.newOutput();
+    CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+    try {
+      output.writeUInt32NoTag(FORMAT_VERSION);
+      output.writeUInt64NoTag(horizonSeconds);
+      output.writeUInt32NoTag(historiesByClient.size());
+      for (Map.Entry<Long, ClientHistory> entry : historiesByClient.entrySet()) {
+        output.writeFixed64NoTag(entry.getKey());
+        entry.getValue().writeTo(output);
+      }
+      output.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException("writing a token table to memory failed", e);
+    }
+    return bytes.toByteString();
+  }
+
+  /** Parses the result of {@link #toByteString}. The new table has no unflushed changes. */
+  public static TokenTable parseFrom(ByteString bytes) throws IOException {
+    TokenTable table = new TokenTable();
+    if (bytes.isEmpty()) {
+      return table;
+    }
+    CodedInputStream input = bytes.newCodedInput();
+    int version = input.readUInt32();
+    if (version != FORMAT_VERSION) {
+      throw new IOException(
+          "token table has version=" + version + ", expected version=" + FORMAT_VERSION);
+    }
+    table.horizonSeconds = input.readUInt64();
+    for (int clientCount = input.readUInt32(); clientCount > 0; clientCount--) {
+      table.mergeHistory(input.readFixed64(), ClientHistory.readFrom(input));
+    }
+    return table;
+  }
+
+  private void mergeHistory(long clientId, ClientHistory other) {
+    ClientHistory history = getOrCreateHistory(clientId);
+    memoryBytes -= history.getMemoryBytes();
+    history.mergeFrom(other);
+    history.isDirty |= other.isDirty;
+    memoryBytes += history.getMemoryBytes();
+  }
+
+  private @Nullable ClientHistory findHistory(long clientId) {
+    if (cachedHistory == null || cachedClientId != clientId) {
+      cachedHistory = historiesByClient.get(clientId);
+      cachedClientId = clientId;
+    }
+    return cachedHistory;
+  }
+
+  private ClientHistory getOrCreateHistory(long clientId) {
+    ClientHistory history = findHistory(clientId);
+    if (history == null) {
+      history = new ClientHistory();
+      historiesByClient.put(clientId, history);
+      memoryBytes += history.getMemoryBytes();
+    }
+    return history;
+  }
+}

@@ -1,0 +1,40 @@
+package io.froe.storage.token;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+
+/**
+ * Identifies one write of one row across its attempts. A range applies a token at most once.
+ *
+ * @param clientId a random number that identifies the creator
+ * @param requestNumber non-negative, and unique for {@code clientId}
+ * @param watermark at most {@code requestNumber}; the creator awaits no request with a lower
+ *     number, so a range forgets those requests and rejects them
+ * @param createdMicros the wall time of the first attempt
+ * @param epochStamp the highest epoch in the creator's routing table before the first attempt, or 0
+ *     if unknown. No owner with a lower epoch can have applied the write to a range whose epoch is
+ *     at most this value.
+ */
+public record WriteToken(
+    long clientId, long requestNumber, long watermark, long createdMicros, long epochStamp) {
+
+  /** Converts the opaque token of the Bigtable API, whose scope is one row. */
+  public static WriteToken fromExternal(ByteString token, ByteString rowKey, long createdMicros) {
+    ByteBuffer digest =
+        ByteBuffer.wrap(
+            Hashing.sha256()
+                .newHasher()
+                .putInt(token.size())
+                .putBytes(token.asReadOnlyByteBuffer())
+                .putBytes(rowKey.asReadOnlyByteBuffer())
+                .hash()
+                .asBytes());
+    return new WriteToken(digest.getLong(), digest.getLong() >>> 1, 0, createdMicros, 0);
+  }
+
+  /** Returns the creation time at the precision that is stored. */
+  public long getCreatedSeconds() {
+    return createdMicros / 1_000_000;
+  }
+}
