@@ -1,0 +1,52 @@
+package io.froe.server.admin;
+
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.server.hosting.CoordinatorLocator;
+import io.froe.transport.UnaryCalls;
+import io.grpc.Context;
+import io.grpc.Deadline;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.stub.ServerCalls;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Forwards each call of Froe's admin service to the active coordinator. */
+public final class AdminProxy {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(10);
+
+  private final CoordinatorLocator locator;
+
+  public AdminProxy(CoordinatorLocator locator) {
+    this.locator = locator;
+  }
+
+  public ServerServiceDefinition createService() {
+    ServerServiceDefinition.Builder service =
+        ServerServiceDefinition.builder(AdminServiceGrpc.getServiceDescriptor());
+    AdminServiceGrpc.getServiceDescriptor()
+        .getMethods()
+        .forEach(method -> addMethod(service, method));
+    return service.build();
+  }
+
+  /** Calls the coordinator with the deadline of the call that the current thread handles. */
+  <Q, R> CompletableFuture<R> forwardCall(MethodDescriptor<Q, R> method, Q request) {
+    Deadline deadline = Context.current().getDeadline();
+    Duration timeout =
+        deadline == null
+            ? DEFAULT_TIMEOUT
+            : Duration.ofNanos(deadline.timeRemaining(TimeUnit.NANOSECONDS));
+    return locator.callOnce(method, request, timeout);
+  }
+
+  private <Q, R> void addMethod(
+      ServerServiceDefinition.Builder service, MethodDescriptor<Q, R> method) {
+    service.addMethod(
+        method,
+        ServerCalls.asyncUnaryCall(
+            (request, observer) ->
+                UnaryCalls.sendResponse(forwardCall(method, request), observer)));
+  }
+}

@@ -1,0 +1,2 @@
+/** The Bigtable table admin API, and the proxy for Froe's admin service. Depends on hosting. */
+package io.froe.server.admin;

@@ -1,0 +1,163 @@
+package io.froe.server.hosting;
+
+import static com.google.common.base.Verify.verifyNotNull;
+
+import com.google.protobuf.ByteString;
+import io.froe.protocol.CoordinatorMessage;
+import io.froe.protocol.RangeAssignment;
+import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.RangeState;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.storage.range.Range;
+import io.froe.storage.range.RangeContext;
+import io.froe.storage.row.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Opens, closes and drops ranges until they match the coordinator's desired state.
+ *
+ * <p>A closed range stays known until its epoch is revoked, and the session rejects older messages,
+ * so an epoch is never reopened (I6). Confined to the event thread.
+ */
+final class AssignmentApplier {
+  private final Environment environment;
+  private final Executor eventThread;
+  private final HostedRanges ranges;
+  private final RangeContext context;
+  private final Replayer replayer;
+  private final Runnable onRangeChange;
+  private final RangeTasks closes;
+  private final RangeTasks splitKeySearches;
+
+  AssignmentApplier(
+      Environment environment,
+      Settings settings,
+      Executor eventThread,
+      HostedRanges ranges,
+      RangeContext context,
+      Replayer replayer,
+      Runnable onRangeChange) {
+    this.environment = environment;
+    this.eventThread = eventThread;
+    this.ranges = ranges;
+    this.context = context;
+    this.replayer = replayer;
+    this.onRangeChange = onRangeChange;
+    int threadCount = settings.get(HostingSettings.CLOSE_THREADS);
+    closes = new RangeTasks(environment, settings, eventThread, "close", threadCount);
+    splitKeySearches = new RangeTasks(environment, settings, eventThread, "split-key", threadCount);
+  }
+
+  /** Returns a future that completes when the message's schemas apply to reads. */
+  CompletableFuture<Void> applyMessage(CoordinatorMessage message) {
+    boolean hasTableChange = ranges.updateTables(message.getRouting());
+    Set<Long> revokedEpochs = findRevokedEpochs(message);
+    revokedEpochs.forEach(this::dropRange);
+    List<CompletableFuture<Void>> schemaChanges = new ArrayList<>();
+    if (hasTableChange) {
+      for (HostedRange hosted : ranges.getRanges()) {
+        TableSchema schema = ranges.findSchema(hosted.range.getDescriptor().getTableId());
+        if (schema != null) {
+          schemaChanges.add(hosted.range.setSchema(schema));
+        }
+      }
+    }
+    for (RangeAssignment assignment : message.getAssignmentsList()) {
+      HostedRange hosted = ranges.findEpoch(assignment.getRange().getEpoch());
+      applyFlags(hosted == null ? openRange(assignment.getRange(), message) : hosted, assignment);
+    }
+    if (hasTableChange || !revokedEpochs.isEmpty() || message.getAssignmentsCount() > 0) {
+      ranges.publishChanges();
+      onRangeChange.run();
+    }
+    return CompletableFuture.allOf(schemaChanges.toArray(CompletableFuture[]::new));
+  }
+
+  private Set<Long> findRevokedEpochs(CoordinatorMessage message) {
+    Set<Long> epochs = new TreeSet<>(message.getRevokedEpochsList());
+    if (message.getIsSnapshot()) {
+      ranges.getRanges().forEach(hosted -> epochs.add(hosted.range.getEpoch()));
+      message
+          .getAssignmentsList()
+          .forEach(assignment -> epochs.remove(assignment.getRange().getEpoch()));
+    }
+    return epochs;
+  }
+
+  private HostedRange openRange(RangeDescriptor descriptor, CoordinatorMessage message) {
+    TableSchema schema =
+        verifyNotNull(
+            ranges.findSchema(descriptor.getTableId()),
+            "range=%s belongs to the unknown tableId=%s",
+            descriptor.getId(),
+            descriptor.getTableId());
+    Range range = Range.open(context, descriptor, schema);
+    HostedRange hosted = new HostedRange(range, environment.getMonotonicNanos());
+    ranges.addRange(hosted);
+    if (range.getState() == RangeState.RECOVERING) {
+      environment.reachProbe("hosting.opened-with-pending-log");
+      range.awaitReady().thenRunAsync(onRangeChange, eventThread);
+      replayer.replay(range, descriptor, message.getSealedLogsMap());
+    }
+    return hosted;
+  }
+
+  private void dropRange(long epoch) {
+    HostedRange hosted = ranges.findEpoch(epoch);
+    if (hosted != null) {
+      hosted.range.drop();
+      replayer.cancel(epoch);
+      ranges.removeEpoch(epoch);
+    }
+  }
+
+  private void applyFlags(HostedRange hosted, RangeAssignment assignment) {
+    if (assignment.getShouldClose() && !hosted.isClosing) {
+      hosted.isClosing = true;
+      closeRange(hosted.range);
+    }
+    if (assignment.getNeedsSplitKey() != hosted.needsSplitKey) {
+      hosted.needsSplitKey = assignment.getNeedsSplitKey();
+      hosted.splitKey = ByteString.EMPTY;
+      if (hosted.needsSplitKey) {
+        findSplitKey(hosted, assignment);
+      }
+    }
+  }
+
+  private void closeRange(Range range) {
+    closes.startTask(
+        range,
+        range::close,
+        isSuccess -> {
+          if (!isSuccess && range.getState() != RangeState.UNASSIGNED) {
+            closeRange(range);
+          }
+        });
+  }
+
+  private void findSplitKey(HostedRange hosted, RangeAssignment assignment) {
+    AtomicReference<ByteString> key = new AtomicReference<>();
+    splitKeySearches.startTask(
+        hosted.range,
+        () ->
+            key.set(
+                assignment.getSplitsByLoad()
+                    ? hosted.range.findLoadSplitKey()
+                    : hosted.range.findSplitKey()),
+        isSuccess -> {
+          ByteString found = key.get();
+          if (found != null && hosted.needsSplitKey) {
+            hosted.splitKey = found;
+            onRangeChange.run();
+          }
+        });
+  }
+}

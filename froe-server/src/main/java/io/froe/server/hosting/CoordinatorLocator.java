@@ -1,0 +1,110 @@
+package io.froe.server.hosting;
+
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.runtime.lock.LockService;
+import io.froe.transport.Transport;
+import io.froe.transport.UnaryCalls;
+import io.grpc.Channel;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Tracks the elected coordinator, and sends unary calls to it. Thread-safe. */
+public final class CoordinatorLocator {
+  private final Environment environment;
+  private final Transport transport;
+  private final Duration callTimeout;
+  private final Duration retryDelay;
+  private final List<Runnable> changeListeners = new CopyOnWriteArrayList<>();
+  private final Map<Long, CompletableFuture<?>> pendingCalls = new ConcurrentSkipListMap<>();
+  private final AtomicLong nextCallId = new AtomicLong();
+  private volatile @Nullable String endpoint;
+
+  private CoordinatorLocator(Environment environment, Settings settings, Transport transport) {
+    this.environment = environment;
+    this.transport = transport;
+    callTimeout = settings.get(HostingSettings.COORDINATOR_TIMEOUT);
+    retryDelay = settings.get(HostingSettings.COORDINATOR_RETRY_DELAY);
+  }
+
+  public static CoordinatorLocator start(
+      Environment environment, Settings settings, LockService lockService, Transport transport) {
+    CoordinatorLocator locator = new CoordinatorLocator(environment, settings, transport);
+    lockService.watchCoordinator(locator::setEndpoint);
+    return locator;
+  }
+
+  public @Nullable Channel getChannel() {
+    String current = endpoint;
+    return current == null ? null : transport.getChannel(current);
+  }
+
+  /** Sends one attempt. It fails as soon as another coordinator is elected. */
+  public <Q, R> CompletableFuture<R> callOnce(
+      MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    Channel channel = getChannel();
+    if (channel == null) {
+      return CompletableFuture.failedFuture(
+          Status.UNAVAILABLE.withDescription("no coordinator is elected").asRuntimeException());
+    }
+    CompletableFuture<R> call =
+        UnaryCalls.startCall(channel, method, request, transport.createDeadline(timeout));
+    long callId = nextCallId.getAndIncrement();
+    pendingCalls.put(callId, call);
+    call.whenComplete((response, failure) -> pendingCalls.remove(callId));
+    return call;
+  }
+
+  /** Repeats an idempotent call until a coordinator answers it. The future never fails. */
+  public <Q, R> CompletableFuture<R> callUntilAnswered(MethodDescriptor<Q, R> method, Q request) {
+    CompletableFuture<R> answer = new CompletableFuture<>();
+    sendAttempt(method, request, answer);
+    return answer;
+  }
+
+  void addChangeListener(Runnable listener) {
+    changeListeners.add(listener);
+  }
+
+  /** Returns the retry delay with jitter, so that servers do not retry in step. */
+  Duration createRetryDelay() {
+    return retryDelay
+        .multipliedBy(50 + Math.floorMod(environment.nextRandomLong(), 100))
+        .dividedBy(100);
+  }
+
+  private <Q, R> void sendAttempt(
+      MethodDescriptor<Q, R> method, Q request, CompletableFuture<R> answer) {
+    callOnce(method, request, callTimeout)
+        .whenComplete(
+            (response, failure) -> {
+              if (failure == null) {
+                answer.complete(response);
+              } else {
+                environment.reachProbe("hosting.coordinator-call-repeated");
+                environment.schedule(
+                    createRetryDelay(), () -> sendAttempt(method, request, answer));
+              }
+            });
+  }
+
+  private void setEndpoint(String electedEndpoint) {
+    if (electedEndpoint.equals(endpoint)) {
+      return;
+    }
+    List<CompletableFuture<?>> abandonedCalls = List.copyOf(pendingCalls.values());
+    endpoint = electedEndpoint;
+    Status status =
+        Status.UNAVAILABLE.withDescription("the coordinator changed; the outcome is unknown");
+    abandonedCalls.forEach(call -> call.completeExceptionally(status.asRuntimeException()));
+    changeListeners.forEach(Runnable::run);
+  }
+}

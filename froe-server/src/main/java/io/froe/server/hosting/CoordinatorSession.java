@@ -1,0 +1,175 @@
+package io.froe.server.hosting;
+
+import io.froe.protocol.CatalogVersion;
+import io.froe.protocol.CoordinatorMessage;
+import io.froe.protocol.CoordinatorServiceGrpc;
+import io.froe.protocol.Heartbeat;
+import io.froe.protocol.Registration;
+import io.froe.protocol.ServerMessage;
+import io.froe.runtime.Environment;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds a server's stream to the active coordinator, and reconnects it.
+ *
+ * <p>Delivers only messages whose version is at least that of every earlier message (I6). Confined
+ * to the hosting event thread, except for the {@link CoordinatorLink} methods.
+ */
+public final class CoordinatorSession implements CoordinatorLink {
+  private static final Logger logger = LoggerFactory.getLogger(CoordinatorSession.class);
+  private static final Comparator<CatalogVersion> VERSION_ORDER =
+      Comparator.comparingLong(CatalogVersion::getTerm).thenComparingLong(CatalogVersion::getIndex);
+
+  private final Environment environment;
+  private final Executor eventThread;
+  private final CoordinatorLocator locator;
+  private final List<Runnable> connectListeners = new CopyOnWriteArrayList<>();
+  private CatalogVersion version = CatalogVersion.getDefaultInstance();
+  private Registration registration = Registration.getDefaultInstance();
+  private @Nullable Stream stream;
+
+  public CoordinatorSession(Environment environment, CoordinatorLocator locator) {
+    this.environment = environment;
+    this.locator = locator;
+    eventThread = environment.createExecutor("hosting", 1);
+  }
+
+  Executor getEventThread() {
+    return eventThread;
+  }
+
+  /** Connects, and passes each current message to {@code receiver} on the event thread. */
+  void start(Registration registration, Consumer<CoordinatorMessage> receiver) {
+    this.registration = registration;
+    Runnable reconnect = () -> eventThread.execute(() -> connect(receiver));
+    locator.addChangeListener(reconnect);
+    reconnect.run();
+  }
+
+  @Override
+  public @Nullable Channel getChannel() {
+    return locator.getChannel();
+  }
+
+  @Override
+  public void addConnectListener(Runnable listener) {
+    connectListeners.add(listener);
+  }
+
+  /** Returns whether a heartbeat would be sent now, without being queued behind earlier ones. */
+  boolean isReady() {
+    return stream != null && stream.isAccepted && stream.call.isReady();
+  }
+
+  void sendHeartbeat(Heartbeat heartbeat) {
+    if (stream != null) {
+      stream.call.sendMessage(ServerMessage.newBuilder().setHeartbeat(heartbeat).build());
+    }
+  }
+
+  private void connect(Consumer<CoordinatorMessage> receiver) {
+    if (stream != null) {
+      stream.call.cancel("the server reconnects", null);
+      stream = null;
+    }
+    Channel channel = locator.getChannel();
+    if (channel == null) {
+      return;
+    }
+    ClientCall<ServerMessage, CoordinatorMessage> call =
+        channel.newCall(CoordinatorServiceGrpc.getOpenSessionMethod(), CallOptions.DEFAULT);
+    stream = new Stream(call, receiver);
+    call.start(stream, new Metadata());
+    call.request(1);
+    call.sendMessage(
+        ServerMessage.newBuilder()
+            .setRegistration(registration.toBuilder().setVersion(version))
+            .build());
+  }
+
+  private final class Stream extends ClientCall.Listener<CoordinatorMessage> {
+    private final ClientCall<ServerMessage, CoordinatorMessage> call;
+    private final Consumer<CoordinatorMessage> receiver;
+    private boolean isAccepted;
+
+    Stream(
+        ClientCall<ServerMessage, CoordinatorMessage> call, Consumer<CoordinatorMessage> receiver) {
+      this.call = call;
+      this.receiver = receiver;
+    }
+
+    @Override
+    public void onMessage(CoordinatorMessage message) {
+      runIfCurrent(() -> receiveMessage(message));
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      runIfCurrent(
+          () -> {
+            if (isAccepted) {
+              logger.warn("Lost the stream to the coordinator: {}", status.getCode());
+            }
+            scheduleReconnect();
+          });
+    }
+
+    private void receiveMessage(CoordinatorMessage message) {
+      if (message.getIsFenced()) {
+        environment.halt(
+            "the coordinator fenced incarnation=" + registration.getAddress().getIncarnation(),
+            null);
+        return;
+      }
+      if (VERSION_ORDER.compare(message.getVersion(), version) < 0) {
+        // Later deltas of this stream would build on the ignored message.
+        environment.reachProbe("hosting.older-message-ignored");
+        scheduleReconnect();
+        return;
+      }
+      version = message.getVersion();
+      receiver.accept(message);
+      if (!isAccepted) {
+        isAccepted = true;
+        logger.info("Connected to the coordinator of term={}", version.getTerm());
+        connectListeners.forEach(Runnable::run);
+      }
+      call.request(1);
+    }
+
+    private void scheduleReconnect() {
+      call.cancel("the server reconnects", null);
+      stream = null;
+      environment.schedule(
+          locator.createRetryDelay(),
+          () ->
+              eventThread.execute(
+                  () -> {
+                    if (stream == null) {
+                      connect(receiver);
+                    }
+                  }));
+    }
+
+    private void runIfCurrent(Runnable action) {
+      eventThread.execute(
+          () -> {
+            if (stream == this) {
+              action.run();
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.froe.server.hosting;
+
+import com.google.common.base.Strings;
+import io.froe.protocol.Heartbeat;
+import io.froe.protocol.RangeReport;
+import io.froe.protocol.RangeState;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.storage.range.Range;
+import io.froe.storage.range.RangeContext;
+import io.froe.storage.range.RangeStatistics;
+
+/** Reports a server's health and its ranges to the coordinator. Confined to the event thread. */
+final class HeartbeatSender {
+  private final Environment environment;
+  private final CoordinatorSession session;
+  private final HostedRanges ranges;
+  private final RangeContext context;
+  private final Replayer replayer;
+  private final CommitClient commits;
+  private final LogBacklog backlog;
+  private final long reportIntervalNanos;
+  private long fullReportNanos;
+  private long appliedIndex;
+
+  HeartbeatSender(
+      Environment environment,
+      Settings settings,
+      CoordinatorSession session,
+      HostedRanges ranges,
+      RangeContext context,
+      Replayer replayer,
+      CommitClient commits,
+      LogBacklog backlog) {
+    this.environment = environment;
+    this.session = session;
+    this.ranges = ranges;
+    this.context = context;
+    this.replayer = replayer;
+    this.commits = commits;
+    this.backlog = backlog;
+    reportIntervalNanos = settings.get(HostingSettings.RANGE_REPORT_INTERVAL).toNanos();
+    fullReportNanos = environment.getMonotonicNanos();
+  }
+
+  void setAppliedIndex(long index) {
+    appliedIndex = index;
+  }
+
+  /** Makes the next heartbeat report every range. */
+  void resetReports() {
+    ranges.getRanges().forEach(hosted -> hosted.reportedState = null);
+  }
+
+  void sendHeartbeat() {
+    if (!session.isReady()) {
+      return;
+    }
+    long nowNanos = environment.getMonotonicNanos();
+    if (nowNanos - fullReportNanos >= reportIntervalNanos) {
+      fullReportNanos = nowNanos;
+      resetReports();
+    }
+    Heartbeat.Builder heartbeat =
+        Heartbeat.newBuilder()
+            .setAppliedIndex(appliedIndex)
+            .setFileWatermark(commits.getFileWatermark())
+            .setLogFileCount(backlog.getFileCount())
+            .setLogStallMillis(context.getLog().getStallDuration().toMillis())
+            .setMemoryBytes(context.getMemoryBytes());
+    ranges.getRanges().forEach(hosted -> addRange(heartbeat, hosted));
+    session.sendHeartbeat(heartbeat.build());
+  }
+
+  private void addRange(Heartbeat.Builder heartbeat, HostedRange hosted) {
+    Range range = hosted.range;
+    RangeStatistics statistics = range.getStatistics();
+    heartbeat
+        .setUnflushedBytes(heartbeat.getUnflushedBytes() + statistics.unflushedBytes())
+        .setUnflushedEdits(heartbeat.getUnflushedEdits() + statistics.unflushedEdits());
+    RangeState state = range.getState();
+    RangeReport report =
+        RangeReport.newBuilder()
+            .setRangeId(range.getDescriptor().getId())
+            .setEpoch(range.getEpoch())
+            .setState(state)
+            .setSplitKey(hosted.splitKey)
+            .setBlockingError(
+                state == RangeState.RECOVERING
+                    ? Strings.nullToEmpty(replayer.getBlockingError(range.getEpoch()))
+                    : "")
+            .build();
+    if (state != RangeState.UNASSIGNED && !report.equals(hosted.reportedState)) {
+      hosted.reportedState = report;
+      heartbeat.addRanges(
+          report.toBuilder()
+              .setUnflushedBytes(statistics.unflushedBytes())
+              .setFileBytes(statistics.fileBytes())
+              .setWriteCount(statistics.writeCount())
+              .setReadCount(statistics.readCount()));
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package io.froe.server.hosting;
+
+import com.google.protobuf.ByteString;
+import io.froe.protocol.RangeReport;
+import io.froe.storage.range.Range;
+import org.jspecify.annotations.Nullable;
+
+/** A range, and the work that the server has started on it. Confined to the event thread. */
+final class HostedRange {
+  final Range range;
+  final long openNanos;
+
+  boolean isClosing;
+  boolean isFlushing;
+  boolean isCompacting;
+  boolean needsSplitKey;
+  ByteString splitKey = ByteString.EMPTY;
+
+  /** The last report in the current session, without its statistics. */
+  @Nullable RangeReport reportedState;
+
+  HostedRange(Range range, long openNanos) {
+    this.range = range;
+    this.openNanos = openNanos;
+  }
+}

@@ -1,0 +1,85 @@
+package io.froe.server.hosting;
+
+import io.froe.protocol.CommitRequest;
+import io.froe.protocol.LogTrimmed;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.storage.wal.LogSettings;
+import io.froe.storage.wal.LogWriter;
+import java.util.concurrent.Executor;
+
+/**
+ * Tracks the part of the log that holds unflushed edits, and trims the rest. Confined to the event
+ * thread, except for {@link #getBacklogBytes}.
+ */
+final class LogBacklog {
+  // Switches after slow or failed syncs leave short files, so the limit counts bytes first.
+  private static final int SHORT_FILE_FACTOR = 4;
+
+  private final Environment environment;
+  private final Executor eventThread;
+  private final LogWriter log;
+  private final CommitClient commits;
+  private final int maxFileCount;
+  private final long maxBytes;
+  private volatile long oldestPosition;
+  private long firstFileNumber = 1;
+  private boolean isTrimming;
+
+  LogBacklog(
+      Environment environment,
+      Settings settings,
+      Executor eventThread,
+      LogWriter log,
+      CommitClient commits) {
+    this.environment = environment;
+    this.eventThread = eventThread;
+    this.log = log;
+    this.commits = commits;
+    maxFileCount = settings.get(HostingSettings.LOG_MAX_FILES);
+    maxBytes = maxFileCount * settings.get(LogSettings.FILE_SIZE);
+  }
+
+  long getMaxBytes() {
+    return maxBytes;
+  }
+
+  long getBacklogBytes() {
+    return log.getAppendPosition() - oldestPosition;
+  }
+
+  int getFileCount() {
+    return (int) (log.getCurrentFileNumber() - firstFileNumber + 1);
+  }
+
+  /** Returns whether an unflushed edit at {@code position} keeps more log than the limit. */
+  boolean isPastLimit(long position) {
+    long appendPosition = log.getAppendPosition();
+    return position <= appendPosition
+        && (appendPosition - position > maxBytes
+            || log.getCurrentFileNumber() - log.getFileNumber(position)
+                >= (long) SHORT_FILE_FACTOR * maxFileCount);
+  }
+
+  /** Trims the files before {@code position}, below which every edit is durable and flushed. */
+  void trimLog(long position) {
+    oldestPosition = position;
+    long fileNumber = log.getFileNumber(position);
+    if (fileNumber <= firstFileNumber || isTrimming) {
+      return;
+    }
+    isTrimming = true;
+    environment.reachProbe("hosting.before-log-trim");
+    LogTrimmed trim = LogTrimmed.newBuilder().setFirstFileNumber(fileNumber).build();
+    commits
+        .startCommit(CommitRequest.newBuilder().setLogTrimmed(trim).build())
+        .thenAcceptAsync(
+            isAccepted -> {
+              isTrimming = false;
+              if (isAccepted) {
+                firstFileNumber = fileNumber;
+              }
+            },
+            eventThread);
+  }
+}

@@ -1,0 +1,204 @@
+package io.froe.server.hosting;
+
+import io.froe.protocol.RangeState;
+import io.froe.runtime.Environment;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import io.froe.storage.range.RangeContext;
+import io.froe.storage.range.RangeStatistics;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+
+/**
+ * Decides which ranges to flush and compact, and how much of the log is still needed. Confined to
+ * the event thread, except for {@link #getLargestFileCount}.
+ */
+final class MaintenanceScheduler {
+  private static final Comparator<Candidate> OLDEST_FIRST =
+      Comparator.comparingLong(candidate -> candidate.statistics.oldestLogPosition());
+  private static final Comparator<Candidate> LARGEST_FIRST =
+      Comparator.comparingLong(candidate -> -candidate.statistics.memoryBytes());
+  private static final Comparator<Candidate> MOST_FILES_FIRST =
+      Comparator.comparingInt(candidate -> -candidate.statistics.fileCount());
+
+  private final Environment environment;
+  private final HostedRanges ranges;
+  private final RangeContext context;
+  private final LogBacklog backlog;
+  private final RangeTasks flushes;
+  private final RangeTasks compactions;
+  private final long flushSize;
+  private final long flushMemoryBytes;
+  private final int recoveredFlushLimit;
+  private final long recoveredDeferralNanos;
+  private volatile int largestFileCount;
+
+  private record Candidate(HostedRange hosted, RangeStatistics statistics) {}
+
+  MaintenanceScheduler(
+      Environment environment,
+      Settings settings,
+      Executor eventThread,
+      HostedRanges ranges,
+      RangeContext context,
+      LogBacklog backlog) {
+    this.environment = environment;
+    this.ranges = ranges;
+    this.context = context;
+    this.backlog = backlog;
+    flushes =
+        new RangeTasks(
+            environment,
+            settings,
+            eventThread,
+            "flush",
+            settings.get(HostingSettings.FLUSH_THREADS));
+    compactions =
+        new RangeTasks(
+            environment,
+            settings,
+            eventThread,
+            "compaction",
+            settings.get(HostingSettings.COMPACTION_THREADS));
+    flushSize = settings.get(HostingSettings.FLUSH_SIZE);
+    flushMemoryBytes =
+        (long)
+            (settings.get(RuntimeSettings.SERVER_MEMORY)
+                * settings.get(HostingSettings.FLUSH_MEMORY_FRACTION));
+    recoveredFlushLimit = settings.get(HostingSettings.RECOVERED_FLUSH_THREADS);
+    recoveredDeferralNanos = settings.get(HostingSettings.RECOVERED_FLUSH_DEFERRAL).toNanos();
+  }
+
+  long getFlushMemoryBytes() {
+    return flushMemoryBytes;
+  }
+
+  int getLargestFileCount() {
+    return largestFileCount;
+  }
+
+  /** Trims the log, and gives the most urgent work to the free threads. */
+  void scheduleWork() {
+    // Read before the ranges: an edit that their statistics miss has a later position.
+    long oldestPosition = context.getLog().getDurablePosition() + 1;
+    List<Candidate> candidates = new ArrayList<>();
+    int fileCount = 0;
+    for (HostedRange hosted : ranges.getRanges()) {
+      RangeStatistics statistics = hosted.range.getStatistics();
+      candidates.add(new Candidate(hosted, statistics));
+      oldestPosition = Math.min(oldestPosition, statistics.oldestLogPosition());
+      fileCount = Math.max(fileCount, statistics.fileCount());
+    }
+    largestFileCount = fileCount;
+    backlog.trimLog(oldestPosition);
+
+    if (context.getMemoryBytes() > flushMemoryBytes) {
+      relieveMemory(candidates);
+    }
+    startFlushes(
+        candidates,
+        OLDEST_FIRST,
+        candidate -> backlog.isPastLimit(candidate.statistics.oldestLogPosition()));
+    startFlushes(
+        candidates,
+        LARGEST_FIRST,
+        candidate ->
+            isServing(candidate)
+                && candidate.statistics.unflushedEdits() > 0
+                && !candidate.statistics.hasRecoveredRun()
+                && candidate.statistics.memoryBytes() >= flushSize);
+    if (candidates.stream().noneMatch(this::defersRecoveredFlushes)) {
+      startRecoveredFlushes(candidates);
+    }
+    startCompactions(candidates);
+  }
+
+  private void relieveMemory(List<Candidate> candidates) {
+    long excessBytes = context.getMemoryBytes() - flushMemoryBytes;
+    for (Candidate candidate : candidates) {
+      excessBytes -= candidate.hosted.isFlushing ? candidate.statistics.memoryBytes() : 0;
+    }
+    candidates.sort(LARGEST_FIRST);
+    for (Candidate candidate : candidates) {
+      if (excessBytes > 0 && canFlush(candidate) && isServing(candidate) && holdsEdits(candidate)) {
+        environment.reachProbe("hosting.flush-for-memory");
+        excessBytes -= candidate.statistics.memoryBytes();
+        startFlush(candidate.hosted);
+      }
+    }
+  }
+
+  private void startRecoveredFlushes(List<Candidate> candidates) {
+    long activeCount =
+        candidates.stream()
+            .filter(
+                candidate -> candidate.hosted.isFlushing && candidate.statistics.hasRecoveredRun())
+            .count();
+    candidates.stream()
+        .filter(candidate -> candidate.statistics.hasRecoveredRun() && !candidate.hosted.isFlushing)
+        .sorted(LARGEST_FIRST)
+        .limit(Math.max(0, recoveredFlushLimit - activeCount))
+        .forEach(candidate -> startFlush(candidate.hosted));
+  }
+
+  private void startFlushes(
+      List<Candidate> candidates, Comparator<Candidate> order, Predicate<Candidate> needsFlush) {
+    candidates.sort(order);
+    for (Candidate candidate : candidates) {
+      if (canFlush(candidate) && needsFlush.test(candidate)) {
+        startFlush(candidate.hosted);
+      }
+    }
+  }
+
+  private void startFlush(HostedRange hosted) {
+    hosted.isFlushing = true;
+    flushes.startTask(
+        hosted.range,
+        hosted.range::flush,
+        isSuccess -> {
+          hosted.isFlushing = false;
+          scheduleWork();
+        });
+  }
+
+  private void startCompactions(List<Candidate> candidates) {
+    candidates.sort(MOST_FILES_FIRST);
+    for (Candidate candidate : candidates) {
+      HostedRange hosted = candidate.hosted;
+      if (compactions.hasFreeThread()
+          && !hosted.isCompacting
+          && !hosted.isClosing
+          && hosted.range.needsCompaction()) {
+        hosted.isCompacting = true;
+        compactions.startTask(
+            hosted.range,
+            () -> hosted.range.compact(/* isFull= */ false),
+            isSuccess -> {
+              hosted.isCompacting = false;
+              scheduleWork();
+            });
+      }
+    }
+  }
+
+  private boolean canFlush(Candidate candidate) {
+    return flushes.hasFreeThread() && !candidate.hosted.isFlushing;
+  }
+
+  private boolean defersRecoveredFlushes(Candidate candidate) {
+    return candidate.hosted.range.getState() == RangeState.RECOVERING
+        && environment.getMonotonicNanos() - candidate.hosted.openNanos < recoveredDeferralNanos;
+  }
+
+  private static boolean holdsEdits(Candidate candidate) {
+    return candidate.statistics.unflushedEdits() > 0 || candidate.statistics.hasRecoveredRun();
+  }
+
+  private static boolean isServing(Candidate candidate) {
+    return candidate.hosted.range.getState() == RangeState.SERVING;
+  }
+}

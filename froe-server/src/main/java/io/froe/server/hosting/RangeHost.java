@@ -1,0 +1,29 @@
+package io.froe.server.hosting;
+
+import com.google.protobuf.ByteString;
+import io.froe.storage.range.Range;
+import io.froe.storage.row.TableSchema;
+import io.froe.storage.wal.LogWriter;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What request handlers need from the server that hosts the ranges. Thread-safe; never blocks. */
+public interface RangeHost {
+  long getIncarnation();
+
+  LogWriter getLog();
+
+  @Nullable TableSchema findTable(String tableName);
+
+  /** Returns the assigned range that contains {@code key}, in whatever state it is. */
+  @Nullable Range findRange(long tableId, ByteString key);
+
+  /** Reports that a request waits for the replay of {@code range}. */
+  void notifyWaiting(Range range);
+
+  /** Returns whether new writes must be refused or delayed. */
+  boolean isOverloaded();
+
+  /** Returns a future that completes when the server is no longer overloaded. */
+  CompletableFuture<Void> awaitCapacity();
+}

@@ -1,0 +1,168 @@
+package io.froe.server.hosting;
+
+import com.google.protobuf.ByteString;
+import io.froe.protocol.CoordinatorMessage;
+import io.froe.protocol.Registration;
+import io.froe.protocol.RoutingUpdate;
+import io.froe.protocol.ServerAddress;
+import io.froe.runtime.Environment;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import io.froe.storage.range.Range;
+import io.froe.storage.range.RangeContext;
+import io.froe.storage.row.TableSchema;
+import io.froe.storage.wal.LogWriter;
+import io.grpc.ServerServiceDefinition;
+import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the parts of this package, which all run on one event thread. */
+public final class RangeHosting implements RangeHost {
+  private final Environment environment;
+  private final Settings settings;
+  private final ServerAddress address;
+  private final CoordinatorSession session;
+  private final Executor eventThread;
+  private final RangeContext context;
+  private final Replayer replayer;
+  private final HostedRanges ranges = new HostedRanges();
+  private final MaintenanceScheduler scheduler;
+  private final WriteThrottle throttle;
+  private final HeartbeatSender heartbeats;
+  private final AssignmentApplier applier;
+  private CompletableFuture<Void> earlierMessages = CompletableFuture.completedFuture(null);
+  private boolean isUpdateQueued;
+
+  public RangeHosting(
+      Environment environment,
+      Settings settings,
+      ServerAddress address,
+      CoordinatorSession session,
+      CommitClient commits,
+      RangeContext context,
+      Replayer replayer) {
+    this.environment = environment;
+    this.settings = settings;
+    this.address = address;
+    this.session = session;
+    this.context = context;
+    this.replayer = replayer;
+    eventThread = session.getEventThread();
+    LogBacklog backlog =
+        new LogBacklog(environment, settings, eventThread, context.getLog(), commits);
+    scheduler =
+        new MaintenanceScheduler(environment, settings, eventThread, ranges, context, backlog);
+    throttle = new WriteThrottle(environment, settings, context, backlog, scheduler);
+    heartbeats =
+        new HeartbeatSender(
+            environment, settings, session, ranges, context, replayer, commits, backlog);
+    applier =
+        new AssignmentApplier(
+            environment, settings, eventThread, ranges, context, replayer, this::queueUpdate);
+    Gauge.builder("froe.server.backlog.bytes", backlog::getBacklogBytes)
+        .register(environment.getMeterRegistry());
+    Gauge.builder("froe.server.overloaded", () -> throttle.isOverloaded() ? 1 : 0)
+        .register(environment.getMeterRegistry());
+  }
+
+  public ServerServiceDefinition createMaintenanceService() {
+    return new MaintenanceHandler(environment, eventThread, ranges).bindService();
+  }
+
+  /**
+   * Registers with the coordinator. Routes reach {@code routingListener} after their ranges open.
+   */
+  public void start(Consumer<RoutingUpdate> routingListener) {
+    session.addConnectListener(
+        () -> {
+          heartbeats.resetReports();
+          queueUpdate();
+        });
+    session.start(
+        Registration.newBuilder()
+            .setAddress(address)
+            .setMemoryBudget(scheduler.getFlushMemoryBytes())
+            .build(),
+        message -> {
+          applyMessage(message);
+          if (message.hasRouting()) {
+            routingListener.accept(message.getRouting());
+          }
+        });
+    repeatTask(settings.get(RuntimeSettings.HEARTBEAT_INTERVAL), heartbeats::sendHeartbeat);
+    repeatTask(settings.get(HostingSettings.MAINTENANCE_INTERVAL), scheduler::scheduleWork);
+  }
+
+  @Override
+  public long getIncarnation() {
+    return address.getIncarnation();
+  }
+
+  @Override
+  public LogWriter getLog() {
+    return context.getLog();
+  }
+
+  @Override
+  public @Nullable TableSchema findTable(String tableName) {
+    return ranges.findTable(tableName);
+  }
+
+  @Override
+  public @Nullable Range findRange(long tableId, ByteString key) {
+    return ranges.findRange(tableId, key);
+  }
+
+  @Override
+  public void notifyWaiting(Range range) {
+    replayer.prioritize(range.getEpoch());
+  }
+
+  @Override
+  public boolean isOverloaded() {
+    return throttle.isOverloaded();
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitCapacity() {
+    return throttle.awaitCapacity();
+  }
+
+  private void applyMessage(CoordinatorMessage message) {
+    CompletableFuture<Void> schemaChange = applier.applyMessage(message);
+    long index = message.getVersion().getIndex();
+    if (schemaChange.isDone() && earlierMessages.isDone()) {
+      heartbeats.setAppliedIndex(index);
+      return;
+    }
+    earlierMessages =
+        CompletableFuture.allOf(earlierMessages, schemaChange)
+            .thenRunAsync(
+                () -> {
+                  heartbeats.setAppliedIndex(index);
+                  queueUpdate();
+                },
+                eventThread);
+  }
+
+  /** Sends a heartbeat and schedules work, once for all changes that are already queued. */
+  private void queueUpdate() {
+    if (!isUpdateQueued) {
+      isUpdateQueued = true;
+      eventThread.execute(
+          () -> {
+            isUpdateQueued = false;
+            heartbeats.sendHeartbeat();
+            scheduler.scheduleWork();
+          });
+    }
+  }
+
+  private void repeatTask(Duration interval, Runnable task) {
+    environment.scheduleRepeatedly(interval, () -> eventThread.execute(task));
+  }
+}

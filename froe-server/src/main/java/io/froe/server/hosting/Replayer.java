@@ -1,0 +1,20 @@
+package io.froe.server.hosting;
+
+import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.SealedLog;
+import io.froe.storage.range.Range;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Replays the pending logs of newly assigned ranges. Thread-safe; never blocks. */
+public interface Replayer {
+  /** Starts a replay that ends in {@link Range#completeReplay}. */
+  void replay(Range range, RangeDescriptor descriptor, Map<Long, SealedLog> logsByIncarnation);
+
+  void prioritize(long epoch);
+
+  void cancel(long epoch);
+
+  /** Returns why the replay cannot end, or null. */
+  @Nullable String getBlockingError(long epoch);
+}

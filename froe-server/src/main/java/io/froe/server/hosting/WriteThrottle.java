@@ -1,0 +1,82 @@
+package io.froe.server.hosting;
+
+import io.froe.runtime.Environment;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import io.froe.storage.range.RangeContext;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Says when syncs, flushes or compactions are too far behind for new writes. Thread-safe. */
+final class WriteThrottle {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  private final Environment environment;
+  private final RangeContext context;
+  private final LogBacklog backlog;
+  private final MaintenanceScheduler scheduler;
+  private final long maxMemoryBytes;
+  private final long maxBufferedBytes;
+  private final long maxBacklogBytes;
+  private final int maxFileCount;
+  private @Nullable CompletableFuture<Void> capacity;
+
+  WriteThrottle(
+      Environment environment,
+      Settings settings,
+      RangeContext context,
+      LogBacklog backlog,
+      MaintenanceScheduler scheduler) {
+    this.environment = environment;
+    this.context = context;
+    this.backlog = backlog;
+    this.scheduler = scheduler;
+    long heapBytes = settings.get(RuntimeSettings.SERVER_MEMORY);
+    // No limit is below the level at which the work that relieves it starts.
+    maxMemoryBytes =
+        Math.max(
+            scheduler.getFlushMemoryBytes(),
+            (long) (heapBytes * settings.get(HostingSettings.THROTTLE_MEMORY_FRACTION)));
+    maxBacklogBytes =
+        (long)
+            (backlog.getMaxBytes()
+                * Math.max(1, settings.get(HostingSettings.LOG_THROTTLE_FACTOR)));
+    maxBufferedBytes = (long) (heapBytes * settings.get(HostingSettings.LOG_BUFFER_FRACTION));
+    maxFileCount = settings.get(HostingSettings.THROTTLE_FILE_COUNT);
+  }
+
+  boolean isOverloaded() {
+    return context.getMemoryBytes() > maxMemoryBytes
+        || context.getLog().getBufferedBytes() > maxBufferedBytes
+        || backlog.getBacklogBytes() > maxBacklogBytes
+        || scheduler.getLargestFileCount() >= maxFileCount;
+  }
+
+  synchronized CompletableFuture<Void> awaitCapacity() {
+    if (!isOverloaded()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (capacity == null) {
+      environment.reachProbe("hosting.throttled");
+      capacity = new CompletableFuture<>();
+      pollCapacity(capacity);
+    }
+    return capacity;
+  }
+
+  private void pollCapacity(CompletableFuture<Void> future) {
+    environment.schedule(
+        POLL_INTERVAL,
+        () -> {
+          if (isOverloaded()) {
+            pollCapacity(future);
+            return;
+          }
+          synchronized (this) {
+            capacity = null;
+          }
+          future.complete(null);
+        });
+  }
+}
