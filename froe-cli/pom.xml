@@ -44,8 +44,9 @@
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-simple</artifactId>
-      <scope>runtime</scope>
+      <!-- The HDFS daemons call reload4j directly, so it is the one logging backend. -->
+      <artifactId>slf4j-reload4j</artifactId>
+      <version>${slf4j.version}</version>
     </dependency>
   </dependencies>
 </project>

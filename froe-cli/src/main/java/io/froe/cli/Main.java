@@ -1,0 +1,132 @@
+package io.froe.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.froe.cli.admin.AdminCommand;
+import io.froe.cli.cluster.ClusterCommand;
+import io.froe.cli.command.ByteText;
+import io.froe.cli.command.ExitCodes;
+import io.froe.cli.config.Role;
+import io.froe.cli.config.SettingsCommand;
+import io.froe.cli.daemon.DaemonCommand;
+import io.froe.runtime.Setting;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParameterException;
+
+/** The entry point of {@code bin/froe}. */
+@Command(
+    name = "froe",
+    description = "A Bigtable-style table store on HDFS and ZooKeeper.",
+    footer = {"  froe demo", "  froe cluster up --help"},
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:Success",
+      "1:The operation failed",
+      "2:Invalid arguments, settings or input",
+      "3:The cluster did not answer in time",
+      "4:No such table, family, row or server"
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    // JDK 17 would encode in ASCII where no locale is set.
+    System.setOut(new PrintStream(new FileOutputStream(FileDescriptor.out), true, UTF_8));
+    System.setErr(new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8));
+    System.exit(runCommand(arguments));
+  }
+
+  /** Runs one command in this process, and returns its exit code. */
+  public static int runCommand(String... arguments) {
+    return buildCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments);
+  }
+
+  /** Builds only the subcommand {@code name} if there is one: reflection dominates the start-up. */
+  static CommandLine buildCommandLine(String name) {
+    Map<String, Supplier<?>> factories = listFactories();
+    CommandLine root = new CommandLine(new Main());
+    factories.forEach(
+        (candidate, factory) -> {
+          if (candidate.equals(name) || !factories.containsKey(name)) {
+            root.addSubcommand(candidate, factory.get());
+          }
+        });
+    addHelp(root);
+    return root.registerConverter(Duration.class, createConverter(Setting::parseDuration))
+        .registerConverter(ByteString.class, createConverter(ByteText::parseBytes))
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setUsageHelpWidth(100)
+        .setUsageHelpLongOptionsMaxWidth(28)
+        .setParameterExceptionHandler((failure, unused) -> reportUsageError(failure))
+        .setExecutionExceptionHandler(
+            (failure, command, unused) -> {
+              System.err.println("froe: " + ExitCodes.describeFailure(failure));
+              return ExitCodes.classifyFailure(failure);
+            });
+  }
+
+  private static Map<String, Supplier<?>> listFactories() {
+    Map<String, Supplier<?>> factories = new LinkedHashMap<>();
+    ServiceLoader.load(Subcommand.class).stream()
+        .forEach(
+            provider ->
+                factories.put(provider.type().getAnnotation(Command.class).name(), provider));
+    factories.put("cluster", ClusterCommand::new);
+    factories.put("admin", AdminCommand::new);
+    factories.put("settings", SettingsCommand::new);
+    for (Role role : Role.values()) {
+      factories.put(role.toString(), () -> DaemonCommand.createCommand(role));
+    }
+    return factories;
+  }
+
+  /** Gives every command a {@code --help} option, and presents its footer as the example. */
+  private static void addHelp(CommandLine command) {
+    CommandSpec spec = command.getCommandSpec();
+    if (spec.findOption("--help") == null) {
+      spec.addOption(
+          OptionSpec.builder("-h", "--help").usageHelp(true).description("Show this text.").build());
+    }
+    String[] footer = spec.usageMessage().footer();
+    if (footer.length > 0 && footer[0].startsWith("  ")) {
+      spec.usageMessage().footerHeading("%nExample:%n");
+    }
+    spec.usageMessage().sortOptions(false).abbreviateSynopsis(true);
+    command.getSubcommands().values().stream().distinct().forEach(Main::addHelp);
+  }
+
+  private static int reportUsageError(ParameterException failure) {
+    CommandLine command = failure.getCommandLine();
+    System.err.println("froe: " + failure.getMessage());
+    if (command.getSubcommands().isEmpty()) {
+      System.err.printf("See `%s --help`.%n", command.getCommandSpec().qualifiedName());
+    } else {
+      command.usage(System.err);
+    }
+    return ExitCodes.INVALID_INPUT;
+  }
+
+  private static <T> CommandLine.ITypeConverter<T> createConverter(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (IllegalArgumentException e) {
+        throw new CommandLine.TypeConversionException(e.getMessage());
+      }
+    };
+  }
+}

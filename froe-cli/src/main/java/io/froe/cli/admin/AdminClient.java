@@ -1,0 +1,136 @@
+package io.froe.cli.admin;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.froe.cli.command.ConnectionOptions;
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.AdminServiceGrpc.AdminServiceBlockingStub;
+import io.froe.protocol.CoordinatorQuery;
+import io.froe.protocol.RangeQuery;
+import io.froe.protocol.RangeStatus;
+import io.froe.protocol.RecoveryQuery;
+import io.froe.protocol.RecoveryStatus;
+import io.froe.protocol.ServerQuery;
+import io.froe.protocol.ServerStatus;
+import io.froe.runtime.Settings;
+import io.froe.transport.GrpcTransport;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * A blocking client of the admin service, for tools and tests. Its endpoints are table servers,
+ * which forward, or coordinators. It repeats a call that found no active coordinator.
+ *
+ * <p>Thread-safe. Calls throw {@link StatusRuntimeException}.
+ */
+public final class AdminClient implements AutoCloseable {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(2);
+
+  private final List<String> endpoints;
+  private final GrpcTransport transport;
+  private volatile int preferredIndex;
+
+  private AdminClient(List<String> endpoints, GrpcTransport transport) {
+    this.endpoints = endpoints;
+    this.transport = transport;
+  }
+
+  public static AdminClient create(List<String> endpoints, Settings settings) {
+    checkArgument(!endpoints.isEmpty(), "an admin client needs at least one endpoint");
+    return new AdminClient(List.copyOf(endpoints), GrpcTransport.create(settings));
+  }
+
+  /** Connects as the command line says, makes {@code call} and disconnects. */
+  @CanIgnoreReturnValue
+  public static <T> T callOnce(
+      ConnectionOptions connection,
+      Duration defaultTimeout,
+      Function<AdminServiceBlockingStub, T> call)
+      throws IOException {
+    try (AdminClient client = create(connection.getEndpoints(), connection.readSettings())) {
+      return client.callAdmin(connection.getTimeout(defaultTimeout), call);
+    }
+  }
+
+  /** Returns a stub for calls to one process, without retries. */
+  public AdminServiceBlockingStub createStub(String endpoint, Duration timeout) {
+    return AdminServiceGrpc.newBlockingStub(transport.getChannel(endpoint))
+        .withDeadline(transport.createDeadline(timeout));
+  }
+
+  @CanIgnoreReturnValue
+  public <T> T callAdmin(Function<AdminServiceBlockingStub, T> call) {
+    return callAdmin(DEFAULT_TIMEOUT, call);
+  }
+
+  /** Makes {@code call}, and repeats it after UNAVAILABLE until {@code timeout}. */
+  @CanIgnoreReturnValue
+  public <T> T callAdmin(Duration timeout, Function<AdminServiceBlockingStub, T> call) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    boolean hasConnected = false;
+    for (int index = preferredIndex; ; index = (index + 1) % endpoints.size()) {
+      String endpoint = endpoints.get(index);
+      try {
+        if (endpoints.size() > 1) {
+          checkResponding(endpoint);
+        }
+        T response = call.apply(createStub(endpoint, timeout.minus(stopwatch.elapsed())));
+        preferredIndex = index;
+        return response;
+      } catch (StatusRuntimeException e) {
+        Status.Code code = e.getStatus().getCode();
+        if (code != Status.Code.UNAVAILABLE && code != Status.Code.DEADLINE_EXCEEDED) {
+          throw e;
+        }
+        Throwable cause = Throwables.getRootCause(e);
+        hasConnected |= !(cause instanceof ConnectException);
+        Duration limit = hasConnected ? timeout : REFUSAL_TIMEOUT;
+        if (stopwatch.elapsed().plus(RETRY_DELAY).compareTo(limit) >= 0) {
+          throw Status.fromCode(code)
+              .withDescription("no answer from " + endpoint + ": " + cause.getMessage())
+              .withCause(e)
+              .asRuntimeException();
+        }
+        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+      }
+    }
+  }
+
+  /** Returns the ranges of {@code table} in key order; those of all tables if it is empty. */
+  public List<RangeStatus> listRanges(String table) {
+    return callAdmin(stub -> stub.listRanges(RangeQuery.newBuilder().setTable(table).build()))
+        .getRangesList();
+  }
+
+  /** Returns the live incarnations and the recently dead ones. */
+  public List<ServerStatus> listServers() {
+    return callAdmin(stub -> stub.listServers(ServerQuery.getDefaultInstance())).getServersList();
+  }
+
+  public List<RecoveryStatus> listRecoveries() {
+    return callAdmin(stub -> stub.listRecoveries(RecoveryQuery.getDefaultInstance()))
+        .getRecoveriesList();
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+
+  /** Keeps a paused process from using up the whole timeout of a call. */
+  private void checkResponding(String endpoint) {
+    createStub(endpoint, PROBE_TIMEOUT).getCoordinatorStatus(CoordinatorQuery.getDefaultInstance());
+  }
+}

@@ -1,0 +1,289 @@
+package io.froe.cli.admin;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.froe.cli.command.ConnectionOptions;
+import io.froe.cli.command.ExitCodes;
+import io.froe.cli.command.OutputOptions;
+import io.froe.cli.command.Report;
+import io.froe.protocol.AcceptLossRequest;
+import io.froe.protocol.AdminServiceGrpc.AdminServiceBlockingStub;
+import io.froe.protocol.CheckReport;
+import io.froe.protocol.CheckRequest;
+import io.froe.protocol.CoordinatorQuery;
+import io.froe.protocol.DrainServerRequest;
+import io.froe.protocol.FenceServerRequest;
+import io.froe.protocol.LossReport;
+import io.froe.protocol.MoveRangeRequest;
+import io.froe.protocol.RangeQuery;
+import io.froe.protocol.RangeSelection;
+import io.froe.protocol.RecoveryQuery;
+import io.froe.protocol.ServerQuery;
+import io.froe.protocol.ServerStatus;
+import io.froe.protocol.SplitRangeRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code froe admin}: one subcommand for each call of the admin service. */
+@Command(
+    name = "admin",
+    description = "Inspect and steer a running cluster.",
+    footer = "  froe admin status --endpoint 127.0.0.1:8086")
+public final class AdminCommand {
+  private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(30);
+  private static final String SERVER_DESCRIPTION = "A name from `admin servers`.";
+
+  /** A table, and optionally one row key in it. */
+  static final class KeyOptions {
+    @Option(names = "--table", required = true, description = "Full name, or its last part.")
+    String table = "";
+
+    @Option(names = "--key", description = "Row key, in which \\xNN is one byte.")
+    ByteString key = ByteString.EMPTY;
+
+    @Option(names = "--key-hex", paramLabel = "HEX", description = "Row key in hexadecimal.")
+    void setHexKey(String hex) {
+      key = ByteString.copyFrom(HexFormat.of().parseHex(hex));
+    }
+
+    RangeSelection buildSelection() {
+      return RangeSelection.newBuilder().setTable(table).setRowKey(key).build();
+    }
+  }
+
+  @Command(
+      name = "status",
+      description = "Summarize the cluster's servers, ranges and recoveries.",
+      footer = "  froe admin status --json")
+  void printStatus(@Mixin ConnectionOptions connection, @Mixin OutputOptions output)
+      throws IOException {
+    output.printReport(
+        AdminReports.describeCluster(
+            queryCluster(
+                connection, stub -> stub.getCoordinatorStatus(CoordinatorQuery.getDefaultInstance()))));
+  }
+
+  @Command(
+      name = "servers",
+      description = "List the live servers and the recently dead ones.",
+      footer = "  froe admin servers --endpoint 127.0.0.1:8086 --json")
+  void printServers(@Mixin ConnectionOptions connection, @Mixin OutputOptions output)
+      throws IOException {
+    output.printList(
+        "servers",
+        queryCluster(connection, stub -> stub.listServers(ServerQuery.getDefaultInstance()))
+            .getServersList()
+            .stream()
+            .sorted(
+                Comparator.comparing((ServerStatus server) -> server.getAddress().getName())
+                    .thenComparing(server -> server.getAddress().getIncarnation()))
+            .map(AdminReports::describeServer)
+            .toList());
+  }
+
+  @Command(
+      name = "ranges",
+      description = "List ranges in key order, with their owners and states.",
+      footer = "  froe admin ranges --endpoint 127.0.0.1:8086 --table telemetry --json")
+  void printRanges(
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output,
+      @Option(
+              names = "--table",
+              paramLabel = "TABLE",
+              defaultValue = "",
+              description = "Full name, or its last part (default: all tables).")
+          String table,
+      @Option(
+              names = "--server",
+              paramLabel = "NAME",
+              defaultValue = "",
+              description = "Only the ranges of this server.")
+          String server)
+      throws IOException {
+    RangeQuery query = RangeQuery.newBuilder().setTable(table).setServer(server).build();
+    output.printList(
+        "ranges",
+        queryCluster(connection, stub -> stub.listRanges(query)).getRangesList().stream()
+            .map(AdminReports::describeRange)
+            .toList());
+  }
+
+  @Command(
+      name = "recoveries",
+      description = "Show the phases and tasks of current and recent recoveries.",
+      footer = "  froe admin recoveries")
+  void printRecoveries(@Mixin ConnectionOptions connection, @Mixin OutputOptions output)
+      throws IOException {
+    List<Report> reports =
+        queryCluster(connection, stub -> stub.listRecoveries(RecoveryQuery.getDefaultInstance()))
+            .getRecoveriesList()
+            .stream()
+            .map(AdminReports::describeRecovery)
+            .toList();
+    if (output.isJson() || reports.isEmpty()) {
+      output.printList("recoveries", reports);
+      return;
+    }
+    for (Report report : reports) {
+      output.printReport(report);
+      System.out.println();
+    }
+  }
+
+  @Command(
+      name = "move",
+      description = "Flush the range that holds a key, and assign it to another server.",
+      footer = "  froe admin move --table telemetry --key device-7 --server server-2")
+  void moveRange(
+      @Mixin ConnectionOptions connection,
+      @Mixin KeyOptions range,
+      @Option(
+              names = "--server",
+              paramLabel = "NAME",
+              defaultValue = "",
+              description = "Destination (default: the coordinator's choice).")
+          String server)
+      throws IOException {
+    MoveRangeRequest request =
+        MoveRangeRequest.newBuilder()
+            .setTable(range.table)
+            .setRowKey(range.key)
+            .setServer(server)
+            .build();
+    runOperation(connection, stub -> stub.moveRange(request));
+    System.out.println("The range is moved.");
+  }
+
+  @Command(
+      name = "fence",
+      description = "Declare a server dead, and recover its ranges from its log.",
+      footer = "  froe admin fence server-1")
+  void fenceServer(
+      @Mixin ConnectionOptions connection,
+      @Parameters(paramLabel = "SERVER", description = SERVER_DESCRIPTION) String server)
+      throws IOException {
+    FenceServerRequest request = FenceServerRequest.newBuilder().setServer(server).build();
+    runOperation(connection, stub -> stub.fenceServer(request));
+    System.out.println(server + " is declared dead.");
+  }
+
+  @Command(
+      name = "drain",
+      description = "Move every range off a server, so that it can stop without a recovery.",
+      footer = "  froe admin drain server-1")
+  void drainServer(
+      @Mixin ConnectionOptions connection,
+      @Option(names = "--cancel", description = "Let the server own ranges again.") boolean cancel,
+      @Parameters(paramLabel = "SERVER", description = SERVER_DESCRIPTION) String server)
+      throws IOException {
+    DrainServerRequest request =
+        DrainServerRequest.newBuilder().setServer(server).setCancel(cancel).build();
+    runOperation(connection, stub -> stub.drainServer(request));
+    System.out.println(server + (cancel ? " accepts ranges again." : " owns no range."));
+  }
+
+  @Command(
+      name = "split",
+      description = "Split a range, so that a new one starts at a key.",
+      footer = "  froe admin split --table telemetry --key device-500")
+  void splitRange(@Mixin ConnectionOptions connection, @Mixin KeyOptions range) throws IOException {
+    SplitRangeRequest request =
+        SplitRangeRequest.newBuilder().setTable(range.table).setSplitKey(range.key).build();
+    runOperation(connection, stub -> stub.splitRange(request));
+    System.out.println("The range is split.");
+  }
+
+  @Command(
+      name = "flush",
+      description = "Write a table's unflushed edits, or with a key one range's, to data files.",
+      footer = "  froe admin flush --table telemetry")
+  void flushRanges(@Mixin ConnectionOptions connection, @Mixin KeyOptions ranges)
+      throws IOException {
+    runOperation(connection, stub -> stub.flushRanges(ranges.buildSelection()));
+    System.out.println("The flush is complete.");
+  }
+
+  @Command(
+      name = "compact",
+      description = "Merge the files of each range of a table, or with a key of one range.",
+      footer = "  froe admin compact --table telemetry")
+  void compactRanges(@Mixin ConnectionOptions connection, @Mixin KeyOptions ranges)
+      throws IOException {
+    runOperation(connection, stub -> stub.compactRanges(ranges.buildSelection()));
+    System.out.println("The compaction is complete.");
+  }
+
+  @Command(
+      name = "check",
+      description = "Compare the catalog with the file store. Exits with 1 on any problem.",
+      footer = "  froe admin check")
+  int checkCatalog(@Mixin ConnectionOptions connection, @Mixin OutputOptions output)
+      throws IOException {
+    CheckReport report =
+        runOperation(connection, stub -> stub.checkCatalog(CheckRequest.getDefaultInstance()));
+    output.printReport(
+        new Report()
+            .addField("range_count", report.getRangeCount())
+            .addField("file_count", report.getFileCount())
+            .addField("unreferenced_file_count", report.getUnreferencedFileCount())
+            .addField("problem_count", report.getProblemCount())
+            .addJsonField("problems", List.copyOf(report.getProblemsList())));
+    if (!output.isJson()) {
+      report.getProblemsList().forEach(System.out::println);
+    }
+    return report.getProblemCount() == 0 ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
+  }
+
+  @Command(
+      name = "accept-loss",
+      description = {
+        "List the unreadable parts of a dead server's log, and the ranges that wait for them.",
+        "With --confirm, give those parts up for good, so that the ranges open without them."
+      },
+      footer = {"  froe admin accept-loss 17", "  froe admin accept-loss 17 --confirm"})
+  void acceptLoss(
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output,
+      @Option(names = "--confirm", description = "Lose the listed writes.") boolean isConfirmed,
+      @Parameters(paramLabel = "INCARNATION", description = "From `admin recoveries`.")
+          long incarnation)
+      throws IOException {
+    AcceptLossRequest request =
+        AcceptLossRequest.newBuilder()
+            .setIncarnation(incarnation)
+            .setIsConfirmed(isConfirmed)
+            .build();
+    LossReport report = runOperation(connection, stub -> stub.acceptLoss(request));
+    List<Report> files = report.getFilesList().stream().map(AdminReports::describeLostFile).toList();
+    List<Report> ranges = report.getRangesList().stream().map(AdminReports::describeRoute).toList();
+    if (!output.isJson()) {
+      output.printList("unreadable_files", files);
+      output.printList("affected_ranges", ranges);
+    }
+    output.printReport(
+        new Report()
+            .addJsonList("unreadable_files", files)
+            .addJsonList("affected_ranges", ranges)
+            .addField("accepted", report.getIsAccepted()));
+  }
+
+  private static <T> T queryCluster(
+      ConnectionOptions connection, Function<AdminServiceBlockingStub, T> call) throws IOException {
+    return AdminClient.callOnce(connection, AdminClient.DEFAULT_TIMEOUT, call);
+  }
+
+  @CanIgnoreReturnValue
+  private static <T> T runOperation(
+      ConnectionOptions connection, Function<AdminServiceBlockingStub, T> call) throws IOException {
+    return AdminClient.callOnce(connection, OPERATION_TIMEOUT, call);
+  }
+}

@@ -1,0 +1,124 @@
+package io.froe.cli.admin;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
+import io.froe.cli.command.Report;
+import io.froe.protocol.CoordinatorStatus;
+import io.froe.protocol.LostFile;
+import io.froe.protocol.RangeRoute;
+import io.froe.protocol.RangeStatus;
+import io.froe.protocol.RecoveryEvent;
+import io.froe.protocol.RecoveryStatus;
+import io.froe.protocol.ServerStatus;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The printed form of the admin service's messages. Scripts rely on the JSON field names. */
+final class AdminReports {
+  private AdminReports() {}
+
+  static Report describeCluster(CoordinatorStatus status) {
+    return new Report()
+        .addField("coordinator", status.getName())
+        .addField("active", status.getIsActive())
+        .addField("term", status.getVersion().getTerm())
+        .addField("table_count", status.getTableCount())
+        .addField("live_server_count", status.getLiveServerCount())
+        .addField("connected_server_count", status.getConnectedServerCount())
+        .addField("range_count", status.getRangeCount())
+        .addField("serving_range_count", status.getServingRangeCount())
+        .addField("active_recovery_count", status.getActiveRecoveryCount());
+  }
+
+  static Report describeRoute(RangeRoute route) {
+    return new Report()
+        .addKeyField("start_key", route.getStartKey())
+        .addKeyField("end_key", route.getEndKey())
+        .addField("table_id", route.getTableId())
+        .addJsonField("range_id", route.getRangeId());
+  }
+
+  static Report describeRange(RangeStatus range) {
+    return describeRoute(range.getRoute())
+        .addField("server", Strings.emptyToNull(range.getServer()))
+        .addField("state", range.getState().name())
+        .addField("epoch", range.getRoute().getEpoch())
+        .addSizeField("unflushed", range.getReport().getUnflushedBytes())
+        .addSizeField("file", range.getReport().getFileBytes())
+        .addField("file_count", range.getFileCount())
+        .addField("pending_log_count", range.getPendingLogsCount())
+        .addField("operations_per_second", Math.round(range.getOperationsPerSecond()))
+        .addField("blocking_error", Strings.emptyToNull(range.getReport().getBlockingError()));
+  }
+
+  static Report describeServer(ServerStatus server) {
+    return new Report()
+        .addField("name", server.getAddress().getName())
+        .addField("incarnation", server.getAddress().getIncarnation())
+        .addField("state", server.getState().name())
+        .addField("declared_dead_at", formatTime(server.getDeclaredDeadAtMicros()))
+        .addSizeField("unflushed", server.getHeartbeat().getUnflushedBytes())
+        .addField("log_file_count", server.getHeartbeat().getLogFileCount())
+        .addJsonField("unflushed_edit_count", server.getHeartbeat().getUnflushedEdits())
+        .addField("range_count", server.getRangeCount())
+        .addField("endpoint", server.getAddress().getEndpoint())
+        .addField("rack", server.getAddress().getRack())
+        .addJsonField("connected", server.getIsConnected())
+        .addField("draining", server.getIsDraining())
+        .addJsonField("operations_per_second", Math.round(server.getOperationsPerSecond()));
+  }
+
+  static Report describeRecovery(RecoveryStatus recovery) {
+    List<RecoveryEvent> events = recovery.getEventsList();
+    long startMicros = events.isEmpty() ? 0 : events.get(0).getTimeMicros();
+    return new Report()
+        .addField("server", recovery.getServer().getName())
+        .addField("incarnation", recovery.getServer().getIncarnation())
+        .addField("reason", recovery.getReason())
+        .addField("started_at", formatTime(startMicros))
+        .addJsonList("phases", events.stream().map(AdminReports::describeEvent).toList())
+        .addTextField(
+            "phases",
+            events.stream()
+                .map(event -> formatEvent(event, startMicros))
+                .collect(Collectors.joining(", ")))
+        .addField("range_count", recovery.getRangeCount())
+        .addField("serving_range_count", recovery.getServingRangeCount())
+        .addField("log_file_count", recovery.getLogFileCount())
+        .addSizeField("log", recovery.getLogBytes())
+        .addField("task_count", recovery.getTaskCount())
+        .addField("finished_task_count", recovery.getFinishedTaskCount())
+        .addField("blocking_error", Strings.emptyToNull(recovery.getBlockingError()));
+  }
+
+  static Report describeLostFile(LostFile file) {
+    return new Report()
+        .addField("path", file.getExtent().getPath())
+        .addField("length", file.getExtent().getLength())
+        .addField("readable_length", file.getReadableLength())
+        .addField("error", file.getError());
+  }
+
+  private static Report describeEvent(RecoveryEvent event) {
+    return new Report()
+        .addField("phase", event.getPhase().name())
+        .addField("ended_at", formatTime(event.getTimeMicros()));
+  }
+
+  private static String formatEvent(RecoveryEvent event, long startMicros) {
+    return String.format(
+        Locale.ROOT,
+        "%s +%.2fs",
+        Ascii.toLowerCase(event.getPhase().name()),
+        (event.getTimeMicros() - startMicros) / 1e6);
+  }
+
+  /** Returns ISO 8601 in UTC, or null for 0. */
+  private static @Nullable String formatTime(long micros) {
+    return micros == 0 ? null : Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString();
+  }
+}

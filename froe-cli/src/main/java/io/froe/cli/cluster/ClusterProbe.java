@@ -1,0 +1,175 @@
+package io.froe.cli.cluster;
+
+import com.google.common.net.HostAndPort;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParseException;
+import com.google.gson.JsonParser;
+import io.froe.cli.admin.AdminClient;
+import io.froe.cli.config.Role;
+import io.froe.cli.daemon.Ports;
+import io.froe.protocol.CoordinatorQuery;
+import io.froe.protocol.CoordinatorStatus;
+import io.froe.protocol.ServerList;
+import io.froe.protocol.ServerQuery;
+import io.froe.protocol.ServerState;
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Asks running nodes about their state. A node that does not answer in time counts as not ready. */
+final class ClusterProbe {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private final Supplier<AdminClient> adminClient;
+
+  private record ActiveCoordinator(Node node, CoordinatorStatus status) {}
+
+  ClusterProbe(Supplier<AdminClient> adminClient) {
+    this.adminClient = adminClient;
+  }
+
+  /** Returns the coordinator with the highest term among those that claim to be active. */
+  Optional<Node> findActiveCoordinator(List<Node> nodes) {
+    return queryCoordinators(nodes).map(ActiveCoordinator::node);
+  }
+
+  Optional<Node> findActiveNameNode(List<Node> nodes) {
+    return selectRole(nodes, Role.NAMENODE).stream()
+        .filter(
+            node ->
+                readNameNodeBean(node, "NameNodeStatus", "State").equals(Optional.of("active")))
+        .findFirst();
+  }
+
+  /** Returns the first reason why the cluster of {@code nodes} does not serve yet. */
+  Optional<String> findUnreadyReason(List<Node> nodes) {
+    for (Node node : nodes) {
+      if (!Ports.isListening(HostAndPort.fromString(node.getEndpoint()))) {
+        return Optional.of(node.name() + " does not listen at " + node.getEndpoint());
+      }
+    }
+    return findUnreadyHdfsReason(nodes).or(() -> findUnreadyFroeReason(nodes));
+  }
+
+  private Optional<String> findUnreadyHdfsReason(List<Node> nodes) {
+    for (Node nameNode : selectRole(nodes, Role.NAMENODE)) {
+      if (!readNameNodeBean(nameNode, "NameNodeInfo", "Safemode").equals(Optional.of(""))) {
+        return Optional.of(nameNode.name() + " is starting or in safe mode");
+      }
+      JsonObject liveNodes =
+          JsonParser.parseString(readNameNodeBean(nameNode, "NameNodeInfo", "LiveNodes").orElse("{}"))
+              .getAsJsonObject();
+      for (Node dataNode : selectRole(nodes, Role.DATANODE)) {
+        if (liveNodes.entrySet().stream().noneMatch(entry -> isReporting(entry, dataNode))) {
+          return Optional.of(dataNode.name() + " has not reported to " + nameNode.name());
+        }
+      }
+    }
+    return findActiveNameNode(nodes).isEmpty()
+        ? Optional.of("no NameNode is active")
+        : Optional.empty();
+  }
+
+  private static boolean isReporting(Map.Entry<String, JsonElement> liveNode, Node dataNode) {
+    JsonObject report = liveNode.getValue().getAsJsonObject();
+    return report.get("xferaddr").getAsString().equals(dataNode.getEndpoint())
+        && report.get("capacity").getAsLong() > 0
+        && report.get("lastContact").getAsLong() <= 1;
+  }
+
+  private Optional<String> findUnreadyFroeReason(List<Node> nodes) {
+    if (selectRole(nodes, Role.COORDINATOR).isEmpty()) {
+      return Optional.empty();
+    }
+    Optional<ActiveCoordinator> active = queryCoordinators(nodes);
+    if (active.isEmpty()) {
+      return Optional.of("no coordinator is active");
+    }
+    ServerList servers;
+    try {
+      servers =
+          adminClient
+              .get()
+              .createStub(active.get().node.getEndpoint(), TIMEOUT)
+              .listServers(ServerQuery.getDefaultInstance());
+    } catch (StatusRuntimeException e) {
+      return Optional.of(active.get().node.name() + " answers " + e.getMessage());
+    }
+    for (Node node : selectRole(nodes, Role.SERVER)) {
+      if (servers.getServersList().stream()
+          .filter(server -> server.getAddress().getName().equals(node.name()))
+          .noneMatch(server -> server.getState() == ServerState.LIVE && server.getIsConnected())) {
+        return Optional.of(node.name() + " has not registered");
+      }
+    }
+    CoordinatorStatus status = active.get().status;
+    if (status.getConnectedServerCount() < status.getLiveServerCount()
+        || status.getServingRangeCount() < status.getRangeCount()) {
+      return Optional.of(
+          "%d of %d live servers are connected, and %d of %d ranges serve"
+              .formatted(
+                  status.getConnectedServerCount(),
+                  status.getLiveServerCount(),
+                  status.getServingRangeCount(),
+                  status.getRangeCount()));
+    }
+    return Optional.empty();
+  }
+
+  private Optional<ActiveCoordinator> queryCoordinators(List<Node> nodes) {
+    return selectRole(nodes, Role.COORDINATOR).stream()
+        .map(node -> new ActiveCoordinator(node, queryCoordinator(node)))
+        .filter(coordinator -> coordinator.status.getIsActive())
+        .max(Comparator.comparingLong(coordinator -> coordinator.status.getVersion().getTerm()));
+  }
+
+  private CoordinatorStatus queryCoordinator(Node node) {
+    try {
+      return adminClient
+          .get()
+          .createStub(node.getEndpoint(), TIMEOUT)
+          .getCoordinatorStatus(CoordinatorQuery.getDefaultInstance());
+    } catch (StatusRuntimeException e) {
+      return CoordinatorStatus.getDefaultInstance();
+    }
+  }
+
+  private static Optional<String> readNameNodeBean(Node node, String bean, String attribute) {
+    String query = "get=Hadoop:service=NameNode,name=" + bean + "::" + attribute;
+    try {
+      URLConnection connection =
+          URI.create("http://" + node.getHttpEndpoint() + "/jmx?" + query)
+              .toURL()
+              .openConnection(Proxy.NO_PROXY);
+      connection.setConnectTimeout((int) TIMEOUT.toMillis());
+      connection.setReadTimeout((int) TIMEOUT.toMillis());
+      try (Reader reader =
+          new InputStreamReader(connection.getInputStream(), StandardCharsets.UTF_8)) {
+        return JsonParser.parseReader(reader).getAsJsonObject().getAsJsonArray("beans").asList()
+            .stream()
+            .findFirst()
+            .map(element -> element.getAsJsonObject().get(attribute))
+            .filter(JsonElement::isJsonPrimitive)
+            .map(JsonElement::getAsString);
+      }
+    } catch (IOException | JsonParseException | IllegalStateException e) {
+      return Optional.empty();
+    }
+  }
+
+  private static List<Node> selectRole(List<Node> nodes, Role role) {
+    return nodes.stream().filter(node -> node.role() == role).toList();
+  }
+}

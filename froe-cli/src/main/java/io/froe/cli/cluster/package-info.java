@@ -1,0 +1,2 @@
+/** Starts, inspects and stops the processes of a cluster. Depends on admin and daemon. */
+package io.froe.cli.cluster;

@@ -1,0 +1,58 @@
+package io.froe.cli.command;
+
+import com.google.common.base.Throwables;
+import io.froe.runtime.Failures;
+import io.grpc.Status;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+
+/** The exit codes of all commands, and the translation of a failure into a code and a message. */
+public final class ExitCodes {
+  public static final int SUCCESS = 0;
+  public static final int FAILURE = 1;
+  public static final int INVALID_INPUT = 2;
+  public static final int UNAVAILABLE = 3;
+  public static final int NOT_FOUND = 4;
+
+  private ExitCodes() {}
+
+  public static int classifyFailure(Throwable failure) {
+    Throwable cause = unwrapFailure(failure);
+    if (cause instanceof IllegalArgumentException || cause instanceof NoSuchFileException) {
+      return INVALID_INPUT;
+    }
+    return switch (Status.fromThrowable(cause).getCode()) {
+      case INVALID_ARGUMENT -> INVALID_INPUT;
+      case UNAVAILABLE, DEADLINE_EXCEEDED -> UNAVAILABLE;
+      case NOT_FOUND -> NOT_FOUND;
+      default -> FAILURE;
+    };
+  }
+
+  /** Returns a message without a stack trace, unless {@code failure} is a defect. */
+  public static String describeFailure(Throwable failure) {
+    Throwable cause = unwrapFailure(failure);
+    if (cause instanceof NoSuchFileException) {
+      return cause.getMessage() + ": no such file or directory";
+    }
+    if (cause instanceof AccessDeniedException) {
+      return cause.getMessage() + ": permission denied";
+    }
+    boolean isDefect =
+        cause instanceof NullPointerException
+            || cause instanceof IndexOutOfBoundsException
+            || cause instanceof ClassCastException;
+    return isDefect
+        ? Throwables.getStackTraceAsString(cause)
+        : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+  }
+
+  private static Throwable unwrapFailure(Throwable failure) {
+    Throwable cause = Failures.unwrapFailure(failure);
+    return cause instanceof UncheckedIOException && cause.getCause() != null
+        ? cause.getCause()
+        : cause;
+  }
+}

@@ -1,0 +1,77 @@
+package io.froe.cli.daemon;
+
+import com.google.common.base.Splitter;
+import io.froe.cli.config.DaemonSettings;
+import io.froe.cli.config.Role;
+import io.froe.runtime.Settings;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** The command line of a daemon's JVM: its heap, its collector and its main class. */
+public final class JavaCommand {
+  private static final long MAX_SERIAL_COLLECTOR_HEAP = 1L << 30;
+  private static final int MAX_COLLECTOR_THREADS = 8;
+  private static final int FIRST_JDK_WITH_UNSAFE_OPTION = 23;
+  private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
+
+  private JavaCommand() {}
+
+  /**
+   * Returns the command without its last argument, the configuration file. The JVM takes its class
+   * path from the variable {@code CLASSPATH}, which keeps the command line short.
+   */
+  public static List<String> buildCommand(Role role, Settings settings) {
+    List<String> command = new ArrayList<>();
+    String cpus = settings.get(DaemonSettings.NODE_CPUS);
+    if (!cpus.isEmpty()) {
+      command.addAll(List.of("taskset", "--cpu-list", cpus));
+    }
+    long heapBytes = settings.get(role.getMemorySetting());
+    List<String> userOptions = settings.get(DaemonSettings.JVM_OPTIONS);
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("-Xmx" + (heapBytes >> 10) + "k");
+    if (userOptions.stream().noneMatch(COLLECTOR_OPTION.asMatchPredicate())) {
+      command.addAll(getCollectorOptions(role, heapBytes, cpus.isEmpty()));
+    }
+    if (System.getProperty("os.name").equals("Linux")) {
+      // On virtual machines the first touch of small pages can cost seconds for each gigabyte.
+      command.add("-XX:+UseTransparentHugePages");
+    }
+    command.add("-XX:+ExitOnOutOfMemoryError");
+    // Otherwise a safepoint can wait for the busy disk that holds the JVM's statistics file.
+    command.add("-XX:+PerfDisableSharedMem");
+    command.add("--enable-native-access=ALL-UNNAMED");
+    if (Runtime.version().feature() >= FIRST_JDK_WITH_UNSAFE_OPTION) {
+      command.add("--sun-misc-unsafe-memory-access=allow");
+    }
+    command.addAll(userOptions);
+    command.addAll(List.of(DaemonMain.class.getName(), role.toString()));
+    return command;
+  }
+
+  /** Returns the class path of this JVM, with absolute paths. */
+  public static String getClassPath() {
+    return Splitter.on(File.pathSeparator)
+        .omitEmptyStrings()
+        .splitToStream(System.getProperty("java.class.path"))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+
+  private static List<String> getCollectorOptions(Role role, long heapBytes, boolean hasAllCpus) {
+    if (role != Role.SERVER && heapBytes <= MAX_SERIAL_COLLECTOR_HEAP) {
+      return List.of("-XX:+UseSerialGC", "-Xms" + (heapBytes >> 12) + "k");
+    }
+    List<String> options = new ArrayList<>();
+    options.addAll(
+        List.of("-XX:+UseG1GC", "-Xms" + (heapBytes >> 10) + "k", "-XX:MaxGCPauseMillis=100"));
+    if (hasAllCpus && Runtime.getRuntime().availableProcessors() > MAX_COLLECTOR_THREADS) {
+      options.add("-XX:ParallelGCThreads=" + MAX_COLLECTOR_THREADS);
+    }
+    return options;
+  }
+}

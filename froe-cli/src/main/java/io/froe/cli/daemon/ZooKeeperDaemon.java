@@ -1,0 +1,72 @@
+package io.froe.cli.daemon;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.net.HostAndPort;
+import io.froe.cli.config.ConfigFiles;
+import io.froe.cli.config.DaemonSettings;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+
+/** Runs one ZooKeeper server: alone, or as a member of {@code zookeeper.endpoints}. */
+final class ZooKeeperDaemon {
+  private static final int QUORUM_PORT_OFFSET = 2;
+  private static final int ELECTION_PORT_OFFSET = 3;
+
+  private ZooKeeperDaemon() {}
+
+  /** Writes ZooKeeper's own configuration file into the data directory, and blocks. */
+  static void runServer(Settings settings) throws IOException {
+    Path directory = Path.of(settings.get(RuntimeSettings.NODE_DIRECTORY)).toAbsolutePath();
+    Files.createDirectories(directory);
+    Map<String, String> values = new HashMap<>();
+    values.put("dataDir", directory.toString());
+    values.put("clientPortAddress", settings.get(RuntimeSettings.NODE_HOST));
+    values.put("clientPort", settings.get(RuntimeSettings.NODE_PORT).toString());
+    // Sessions expire on a tick, so a short tick keeps failure detection close to the timeout.
+    values.put("tickTime", "200");
+    values.put("initLimit", "100");
+    values.put("syncLimit", "10");
+    values.put("maxSessionTimeout", "3600000");
+    values.put("maxClientCnxns", "0");
+    values.put("preAllocSize", "1024");
+    values.put("autopurge.purgeInterval", "1");
+    values.put("admin.enableServer", "false");
+    List<HostAndPort> members = settings.get(DaemonSettings.ZOOKEEPER_ENDPOINTS);
+    if (members.size() > 1) {
+      int ownIndex = members.indexOf(HostAndPort.fromString(RuntimeSettings.getEndpoint(settings)));
+      checkArgument(
+          ownIndex >= 0,
+          "node.host:node.port=%s is not among zookeeper.endpoints=%s",
+          RuntimeSettings.getEndpoint(settings),
+          members);
+      Files.writeString(directory.resolve("myid"), (ownIndex + 1) + "\n");
+      for (int index = 0; index < members.size(); index++) {
+        HostAndPort member = members.get(index);
+        values.put(
+            "server." + (index + 1),
+            member.getHost()
+                + (":" + (member.getPort() + QUORUM_PORT_OFFSET))
+                + (":" + (member.getPort() + ELECTION_PORT_OFFSET)));
+      }
+    }
+    settings
+        .getExplicitValues()
+        .forEach(
+            (key, value) -> {
+              if (key.startsWith(DaemonSettings.ZOOKEEPER_PREFIX)) {
+                values.put(key.substring(DaemonSettings.ZOOKEEPER_PREFIX.length()), value);
+              }
+            });
+    Path configFile = directory.resolve("zoo.cfg");
+    ConfigFiles.writeProperties(configFile, values);
+    QuorumPeerMain.main(new String[] {configFile.toString()});
+  }
+}
