@@ -83,6 +83,8 @@ final class HdfsDaemons {
           RackMapping.CONFIGURATION_KEY,
           Joiner.on(',').withKeyValueSeparator('=').join(racksByHost));
     }
+    // A format registers some of the metrics sources that the NameNode then registers again.
+    DefaultMetricsSystem.setMiniClusterMode(!isFormatted(nameDirectory));
     DefaultMetricsSystem.initialize("NameNode");
     if (nameNodes.size() == 1) {
       if (!isFormatted(nameDirectory)) {
