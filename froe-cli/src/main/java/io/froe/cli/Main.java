@@ -99,7 +99,10 @@ public final class Main {
     CommandSpec spec = command.getCommandSpec();
     if (spec.findOption("--help") == null) {
       spec.addOption(
-          OptionSpec.builder("-h", "--help").usageHelp(true).description("Show this text.").build());
+          OptionSpec.builder("-h", "--help")
+              .usageHelp(true)
+              .description("Show this text.")
+              .build());
     }
     String[] footer = spec.usageMessage().footer();
     if (footer.length > 0 && footer[0].startsWith("  ")) {

@@ -68,7 +68,8 @@ public final class AdminCommand {
     output.printReport(
         AdminReports.describeCluster(
             queryCluster(
-                connection, stub -> stub.getCoordinatorStatus(CoordinatorQuery.getDefaultInstance()))));
+                connection,
+                stub -> stub.getCoordinatorStatus(CoordinatorQuery.getDefaultInstance()))));
   }
 
   @Command(
@@ -263,7 +264,8 @@ public final class AdminCommand {
             .setIsConfirmed(isConfirmed)
             .build();
     LossReport report = runOperation(connection, stub -> stub.acceptLoss(request));
-    List<Report> files = report.getFilesList().stream().map(AdminReports::describeLostFile).toList();
+    List<Report> files =
+        report.getFilesList().stream().map(AdminReports::describeLostFile).toList();
     List<Report> ranges = report.getRangesList().stream().map(AdminReports::describeRoute).toList();
     if (!output.isJson()) {
       output.printList("unreadable_files", files);

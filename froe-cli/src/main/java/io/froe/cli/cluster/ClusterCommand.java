@@ -141,7 +141,8 @@ public final class ClusterCommand {
 
   private static boolean hasRunningQuorum(LocalCluster cluster, Role role) {
     List<Node> nodes = cluster.getNodes(role);
-    return 2 * nodes.stream().filter(node -> cluster.isRunning(node.name())).count() >= nodes.size();
+    return 2 * nodes.stream().filter(node -> cluster.isRunning(node.name())).count()
+        >= nodes.size();
   }
 
   private Report describeNode(NodeStatus status) {

@@ -28,7 +28,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** Asks running nodes about their state. A node that does not answer in time counts as not ready. */
+/**
+ * Asks running nodes about their state. A node that does not answer in time counts as not ready.
+ */
 final class ClusterProbe {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -48,8 +50,7 @@ final class ClusterProbe {
   Optional<Node> findActiveNameNode(List<Node> nodes) {
     return selectRole(nodes, Role.NAMENODE).stream()
         .filter(
-            node ->
-                readNameNodeBean(node, "NameNodeStatus", "State").equals(Optional.of("active")))
+            node -> readNameNodeBean(node, "NameNodeStatus", "State").equals(Optional.of("active")))
         .findFirst();
   }
 
@@ -69,7 +70,8 @@ final class ClusterProbe {
         return Optional.of(nameNode.name() + " is starting or in safe mode");
       }
       JsonObject liveNodes =
-          JsonParser.parseString(readNameNodeBean(nameNode, "NameNodeInfo", "LiveNodes").orElse("{}"))
+          JsonParser.parseString(
+                  readNameNodeBean(nameNode, "NameNodeInfo", "LiveNodes").orElse("{}"))
               .getAsJsonObject();
       for (Node dataNode : selectRole(nodes, Role.DATANODE)) {
         if (liveNodes.entrySet().stream().noneMatch(entry -> isReporting(entry, dataNode))) {
@@ -157,7 +159,10 @@ final class ClusterProbe {
       connection.setReadTimeout((int) TIMEOUT.toMillis());
       try (Reader reader =
           new InputStreamReader(connection.getInputStream(), StandardCharsets.UTF_8)) {
-        return JsonParser.parseReader(reader).getAsJsonObject().getAsJsonArray("beans").asList()
+        return JsonParser.parseReader(reader)
+            .getAsJsonObject()
+            .getAsJsonArray("beans")
+            .asList()
             .stream()
             .findFirst()
             .map(element -> element.getAsJsonObject().get(attribute))

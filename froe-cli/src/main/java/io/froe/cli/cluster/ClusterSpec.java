@@ -217,7 +217,9 @@ public record ClusterSpec(
       return this;
     }
 
-    /** Sets {@code key} on every node; {@code server:key} on a role; {@code server-0:key} on one. */
+    /**
+     * Sets {@code key} on every node; {@code server:key} on a role; {@code server-0:key} on one.
+     */
     @CanIgnoreReturnValue
     public Builder putSetting(String key, String value) {
       overrides.put(key, value);

@@ -59,7 +59,8 @@ public final class LocalCluster implements AutoCloseable {
     this.isDetached = isDetached;
     this.portRange = portRange;
     List<Node> nodes = spec.listNodes();
-    nodes.forEach(node -> processesByName.put(node.name(), new NodeProcess(spec.directory(), node)));
+    nodes.forEach(
+        node -> processesByName.put(node.name(), new NodeProcess(spec.directory(), node)));
     Map<String, String> overrides = new HashMap<>(LOCAL_DEFAULTS);
     overrides.putAll(spec.overrides());
     // HDFS maps host names to racks, and never connects to them.

@@ -8,8 +8,7 @@ import java.nio.file.Path;
  *
  * @param port the first of the role's consecutive ports
  */
-public record Node(
-    String name, Role role, String rack, String host, int port, Path dataDirectory) {
+public record Node(String name, Role role, String rack, String host, int port, Path dataDirectory) {
   public String getEndpoint() {
     return host + ":" + port;
   }

@@ -81,8 +81,7 @@ final class NodeProcess {
       // A session of its own keeps the terminal's signals away.
       command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
     }
-    command.addAll(
-        JavaCommand.buildCommand(node.role(), ConfigFiles.readSettings(configFile)));
+    command.addAll(JavaCommand.buildCommand(node.role(), ConfigFiles.readSettings(configFile)));
     command.add(configFile.toRealPath().toString());
     ProcessBuilder builder =
         new ProcessBuilder(command)
@@ -155,7 +154,8 @@ final class NodeProcess {
       Process process = child;
       String exitCode = process == null ? "" : " with code " + process.exitValue();
       throw new IOException(
-          "%s exited%s; %s ends with:%n%s".formatted(node.name(), exitCode, logFile, readLogTail()));
+          "%s exited%s; %s ends with:%n%s"
+              .formatted(node.name(), exitCode, logFile, readLogTail()));
     }
   }
 

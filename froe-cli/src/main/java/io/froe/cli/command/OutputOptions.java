@@ -10,7 +10,8 @@ import picocli.CommandLine.Option;
 
 /** The {@code --json} option, and the printing that it selects. */
 public final class OutputOptions {
-  private static final Gson GSON = new GsonBuilder().serializeNulls().disableHtmlEscaping().create();
+  private static final Gson GSON =
+      new GsonBuilder().serializeNulls().disableHtmlEscaping().create();
 
   @Option(names = "--json", description = "Print JSON instead of text.")
   private boolean isJson;

@@ -46,9 +46,7 @@ public final class DaemonSettings {
           text -> LIST_SPLITTER.withKeyValueSeparator(Splitter.on('=').trimResults()).split(text));
   public static final Setting<String> DATANODE_HOST_NAME =
       Setting.defineString(
-          "datanode.host-name",
-          "",
-          "Name of this DataNode in namenode.racks. Empty: node.host.");
+          "datanode.host-name", "", "Name of this DataNode in namenode.racks. Empty: node.host.");
   public static final Setting<Long> COORDINATOR_MEMORY =
       Setting.defineSize("coordinator.memory", "1GB", "Heap of a coordinator.");
   public static final Setting<Long> NAMENODE_MEMORY =
@@ -67,7 +65,9 @@ public final class DaemonSettings {
           text -> Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().splitToList(text));
   public static final Setting<String> NODE_CPUS =
       Setting.defineString(
-          "node.cpus", "", "Processors of this process as a taskset list, such as 0-3. Empty: all.");
+          "node.cpus",
+          "",
+          "Processors of this process as a taskset list, such as 0-3. Empty: all.");
   public static final Setting<LogLevel> LOGGING_LEVEL =
       Setting.defineEnum("logging.level", LogLevel.INFO, "Lowest level that Froe's code logs.");
   public static final Setting<LogLevel> LIBRARY_LOGGING_LEVEL =
@@ -78,7 +78,9 @@ public final class DaemonSettings {
           "logging.file", "", "File for diagnostic messages. Empty: standard error.");
   public static final Setting<Long> LOGGING_FILE_SIZE =
       Setting.defineSize(
-          "logging.file-size", "64MB", "Size at which logging.file rolls. Four old files are kept.");
+          "logging.file-size",
+          "64MB",
+          "Size at which logging.file rolls. Four old files are kept.");
 
   private DaemonSettings() {}
 

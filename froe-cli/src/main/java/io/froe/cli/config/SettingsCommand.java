@@ -44,7 +44,8 @@ public final class SettingsCommand implements Runnable {
   public static String formatReference() {
     StringBuilder text =
         new StringBuilder(
-            INTRODUCTION.formatted(HdfsSettings.PASS_THROUGH_PREFIX, DaemonSettings.ZOOKEEPER_PREFIX));
+            INTRODUCTION.formatted(
+                HdfsSettings.PASS_THROUGH_PREFIX, DaemonSettings.ZOOKEEPER_PREFIX));
     for (Role role : Role.values()) {
       text.append("| %s | %d | %d |\n".formatted(role, role.getDefaultPort(), role.getPortCount()));
     }
@@ -63,7 +64,8 @@ public final class SettingsCommand implements Runnable {
   }
 
   private static String formatRow(Setting<?> setting) {
-    String defaultValue = setting.defaultValue().isEmpty() ? "" : "`" + setting.defaultValue() + "`";
+    String defaultValue =
+        setting.defaultValue().isEmpty() ? "" : "`" + setting.defaultValue() + "`";
     return "| `%s` | %s | %s |\n"
         .formatted(setting.key(), defaultValue, setting.description().replace("|", "\\|"));
   }

@@ -29,7 +29,9 @@ public final class DaemonMain {
     Role role = Role.parseName(arguments[0]);
     try {
       Settings settings =
-          arguments.length > 1 ? ConfigFiles.readSettings(Path.of(arguments[1])) : Settings.DEFAULTS;
+          arguments.length > 1
+              ? ConfigFiles.readSettings(Path.of(arguments[1]))
+              : Settings.DEFAULTS;
       runDaemon(role, settings);
       logger.error("The {} has stopped", role);
     } catch (Exception | Error e) {

@@ -43,7 +43,8 @@ final class HdfsDaemons {
   private HdfsDaemons(Settings settings) {
     this.settings = settings;
     configuration = HdfsDefaults.createConfiguration(settings);
-    nameNodes = HdfsDefaults.getNameNodeAddresses(settings).stream().map(HostAndPort::fromString).toList();
+    nameNodes =
+        HdfsDefaults.getNameNodeAddresses(settings).stream().map(HostAndPort::fromString).toList();
     journalNodes = settings.get(DaemonSettings.JOURNAL_ENDPOINTS);
     directory = Path.of(settings.get(RuntimeSettings.NODE_DIRECTORY)).toAbsolutePath();
     setDefault("hadoop.tmp.dir", directory.resolve("tmp").toString());

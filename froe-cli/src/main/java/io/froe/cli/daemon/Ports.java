@@ -24,7 +24,8 @@ public final class Ports {
         bindPort(host, port).close();
       } catch (IOException e) {
         throw new IOException(
-            "%s cannot listen on port %d of %s: %s".formatted(owner, port, host, e.getMessage()), e);
+            "%s cannot listen on port %d of %s: %s".formatted(owner, port, host, e.getMessage()),
+            e);
       }
     }
   }

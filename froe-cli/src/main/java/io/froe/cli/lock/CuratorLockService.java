@@ -131,7 +131,13 @@ public final class CuratorLockService implements LockService, AutoCloseable {
   public void joinElection(String endpoint, Consumer<Boolean> leadershipListener) {
     addReconciler(
         new Election(
-            client, transport, watcher, electionPath, sessionTimeout, endpoint, leadershipListener));
+            client,
+            transport,
+            watcher,
+            electionPath,
+            sessionTimeout,
+            endpoint,
+            leadershipListener));
   }
 
   @Override

@@ -38,7 +38,8 @@ class ConfigFilesTest {
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> ConfigFiles.readSettings(file))
-        .withMessageContainingAll(file.toString(), "unknown setting server.memroy", "server.memory");
+        .withMessageContainingAll(
+            file.toString(), "unknown setting server.memroy", "server.memory");
   }
 
   @Test

@@ -92,8 +92,7 @@ class CuratorLockServiceTest {
     List<Boolean> secondLeadership = new CopyOnWriteArrayList<>();
     List<String> endpoints = new CopyOnWriteArrayList<>();
     connectService("30s").watchCoordinator(endpoints::add);
-    try (ServerSocket leaderPort =
-        Ports.bindPort("127.0.0.1", ports.getFirstPort() + 1)) {
+    try (ServerSocket leaderPort = Ports.bindPort("127.0.0.1", ports.getFirstPort() + 1)) {
       connectService("10m").joinElection(formatEndpoint(1), firstLeadership::add);
       awaitLastValue(endpoints, formatEndpoint(1));
       connectService("2s").joinElection(formatEndpoint(2), secondLeadership::add);
@@ -110,10 +109,12 @@ class CuratorLockServiceTest {
 
   private void startZooKeeper(String directoryName) throws Exception {
     Path dataDirectory = directory.resolve(directoryName);
-    ZooKeeperServer server = new ZooKeeperServer(dataDirectory.toFile(), dataDirectory.toFile(), 100);
+    ZooKeeperServer server =
+        new ZooKeeperServer(dataDirectory.toFile(), dataDirectory.toFile(), 100);
     server.setMaxSessionTimeout((int) Duration.ofHours(1).toMillis());
     zooKeeper =
-        ServerCnxnFactory.createFactory(new InetSocketAddress("127.0.0.1", ports.getFirstPort()), 0);
+        ServerCnxnFactory.createFactory(
+            new InetSocketAddress("127.0.0.1", ports.getFirstPort()), 0);
     zooKeeper.startup(server);
   }
 
