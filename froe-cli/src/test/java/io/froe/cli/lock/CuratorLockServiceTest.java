@@ -11,6 +11,7 @@ import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.transport.GrpcTransport;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -114,7 +115,7 @@ class CuratorLockServiceTest {
     server.setMaxSessionTimeout((int) Duration.ofHours(1).toMillis());
     zooKeeper =
         ServerCnxnFactory.createFactory(
-            new InetSocketAddress("127.0.0.1", ports.getFirstPort()), 0);
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.getFirstPort()), 0);
     zooKeeper.startup(server);
   }
 
