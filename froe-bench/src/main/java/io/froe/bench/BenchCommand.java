@@ -1,0 +1,25 @@
+package io.froe.bench;
+
+import io.froe.bench.recovery.RecoveryCommand;
+import io.froe.bench.write.WriteCommand;
+import io.froe.cli.Subcommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** Groups the benchmarks. */
+@Command(
+    name = "bench",
+    description = "Measures Froe or HBase on a fresh local cluster.",
+    subcommands = {RecoveryCommand.class, WriteCommand.class})
+public final class BenchCommand implements Subcommand {
+  @SuppressWarnings("NullAway.Init")
+  @Spec
+  private CommandSpec spec;
+
+  @Override
+  public Integer call() {
+    throw new CommandLine.ParameterException(spec.commandLine(), "Missing the benchmark's name");
+  }
+}

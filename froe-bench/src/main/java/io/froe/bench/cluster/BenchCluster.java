@@ -1,0 +1,27 @@
+package io.froe.bench.cluster;
+
+import io.froe.bench.driver.TableDriver;
+import io.froe.protocol.RecoveryStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/** The processes of the store under test. Closing it stops them and deletes their data. */
+public interface BenchCluster extends AutoCloseable {
+  TableDriver getDriver();
+
+  /** Returns the process ids of every role, including HDFS and ZooKeeper. */
+  List<Long> getProcessIds() throws IOException;
+
+  long getServerProcessId(int serverIndex) throws IOException;
+
+  long getDataNodeProcessId(int dataNodeIndex) throws IOException;
+
+  long getActiveCoordinatorProcessId() throws IOException;
+
+  /** Returns the store's own account of a server's recovery, if it has one. */
+  Optional<RecoveryStatus> findRecovery(int serverIndex);
+
+  @Override
+  void close() throws IOException;
+}

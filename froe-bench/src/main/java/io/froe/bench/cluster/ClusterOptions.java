@@ -1,0 +1,120 @@
+package io.froe.bench.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Ascii;
+import io.froe.bench.load.Progress;
+import io.froe.bench.load.RowFormat;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Setting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The command-line options that describe the cluster of a run. */
+public final class ClusterOptions {
+  private static final int DEFAULT_RANGES_PER_SERVER = 200;
+  private static final int DEFAULT_HBASE_PORT = 11_000;
+
+  /** The store under test. */
+  public enum StoreSystem {
+    FROE,
+    HBASE
+  }
+
+  @Option(names = "--system", description = "froe or hbase.")
+  StoreSystem system = StoreSystem.FROE;
+
+  @Option(
+      names = "--dir",
+      description = "Parent of the run's directory, which is deleted at the end.")
+  Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(names = "--keep-logs", description = "Copy the processes' logs to this directory.")
+  @Nullable Path logDirectory;
+
+  @Option(names = "--base-port", description = "First port; 0 selects free ports.")
+  int basePort;
+
+  @Option(names = "--servers", description = "Number of table servers.")
+  int serverCount = 6;
+
+  @Option(names = "--datanodes", description = "Number of DataNodes.")
+  int dataNodeCount = 6;
+
+  @Option(names = "--racks", description = "Number of racks.")
+  int rackCount = 3;
+
+  @Option(names = "--ranges", description = "Number of ranges; 0 is 200 for each server.")
+  int rangeCount;
+
+  @Option(names = "--memory", description = "Heap of each server.")
+  String memory = RuntimeSettings.SERVER_MEMORY.defaultValue();
+
+  @Option(names = "--victim-memory", description = "Heap of the first server, if it differs.")
+  @Nullable String victimMemory;
+
+  @Option(names = "--cores-per-server", description = "Pin each Froe server to its own cores.")
+  int coresPerServer;
+
+  @Option(names = "--set", description = "A setting of the store: key=value. Repeatable.")
+  Map<String, String> settings = new LinkedHashMap<>();
+
+  @Option(names = "--hbase-profile", description = "tuned or default.")
+  String hbaseProfile = "tuned";
+
+  @Option(names = "--hbase-kit", description = "The repository's peer-hbase directory.")
+  Path peerDirectory = Path.of("peer-hbase");
+
+  /** Starts a fresh cluster, and creates the table. */
+  public BenchCluster startCluster(Progress progress) throws IOException {
+    checkArgument(rangeCount >= 0, "--ranges must not be negative, got %s", rangeCount);
+    progress.printStep(
+        "Starting %s: %d servers, %d DataNodes; changed settings: %s",
+        getSystemName(), serverCount, dataNodeCount, settings);
+    Path directory =
+        Files.createTempDirectory(Files.createDirectories(parentDirectory), "froe-bench");
+    BenchCluster cluster =
+        system == StoreSystem.FROE
+            ? new FroeCluster(this, directory)
+            : new HBaseCluster(this, directory);
+    progress.printStep("Creating a table with %,d ranges", getRangeCount());
+    cluster.getDriver().createTable(RowFormat.createSplitKeys(getRangeCount()));
+    return cluster;
+  }
+
+  /** Sets a value for one store, unless the user has set that key. */
+  public void addDefaultSetting(StoreSystem targetSystem, String key, String value) {
+    if (system == targetSystem) {
+      settings.putIfAbsent(key, value);
+    }
+  }
+
+  public String getSystemName() {
+    return Ascii.toLowerCase(system.name());
+  }
+
+  public int getServerCount() {
+    return serverCount;
+  }
+
+  public int getRangeCount() {
+    return rangeCount > 0 ? rangeCount : DEFAULT_RANGES_PER_SERVER * serverCount;
+  }
+
+  int getBasePort() {
+    return basePort == 0 && system == StoreSystem.HBASE ? DEFAULT_HBASE_PORT : basePort;
+  }
+
+  long getMemory(int serverIndex) {
+    return Setting.parseSize(serverIndex == 0 && victimMemory != null ? victimMemory : memory);
+  }
+
+  Map<String, String> getSettings() {
+    return settings;
+  }
+}

@@ -1,0 +1,112 @@
+package io.froe.bench.cluster;
+
+import io.froe.bench.driver.TableDriver;
+import io.froe.cli.cluster.ClusterSpec;
+import io.froe.cli.cluster.LocalCluster;
+import io.froe.cli.config.DaemonSettings;
+import io.froe.client.FroeClient;
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.RecoveryQuery;
+import io.froe.protocol.RecoveryStatus;
+import io.froe.runtime.RuntimeSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** A Froe cluster on this machine, with two coordinators. */
+final class FroeCluster implements BenchCluster {
+  private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
+
+  private final RunDirectory runDirectory;
+  private final LocalCluster cluster;
+  private final FroeClient client;
+  private final TableDriver driver;
+
+  FroeCluster(ClusterOptions options, Path directory) throws IOException {
+    ClusterSpec.Builder spec =
+        ClusterSpec.createBuilder(directory)
+            .setBasePort(options.getBasePort())
+            .setServerCount(options.serverCount)
+            .setDataNodeCount(options.dataNodeCount)
+            .setRackCount(options.rackCount);
+    int coreCount = options.coresPerServer;
+    for (int index = 0; index < options.serverCount; index++) {
+      String prefix = FroeDriver.getServerName(index) + ":";
+      spec.putSetting(prefix + RuntimeSettings.SERVER_MEMORY.key(), Long.toString(options.getMemory(index)));
+      if (coreCount > 0) {
+        spec.putSetting(
+            prefix + DaemonSettings.NODE_CPUS.key(), index * coreCount + "-" + ((index + 1) * coreCount - 1));
+      }
+    }
+    runDirectory =
+        new RunDirectory(
+            directory,
+            options.logDirectory,
+            () -> {
+              if (ClusterSpec.isSavedIn(directory)) {
+                try (LocalCluster running = LocalCluster.openCluster(directory)) {
+                  running.stopCluster();
+                }
+              }
+            });
+    cluster = LocalCluster.startCluster(spec.putSettings(options.getSettings()).build());
+    client = FroeClient.create(cluster.getServerEndpoints(), cluster.getSettings());
+    driver = new FroeDriver(client);
+  }
+
+  @Override
+  public TableDriver getDriver() {
+    return driver;
+  }
+
+  @Override
+  public List<Long> getProcessIds() {
+    return cluster.getNodes().stream()
+        .flatMap(node -> cluster.findProcess(node.name()).stream())
+        .map(ProcessHandle::pid)
+        .toList();
+  }
+
+  @Override
+  public long getServerProcessId(int serverIndex) throws IOException {
+    return getProcessId(FroeDriver.getServerName(serverIndex));
+  }
+
+  @Override
+  public long getDataNodeProcessId(int dataNodeIndex) throws IOException {
+    return getProcessId("datanode-" + dataNodeIndex);
+  }
+
+  @Override
+  public long getActiveCoordinatorProcessId() throws IOException {
+    return getProcessId(
+        cluster.findActiveCoordinator().orElseThrow(() -> new IOException("no coordinator is active")).name());
+  }
+
+  @Override
+  public Optional<RecoveryStatus> findRecovery(int serverIndex) {
+    List<RecoveryStatus> recoveries =
+        client
+            .withTimeout(STATUS_TIMEOUT)
+            .callServer(
+                AdminServiceGrpc.getListRecoveriesMethod(), RecoveryQuery.getDefaultInstance(), /* isIdempotent= */ true)
+            .handle((list, failure) -> failure == null ? list.getRecoveriesList() : List.<RecoveryStatus>of())
+            .join();
+    return recoveries.stream()
+        .filter(recovery -> recovery.getServer().getName().equals(FroeDriver.getServerName(serverIndex)))
+        .findFirst();
+  }
+
+  @Override
+  public void close() throws IOException {
+    driver.close();
+    cluster.close();
+    runDirectory.close();
+  }
+
+  private long getProcessId(String name) throws IOException {
+    return cluster.findProcess(name).orElseThrow(() -> new IOException(name + " is not running")).pid();
+  }
+}

@@ -1,0 +1,190 @@
+package io.froe.bench.cluster;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static io.froe.runtime.Failures.joinFuture;
+
+import com.google.bigtable.admin.v2.ColumnFamily;
+import com.google.bigtable.admin.v2.CreateTableRequest;
+import com.google.bigtable.v2.MutateRowRequest;
+import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.bigtable.v2.Mutation;
+import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.Row;
+import com.google.bigtable.v2.RowRange;
+import com.google.bigtable.v2.RowSet;
+import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
+import io.froe.bench.driver.TableDriver;
+import io.froe.client.FroeClient;
+import io.froe.client.RowScanner;
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.Heartbeat;
+import io.froe.protocol.RangeQuery;
+import io.froe.protocol.ServerQuery;
+import io.froe.protocol.ServerState;
+import io.froe.protocol.ServerStatus;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.BiConsumer;
+
+/** Drives Froe through {@link FroeClient}. */
+final class FroeDriver implements TableDriver {
+  private static final String INSTANCE = "projects/fulcrum/instances/bench";
+  private static final String TABLE_NAME = INSTANCE + "/tables/" + TABLE_ID;
+  private static final String SERVER_PREFIX = "server-";
+  private static final ByteString QUALIFIER_BYTES = ByteString.copyFromUtf8(QUALIFIER);
+
+  private final FroeClient client;
+
+  FroeDriver(FroeClient client) {
+    this.client = client;
+  }
+
+  static String getServerName(int serverIndex) {
+    return SERVER_PREFIX + serverIndex;
+  }
+
+  @Override
+  public void createTable(List<byte[]> splitKeys) throws IOException {
+    CreateTableRequest.Builder request =
+        CreateTableRequest.newBuilder().setParent(INSTANCE).setTableId(TABLE_ID);
+    request.getTableBuilder().putColumnFamilies(FAMILY, ColumnFamily.getDefaultInstance());
+    splitKeys.forEach(key -> request.addInitialSplitsBuilder().setKey(unsafeWrap(key)));
+    joinFuture(client.createTable(request.build()));
+  }
+
+  @Override
+  public CompletableFuture<BitSet> writeRows(byte[][] keys, byte[][] values) {
+    MutateRowsRequest.Builder request = MutateRowsRequest.newBuilder().setTableName(TABLE_NAME);
+    long timestamp = getTimestampMicros();
+    for (int index = 0; index < keys.length; index++) {
+      request.addEntries(
+          MutateRowsRequest.Entry.newBuilder()
+              .setRowKey(unsafeWrap(keys[index]))
+              .addMutations(createMutation(values[index], timestamp)));
+    }
+    BitSet failedIndexes = new BitSet();
+    return client
+        .mutateRows(
+            request.build(),
+            (index, status) -> {
+              if (status.getCode() != Code.OK_VALUE) {
+                synchronized (failedIndexes) {
+                  failedIndexes.set(index);
+                }
+              }
+            })
+        .thenApply(result -> failedIndexes);
+  }
+
+  @Override
+  public CompletableFuture<?> writeRow(byte[] key, byte[] value) {
+    return client.mutateRow(
+        MutateRowRequest.newBuilder()
+            .setTableName(TABLE_NAME)
+            .setRowKey(unsafeWrap(key))
+            .addMutations(createMutation(value, getTimestampMicros()))
+            .build());
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readRow(byte[] key) {
+    return client
+        .readRow(TABLE_NAME, unsafeWrap(key))
+        .thenApply(row -> row.isPresent() ? getValue(row.get()) : new byte[0]);
+  }
+
+  @Override
+  public CompletableFuture<?> scanRows(
+      byte[] startKey, byte[] endKey, int rowLimit, BiConsumer<byte[], byte[]> consumer) {
+    RowRange.Builder range = RowRange.newBuilder().setStartKeyClosed(unsafeWrap(startKey));
+    if (endKey.length > 0) {
+      range.setEndKeyOpen(unsafeWrap(endKey));
+    }
+    ReadRowsRequest request =
+        ReadRowsRequest.newBuilder()
+            .setTableName(TABLE_NAME)
+            .setRows(RowSet.newBuilder().addRowRanges(range))
+            .setRowsLimit(rowLimit)
+            .build();
+    return rowLimit > 0
+        ? client.readRows(request).thenAccept(rows -> consumeRows(rows, consumer))
+        : consumePages(client.scanRows(request), consumer);
+  }
+
+  @Override
+  public List<Integer> getRangeOwners() throws IOException {
+    RangeQuery query = RangeQuery.newBuilder().setTable(TABLE_NAME).build();
+    return joinFuture(
+            client.callServer(
+                AdminServiceGrpc.getListRangesMethod(), query, /* isIdempotent= */ true))
+        .getRangesList()
+        .stream()
+        .map(range -> Integer.parseInt(range.getServer().substring(SERVER_PREFIX.length())))
+        .toList();
+  }
+
+  @Override
+  public Backlog getBacklog(int serverIndex) throws IOException {
+    Heartbeat heartbeat =
+        joinFuture(
+                client.callServer(
+                    AdminServiceGrpc.getListServersMethod(),
+                    ServerQuery.getDefaultInstance(),
+                    /* isIdempotent= */ true))
+            .getServersList()
+            .stream()
+            .filter(server -> server.getAddress().getName().equals(getServerName(serverIndex)))
+            .filter(server -> server.getState() == ServerState.LIVE)
+            .map(ServerStatus::getHeartbeat)
+            .findFirst()
+            .orElseThrow(() -> new IOException(getServerName(serverIndex) + " is not live"));
+    return new Backlog(
+        heartbeat.getUnflushedEdits(), heartbeat.getUnflushedBytes(), heartbeat.getLogFileCount());
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private static CompletableFuture<Void> consumePages(
+      RowScanner scanner, BiConsumer<byte[], byte[]> consumer) {
+    return scanner
+        .readNextRows()
+        .thenComposeAsync(
+            rows -> {
+              consumeRows(rows, consumer);
+              return rows.isEmpty()
+                  ? CompletableFuture.completedFuture(null)
+                  : consumePages(scanner, consumer);
+            },
+            ForkJoinPool.commonPool());
+  }
+
+  private static void consumeRows(List<Row> rows, BiConsumer<byte[], byte[]> consumer) {
+    rows.forEach(row -> consumer.accept(row.getKey().toByteArray(), getValue(row)));
+  }
+
+  private static byte[] getValue(Row row) {
+    return row.getFamilies(0).getColumns(0).getCells(0).getValue().toByteArray();
+  }
+
+  private static Mutation createMutation(byte[] value, long timestampMicros) {
+    return Mutation.newBuilder()
+        .setSetCell(
+            Mutation.SetCell.newBuilder()
+                .setFamilyName(FAMILY)
+                .setColumnQualifier(QUALIFIER_BYTES)
+                .setTimestampMicros(timestampMicros)
+                .setValue(unsafeWrap(value)))
+        .build();
+  }
+
+  private static long getTimestampMicros() {
+    return System.currentTimeMillis() * 1000;
+  }
+}

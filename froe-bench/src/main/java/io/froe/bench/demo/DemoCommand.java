@@ -1,0 +1,61 @@
+package io.froe.bench.demo;
+
+import io.froe.bench.recovery.RecoveryCommand;
+import io.froe.cli.Subcommand;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The {@code demo} command: a recovery run that fits a small machine. */
+@Command(
+    name = "demo",
+    description = {
+      "Starts a cluster, ingests telemetry, kills a server and then the active coordinator,"
+          + " and verifies every acknowledged write."
+    },
+    footer = {"", "Example:", "  froe demo --keep-logs demo-logs"})
+public final class DemoCommand implements Subcommand {
+  // The rate limit stretches the split to a few seconds, so that the second fault interrupts it.
+  private static final List<String> ARGUMENTS =
+      List.of(
+          "--servers=4",
+          "--datanodes=3",
+          "--ranges=64",
+          "--memory=768MB",
+          "--devices=100000",
+          "--backlog-writes=600000",
+          "--survivor-writes=50000",
+          "--write-rate=4000",
+          "--read-rate=200",
+          "--before=4s",
+          "--after=3s",
+          "--timeout=60s",
+          "--second-fault=coordinator",
+          "--set=log.file-size=4MB",
+          "--set=split.max-bytes-per-second=6MB");
+
+  @Option(names = "--base-port", description = "First port (default: free ports).")
+  private int basePort;
+
+  @Option(names = "--keep-logs", description = "Copy the processes' logs to this directory.")
+  private @Nullable Path logDirectory;
+
+  @Override
+  public Integer call() throws IOException {
+    List<String> arguments = new ArrayList<>(ARGUMENTS);
+    arguments.add("--base-port=" + basePort);
+    if (logDirectory != null) {
+      arguments.add("--keep-logs=" + logDirectory);
+    }
+    RecoveryCommand command = new RecoveryCommand();
+    new CommandLine(command)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .parseArgs(arguments.toArray(String[]::new));
+    return command.call();
+  }
+}

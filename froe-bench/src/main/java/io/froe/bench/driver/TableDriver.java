@@ -1,0 +1,44 @@
+package io.froe.bench.driver;
+
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/** A client of one table whose rows have one cell. Thread-safe. */
+public interface TableDriver extends AutoCloseable {
+  String TABLE_ID = "telemetry";
+  String FAMILY = "m";
+  String QUALIFIER = "v";
+
+  /** The unflushed data of one server; -1 where the store does not report a value. */
+  record Backlog(long writeCount, long bytes, long logFileCount) {}
+
+  /** Creates the table, and returns once all its ranges serve. */
+  void createTable(List<byte[]> splitKeys) throws IOException;
+
+  /** Writes one batch. Completes with the indexes of the rows that were not acknowledged. */
+  CompletableFuture<BitSet> writeRows(byte[][] keys, byte[][] values);
+
+  /** Writes one row in one RPC. */
+  CompletableFuture<?> writeRow(byte[] key, byte[] value);
+
+  /** Reads one row in one RPC. Completes with an empty array if the row does not exist. */
+  CompletableFuture<byte[]> readRow(byte[] key);
+
+  /**
+   * Passes the key and value of each row in {@code [startKey, endKey)} to {@code consumer}, one at
+   * a time. An empty key and a {@code rowLimit} of 0 are unbounded.
+   */
+  CompletableFuture<?> scanRows(
+      byte[] startKey, byte[] endKey, int rowLimit, BiConsumer<byte[], byte[]> consumer);
+
+  /** Returns the index of each range's server, in key order. */
+  List<Integer> getRangeOwners() throws IOException;
+
+  Backlog getBacklog(int serverIndex) throws IOException;
+
+  @Override
+  void close() throws IOException;
+}

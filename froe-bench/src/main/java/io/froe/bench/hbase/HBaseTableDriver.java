@@ -1,0 +1,159 @@
+package io.froe.bench.hbase;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.froe.bench.driver.TableDriver;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.HBaseConfiguration;
+import org.apache.hadoop.hbase.HRegionLocation;
+import org.apache.hadoop.hbase.ServerName;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.AdvancedScanResultConsumer;
+import org.apache.hadoop.hbase.client.AsyncConnection;
+import org.apache.hadoop.hbase.client.AsyncTable;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.ConnectionFactory;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.io.compress.Compression;
+
+/** Drives HBase through its asynchronous client, configured by the class path's site files. */
+public final class HBaseTableDriver implements TableDriver {
+  private static final TableName TABLE = TableName.valueOf(TABLE_ID);
+  private static final byte[] FAMILY_BYTES = FAMILY.getBytes(UTF_8);
+  private static final byte[] QUALIFIER_BYTES = QUALIFIER.getBytes(UTF_8);
+
+  private final Configuration configuration = HBaseConfiguration.create();
+  private final AsyncConnection connection;
+  private final AsyncTable<AdvancedScanResultConsumer> table;
+  private final List<ServerName> servers;
+
+  public HBaseTableDriver() {
+    connection = ConnectionFactory.createAsyncConnection(configuration).join();
+    table = connection.getTable(TABLE);
+    servers = new ArrayList<>(connection.getAdmin().getRegionServers().join());
+    servers.sort(Comparator.comparingInt(ServerName::getPort));
+  }
+
+  @Override
+  public void createTable(List<byte[]> splitKeys) {
+    String codec = configuration.get("froe.bench.compression", "NONE");
+    TableDescriptor descriptor =
+        TableDescriptorBuilder.newBuilder(TABLE)
+            .setColumnFamily(
+                ColumnFamilyDescriptorBuilder.newBuilder(FAMILY_BYTES)
+                    .setCompressionType(Compression.Algorithm.valueOf(codec))
+                    .build())
+            .build();
+    if (splitKeys.isEmpty()) {
+      connection.getAdmin().createTable(descriptor).join();
+    } else {
+      connection.getAdmin().createTable(descriptor, splitKeys.toArray(byte[][]::new)).join();
+    }
+  }
+
+  @Override
+  public CompletableFuture<BitSet> writeRows(byte[][] keys, byte[][] values) {
+    List<Put> puts = new ArrayList<>(keys.length);
+    for (int index = 0; index < keys.length; index++) {
+      puts.add(createPut(keys[index], values[index]));
+    }
+    List<CompletableFuture<Void>> results = table.put(puts);
+    return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
+        .handle(
+            (result, failure) -> {
+              BitSet failedIndexes = new BitSet();
+              for (int index = 0; failure != null && index < keys.length; index++) {
+                failedIndexes.set(index, results.get(index).isCompletedExceptionally());
+              }
+              return failedIndexes;
+            });
+  }
+
+  @Override
+  public CompletableFuture<?> writeRow(byte[] key, byte[] value) {
+    return table.put(createPut(key, value));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readRow(byte[] key) {
+    return table.get(new Get(key)).thenApply(row -> row.isEmpty() ? new byte[0] : row.value());
+  }
+
+  @Override
+  public CompletableFuture<?> scanRows(
+      byte[] startKey, byte[] endKey, int rowLimit, BiConsumer<byte[], byte[]> consumer) {
+    Scan scan = new Scan().withStartRow(startKey).withStopRow(endKey);
+    if (rowLimit > 0) {
+      scan.setLimit(rowLimit).setReadType(Scan.ReadType.PREAD);
+    }
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    table.scan(
+        scan,
+        new AdvancedScanResultConsumer() {
+          @Override
+          public void onNext(Result[] rows, ScanController controller) {
+            for (Result row : rows) {
+              consumer.accept(row.getRow(), row.value());
+            }
+          }
+
+          @Override
+          public void onError(Throwable failure) {
+            completion.completeExceptionally(failure);
+          }
+
+          @Override
+          public void onComplete() {
+            completion.complete(null);
+          }
+        });
+    return completion;
+  }
+
+  @Override
+  public List<Integer> getRangeOwners() {
+    return connection.getRegionLocator(TABLE).getAllRegionLocations().join().stream()
+        .sorted(
+            Comparator.comparing(
+                (HRegionLocation location) -> location.getRegion().getStartKey(),
+                Arrays::compareUnsigned))
+        .map(location -> servers.indexOf(location.getServerName()))
+        .toList();
+  }
+
+  /** Reports the log files: HBase does not count unflushed writes. */
+  @Override
+  public Backlog getBacklog(int serverIndex) throws IOException {
+    Path directory =
+        new Path(configuration.get("hbase.rootdir"), "WALs/" + servers.get(serverIndex));
+    FileSystem fileSystem = directory.getFileSystem(configuration);
+    return new Backlog(
+        -1,
+        fileSystem.getContentSummary(directory).getLength(),
+        fileSystem.listStatus(directory).length);
+  }
+
+  @Override
+  public void close() throws IOException {
+    connection.close();
+  }
+
+  private static Put createPut(byte[] key, byte[] value) {
+    return new Put(key, true).addColumn(FAMILY_BYTES, QUALIFIER_BYTES, value);
+  }
+}

@@ -1,0 +1,2 @@
+/** Generates telemetry, records latencies and verifies acknowledged writes. Depends on driver. */
+package io.froe.bench.load;

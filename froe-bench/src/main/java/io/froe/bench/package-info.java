@@ -1,0 +1,2 @@
+/** The {@code bench} command. Depends on its subpackages. */
+package io.froe.bench;

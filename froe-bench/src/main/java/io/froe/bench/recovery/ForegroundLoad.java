@@ -1,0 +1,54 @@
+package io.froe.bench.recovery;
+
+import io.froe.bench.driver.TableDriver;
+import io.froe.bench.load.DeviceSampler;
+import io.froe.bench.load.LoadRunner;
+import io.froe.bench.load.LoadRunner.Plan;
+import io.froe.bench.load.WriteLedger;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The skewed, open-loop traffic of one group of ranges: those of the failing servers, or the
+ * others.
+ */
+record ForegroundLoad(LoadRunner writes, LoadRunner reads, LoadRunner scans) {
+  private static final int BATCHES_PER_SECOND = 100;
+  private static final int SCANS_PER_SECOND = 50;
+  private static final int SCAN_ROW_LIMIT = 100;
+
+  /** Starts the part {@code share} of the total load. */
+  static ForegroundLoad start(
+      RecoveryOptions options,
+      TableDriver driver,
+      WriteLedger ledger,
+      Backlog backlog,
+      DeviceSampler devices,
+      double share) {
+    double writeRate = options.writeRate * share;
+    int batchSize = (int) Math.max(1, Math.round(writeRate / BATCHES_PER_SECOND));
+    return new ForegroundLoad(
+        LoadRunner.start(
+            createPlan(batchSize, writeRate),
+            index -> ledger.writeRows(devices.drawDevices(batchSize))),
+        LoadRunner.start(
+            createPlan(1, options.readRate * share),
+            index -> ledger.readRow(backlog.drawKey(devices.drawDevice()))),
+        LoadRunner.start(
+            createPlan(1, options.readRate == 0 ? 0 : SCANS_PER_SECOND),
+            index -> {
+              byte[] prefix = Arrays.copyOf(backlog.drawKey(devices.drawDevice()), Long.BYTES);
+              return driver
+                  .scanRows(prefix, new byte[0], SCAN_ROW_LIMIT, ledger::checkRow)
+                  .thenApply(result -> 1);
+            }));
+  }
+
+  void stop() {
+    List.of(writes, reads, scans).forEach(LoadRunner::stop);
+  }
+
+  private static Plan createPlan(int rowsPerRequest, double rowsPerSecond) {
+    return Plan.createOpenLoop(rowsPerRequest, rowsPerSecond, rowsPerSecond == 0 ? 0 : 1);
+  }
+}

@@ -1,0 +1,50 @@
+package io.froe.bench.recovery;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.froe.bench.load.WriteLedger;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+
+/**
+ * Finds when every affected range has acknowledged a write, and when every one has returned a row
+ * of the backlog. Each future completes with that {@link System#nanoTime}.
+ */
+record HealProbe(CompletableFuture<Long> writeNanos, CompletableFuture<Long> readNanos) {
+  private static final int RETRY_DELAY_MILLIS = 10;
+
+  static HealProbe start(WriteLedger ledger, Backlog backlog, int[] devices) {
+    return new HealProbe(
+        probeAll(devices, device -> ledger.writeRows(new int[] {device})),
+        probeAll(devices, device -> ledger.readRow(backlog.drawKey(device))));
+  }
+
+  CompletableFuture<Long> getHealNanos() {
+    return writeNanos.thenCombine(readNanos, Math::max);
+  }
+
+  private static CompletableFuture<Long> probeAll(
+      int[] devices, IntFunction<CompletableFuture<Integer>> sendRequest) {
+    return CompletableFuture.allOf(
+            Arrays.stream(devices)
+                .mapToObj(device -> repeatUntilSuccess(() -> sendRequest.apply(device)))
+                .toArray(CompletableFuture[]::new))
+        .thenApply(result -> System.nanoTime());
+  }
+
+  private static CompletableFuture<Integer> repeatUntilSuccess(
+      Supplier<CompletableFuture<Integer>> sendRequest) {
+    return sendRequest
+        .get()
+        .thenCompose(
+            rowCount ->
+                rowCount > 0
+                    ? CompletableFuture.completedFuture(rowCount)
+                    : CompletableFuture.completedFuture(0)
+                        .thenComposeAsync(
+                            ignored -> repeatUntilSuccess(sendRequest),
+                            CompletableFuture.delayedExecutor(RETRY_DELAY_MILLIS, MILLISECONDS)));
+  }
+}

@@ -1,0 +1,191 @@
+package io.froe.bench.recovery;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+import static io.froe.bench.load.Progress.getSecondsBetween;
+
+import io.froe.bench.cluster.BenchCluster;
+import io.froe.bench.cluster.ClusterOptions;
+import io.froe.bench.cluster.CpuMeter;
+import io.froe.bench.driver.TableDriver;
+import io.froe.bench.load.DataOptions;
+import io.froe.bench.load.DeviceSampler;
+import io.froe.bench.load.LatencyLog;
+import io.froe.bench.load.LatencyLog.Summary;
+import io.froe.bench.load.LoadRunner;
+import io.froe.bench.load.Progress;
+import io.froe.bench.load.RowFormat;
+import io.froe.bench.load.WriteLedger;
+import io.froe.bench.recovery.RecoveryResult.Latencies;
+import io.froe.bench.recovery.RecoveryResult.Sample;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a backlog on a fresh cluster, fails its server under load, and measures the heal. */
+public final class RecoveryBenchmark {
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(3);
+
+  private final ClusterOptions clusterOptions;
+  private final DataOptions dataOptions;
+  private final RecoveryOptions options;
+  private final Progress progress;
+
+  public RecoveryBenchmark(
+      ClusterOptions clusterOptions,
+      DataOptions dataOptions,
+      RecoveryOptions options,
+      Progress progress) {
+    this.clusterOptions = clusterOptions;
+    this.dataOptions = dataOptions;
+    this.options = options;
+    this.progress = progress;
+  }
+
+  public RecoveryResult run() throws IOException {
+    RowFormat format = dataOptions.createRowFormat();
+    int minimumServerCount = options.secondFault == RecoveryOptions.SecondFault.WORKER ? 3 : 2;
+    checkArgument(
+        clusterOptions.getServerCount() >= minimumServerCount,
+        "--servers must be at least %s, so that one survives",
+        minimumServerCount);
+    checkArgument(
+        options.backlogWriteCount > 0 && options.survivorWriteCount > 0,
+        "--backlog-writes and --survivor-writes must be positive");
+    try (BenchCluster cluster = clusterOptions.startCluster(progress)) {
+      return measureRecovery(cluster, format);
+    }
+  }
+
+  private RecoveryResult measureRecovery(BenchCluster cluster, RowFormat format)
+      throws IOException {
+    TableDriver driver = cluster.getDriver();
+    WriteLedger ledger = new WriteLedger(driver, format);
+    CpuMeter cpuMeter = new CpuMeter(cluster.getProcessIds());
+    double cpuAtStart = cpuMeter.readCpuSeconds();
+    Backlog backlog = writeBacklog(driver, format, ledger);
+
+    FaultInjector faults = new FaultInjector(cluster, options, progress);
+    IntPredicate isAffected = faults::isFailing;
+    DeviceSampler affectedDevices =
+        new DeviceSampler(backlog.getDevices(isAffected), DeviceSampler.Skew.ZIPF);
+    DeviceSampler healthyDevices =
+        new DeviceSampler(backlog.getDevices(isAffected.negate()), DeviceSampler.Skew.ZIPF);
+    int[] probeDevices = backlog.getDeviceOfEachRange(isAffected);
+    double affectedShare =
+        affectedDevices.getTotalWeight()
+            / (affectedDevices.getTotalWeight() + healthyDevices.getTotalWeight());
+    progress.printStep(
+        "Starting skewed load: %,d writes/s and %,d reads/s", options.writeRate, options.readRate);
+    ForegroundLoad affected =
+        ForegroundLoad.start(options, driver, ledger, backlog, affectedDevices, affectedShare);
+    ForegroundLoad healthy =
+        ForegroundLoad.start(options, driver, ledger, backlog, healthyDevices, 1 - affectedShare);
+    Duration halfTimeBefore = options.getTimeBefore().dividedBy(2);
+    sleepUninterruptibly(halfTimeBefore);
+    long warmNanos = System.nanoTime();
+    sleepUninterruptibly(halfTimeBefore);
+
+    TableDriver.Backlog unflushed = driver.getBacklog(FaultInjector.VICTIM_INDEX);
+    double cpuAtFault = cpuMeter.readCpuSeconds();
+    long faultNanos = faults.failVictim(unflushed);
+    HealProbe probe = HealProbe.start(ledger, backlog, probeDevices);
+    long healNanos = faults.waitForHeal(probe.getHealNanos());
+    double cpuAtHeal = cpuMeter.readCpuSeconds();
+    progress.printStep(
+        "Healed in %.2f s: all %d ranges serve reads and writes",
+        getSecondsBetween(faultNanos, healNanos), probeDevices.length);
+
+    long afterNanos = healNanos + options.getTimeAfter().toNanos();
+    @Nullable Double logDeletedSeconds = faults.waitForLogDeletion();
+    double cpuAtDeletion = cpuMeter.readCpuSeconds();
+    sleepUninterruptibly(Duration.ofNanos(afterNanos - System.nanoTime()));
+    long endNanos = System.nanoTime();
+    affected.stop();
+    healthy.stop();
+
+    progress.printStep("Verifying %,d acknowledged writes", ledger.getAcknowledgedCount());
+    long writeNanos = probe.writeNanos().join();
+    return new RecoveryResult(
+        clusterOptions.getSystemName(),
+        format.seed(),
+        probeDevices.length,
+        unflushed,
+        getSecondsBetween(faultNanos, healNanos),
+        getSecondsBetween(faultNanos, writeNanos),
+        logDeletedSeconds,
+        Math.round(10 * (cpuAtHeal - cpuAtFault)) / 10.0,
+        Math.round(10 * (cpuAtDeletion - cpuAtStart)) / 10.0,
+        faults.createTimeline(writeNanos, healNanos),
+        summarizeLoad(healthy, log -> log.summarizeInterval(warmNanos, faultNanos)),
+        summarizeLoad(healthy, log -> log.summarizeInterval(faultNanos, endNanos)),
+        summarizeLoad(affected, log -> log.summarizeInterval(warmNanos, faultNanos)),
+        summarizeLoad(affected, log -> log.summarizeContainedRequests(healNanos, afterNanos)),
+        ledger.verifyTable(),
+        createSamples(healthy, affected, warmNanos, faultNanos, endNanos));
+  }
+
+  private Backlog writeBacklog(TableDriver driver, RowFormat format, WriteLedger ledger)
+      throws IOException {
+    Backlog backlog =
+        new Backlog(
+            format,
+            ledger,
+            driver.getRangeOwners(),
+            dataOptions.deviceCount,
+            clusterOptions.getServerCount(),
+            server ->
+                server == FaultInjector.VICTIM_INDEX
+                    ? options.backlogWriteCount
+                    : options.survivorWriteCount);
+    progress.printStep("Writing a backlog of %,d rows", backlog.getWriteCount());
+    LoadRunner load = backlog.startLoad(Math.min(4, Runtime.getRuntime().availableProcessors()));
+    progress.followLoad("Backlog", load, PROGRESS_INTERVAL, Duration.ofDays(1));
+    load.stop();
+    if (ledger.getAcknowledgedCount() != backlog.getWriteCount()) {
+      throw new IOException(
+          "only %d of the backlog's %d writes were acknowledged"
+              .formatted(ledger.getAcknowledgedCount(), backlog.getWriteCount()));
+    }
+    return backlog;
+  }
+
+  private static Latencies summarizeLoad(
+      ForegroundLoad load, Function<LatencyLog, Summary> summarize) {
+    return new Latencies(
+        summarize.apply(load.writes().getLatencies()),
+        summarize.apply(load.reads().getLatencies()),
+        summarize.apply(load.scans().getLatencies()));
+  }
+
+  private static List<Sample> createSamples(
+      ForegroundLoad healthy,
+      ForegroundLoad affected,
+      long fromNanos,
+      long faultNanos,
+      long toNanos) {
+    long step = SAMPLE_INTERVAL.toNanos();
+    List<Sample> samples = new ArrayList<>();
+    long firstNanos = faultNanos - (faultNanos - fromNanos) / step * step;
+    for (long start = firstNanos; start + step <= toNanos; start += step) {
+      Summary healthyWrites =
+          healthy.writes().getLatencies().summarizeInterval(start, start + step);
+      samples.add(
+          new Sample(
+              getSecondsBetween(faultNanos, start),
+              healthyWrites.rowsPerSecond(),
+              affected
+                  .writes()
+                  .getLatencies()
+                  .summarizeInterval(start, start + step)
+                  .rowsPerSecond(),
+              healthyWrites.p99Millis()));
+    }
+    return samples;
+  }
+}

@@ -1,0 +1,48 @@
+package io.froe.bench.recovery;
+
+import static io.froe.bench.cluster.ClusterOptions.StoreSystem.FROE;
+import static io.froe.bench.cluster.ClusterOptions.StoreSystem.HBASE;
+
+import io.froe.bench.cluster.ClusterOptions;
+import io.froe.bench.load.DataOptions;
+import io.froe.bench.load.OutputOptions;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** The {@code bench recovery} command. */
+@Command(
+    name = "recovery",
+    description = "Measures the heal time of a server with a log backlog, under load.",
+    showDefaultValues = true,
+    footer = {
+      "",
+      "Example (a tenth of the full backlog):",
+      "  froe bench recovery --backlog-writes 4200000 --survivor-writes 700000 \\",
+      "    --memory 2GB --set log.file-size=24MB"
+    })
+public final class RecoveryCommand implements Callable<Integer> {
+  @Mixin private final ClusterOptions clusterOptions = new ClusterOptions();
+  @Mixin private final DataOptions dataOptions = new DataOptions();
+  @Mixin private final RecoveryOptions options = new RecoveryOptions();
+  @Mixin private final OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    // The backlog loads one server more than the others, and its ranges must stay there.
+    clusterOptions.addDefaultSetting(FROE, "balancer.enabled", "false");
+    clusterOptions.addDefaultSetting(FROE, "range.auto-split", "false");
+    clusterOptions.addDefaultSetting(HBASE, "hbase.balancer.period", "86400000");
+    // HBase then has the same number of log files, and the same failure detection timeout.
+    clusterOptions.addDefaultSetting(HBASE, "hbase.regionserver.hlog.blocksize", "381681664");
+    clusterOptions.addDefaultSetting(HBASE, "zookeeper.session.timeout", "4000");
+    if (options.fault == RecoveryOptions.Fault.SILENT) {
+      clusterOptions.addDefaultSetting(HBASE, "hbase.rpc.timeout", "5000");
+    }
+    RecoveryResult result =
+        new RecoveryBenchmark(clusterOptions, dataOptions, options, output.createProgress()).run();
+    output.printResult(result, RecoveryReport.formatReport(result));
+    return result.verification().isCorrect() ? 0 : 1;
+  }
+}

@@ -1,0 +1,62 @@
+package io.froe.bench.recovery;
+
+import io.froe.runtime.Setting;
+import java.time.Duration;
+import picocli.CommandLine.Option;
+
+/** The command-line options of a recovery run. The defaults are the full-backlog definition. */
+public final class RecoveryOptions {
+  /** How the first server fails. */
+  public enum Fault {
+    CRASH,
+    SILENT
+  }
+
+  /** What is killed while the log is being split. */
+  public enum SecondFault {
+    NONE,
+    COORDINATOR,
+    WORKER
+  }
+
+  @Option(names = "--backlog-writes", description = "Unflushed writes on the failing server.")
+  int backlogWriteCount = 42_000_000;
+
+  @Option(names = "--survivor-writes", description = "Unflushed writes on each other server.")
+  int survivorWriteCount = 7_000_000;
+
+  @Option(names = "--write-rate", description = "Foreground writes per second.")
+  int writeRate = 100_000;
+
+  @Option(names = "--read-rate", description = "Foreground reads per second.")
+  int readRate = 5_000;
+
+  @Option(names = "--fault", description = "crash: SIGKILL; silent: SIGSTOP, with its DataNode.")
+  Fault fault = Fault.CRASH;
+
+  @Option(names = "--second-fault", description = "Kill in mid-split: none, coordinator or worker.")
+  SecondFault secondFault = SecondFault.NONE;
+
+  @Option(names = "--before", description = "Duration of the foreground load before the fault.")
+  String timeBefore = "10s";
+
+  @Option(names = "--after", description = "Duration of the foreground load after the heal.")
+  String timeAfter = "10s";
+
+  @Option(
+      names = "--timeout",
+      description = "Longest wait for the heal, and for the log's deletion.")
+  String timeout = "120s";
+
+  Duration getTimeBefore() {
+    return Setting.parseDuration(timeBefore);
+  }
+
+  Duration getTimeAfter() {
+    return Setting.parseDuration(timeAfter);
+  }
+
+  Duration getTimeout() {
+    return Setting.parseDuration(timeout);
+  }
+}

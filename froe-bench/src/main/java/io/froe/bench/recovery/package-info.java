@@ -1,0 +1,2 @@
+/** Measures heal time. Depends on cluster, driver and load. */
+package io.froe.bench.recovery;

@@ -1,0 +1,2 @@
+/** Measures write throughput and latency. Depends on cluster, driver and load. */
+package io.froe.bench.write;
