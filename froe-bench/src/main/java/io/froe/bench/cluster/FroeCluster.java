@@ -34,10 +34,12 @@ final class FroeCluster implements BenchCluster {
     int coreCount = options.coresPerServer;
     for (int index = 0; index < options.serverCount; index++) {
       String prefix = FroeDriver.getServerName(index) + ":";
-      spec.putSetting(prefix + RuntimeSettings.SERVER_MEMORY.key(), Long.toString(options.getMemory(index)));
+      spec.putSetting(
+          prefix + RuntimeSettings.SERVER_MEMORY.key(), Long.toString(options.getMemory(index)));
       if (coreCount > 0) {
         spec.putSetting(
-            prefix + DaemonSettings.NODE_CPUS.key(), index * coreCount + "-" + ((index + 1) * coreCount - 1));
+            prefix + DaemonSettings.NODE_CPUS.key(),
+            index * coreCount + "-" + ((index + 1) * coreCount - 1));
       }
     }
     runDirectory =
@@ -82,7 +84,10 @@ final class FroeCluster implements BenchCluster {
   @Override
   public long getActiveCoordinatorProcessId() throws IOException {
     return getProcessId(
-        cluster.findActiveCoordinator().orElseThrow(() -> new IOException("no coordinator is active")).name());
+        cluster
+            .findActiveCoordinator()
+            .orElseThrow(() -> new IOException("no coordinator is active"))
+            .name());
   }
 
   @Override
@@ -91,11 +96,17 @@ final class FroeCluster implements BenchCluster {
         client
             .withTimeout(STATUS_TIMEOUT)
             .callServer(
-                AdminServiceGrpc.getListRecoveriesMethod(), RecoveryQuery.getDefaultInstance(), /* isIdempotent= */ true)
-            .handle((list, failure) -> failure == null ? list.getRecoveriesList() : List.<RecoveryStatus>of())
+                AdminServiceGrpc.getListRecoveriesMethod(),
+                RecoveryQuery.getDefaultInstance(),
+                /* isIdempotent= */ true)
+            .handle(
+                (list, failure) ->
+                    failure == null ? list.getRecoveriesList() : List.<RecoveryStatus>of())
             .join();
     return recoveries.stream()
-        .filter(recovery -> recovery.getServer().getName().equals(FroeDriver.getServerName(serverIndex)))
+        .filter(
+            recovery ->
+                recovery.getServer().getName().equals(FroeDriver.getServerName(serverIndex)))
         .findFirst();
   }
 
@@ -107,6 +118,9 @@ final class FroeCluster implements BenchCluster {
   }
 
   private long getProcessId(String name) throws IOException {
-    return cluster.findProcess(name).orElseThrow(() -> new IOException(name + " is not running")).pid();
+    return cluster
+        .findProcess(name)
+        .orElseThrow(() -> new IOException(name + " is not running"))
+        .pid();
   }
 }
