@@ -1,0 +1,146 @@
+package io.froe.testing.history;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.protobuf.ByteString;
+import io.froe.client.FroeClient;
+import io.froe.client.routing.RoutingTable;
+import io.froe.client.routing.TableRoutes;
+import io.froe.protocol.RangeRoute;
+import io.froe.protocol.ServerAddress;
+import io.froe.runtime.Environment;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Writes and then reads one row, in rounds, and records each slow round as an {@link Outage}.
+ *
+ * <p>Thread-safe. At most one of its requests is in flight.
+ */
+final class AvailabilityProbe {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+  private static final long MIN_OUTAGE_NANOS = Duration.ofMillis(50).toNanos();
+
+  private final Environment environment;
+  private final WorkloadOptions options;
+  private final Recorder recorder;
+  private final History history;
+  private final DirectAccess access;
+  private final RowSlot slot;
+  private final Set<String> owners = new LinkedHashSet<>();
+  private String lastOwner = "";
+  private long roundStartNanos;
+  private long lastServedStartNanos = -1;
+  private boolean isInRound;
+  private boolean isStopped;
+
+  AvailabilityProbe(
+      Environment environment,
+      WorkloadOptions options,
+      Recorder recorder,
+      History history,
+      FroeClient client,
+      int slotIndex) {
+    this.environment = environment;
+    this.options = options;
+    this.recorder = recorder;
+    this.history = history;
+    access = new DirectAccess(client);
+    slot = new RowSlot(WorkloadOptions.formatSlotKey(slotIndex) + "-probe");
+    client.getRoutingTable().addListener(this::addCurrentOwner);
+  }
+
+  void startRound() {
+    synchronized (this) {
+      if (isStopped) {
+        return;
+      }
+      isInRound = true;
+      roundStartNanos = recorder.getNowNanos();
+      owners.clear();
+    }
+    addCurrentOwner();
+    sendWrite();
+  }
+
+  /** Returns whether a round that started at or after {@code timeNanos} has succeeded. */
+  synchronized boolean hasServedSince(long timeNanos) {
+    return lastServedStartNanos >= timeNanos;
+  }
+
+  synchronized boolean isIdle() {
+    return !isInRound;
+  }
+
+  /** Lets the current round finish, and starts no other. */
+  synchronized void stop() {
+    isStopped = true;
+  }
+
+  /** Records an unfinished round as an outage that ends now. */
+  synchronized void recordUnfinishedRound() {
+    if (isInRound) {
+      recordOutage();
+    }
+  }
+
+  private void sendWrite() {
+    Recorder.Write write = recorder.beginWrite(slot, OperationKind.PUT);
+    continueAfter(
+        write == null
+            ? CompletableFuture.completedFuture(false)
+            : recorder.sendWrite(access, write),
+        this::sendRead,
+        this::sendWrite);
+  }
+
+  private void sendRead() {
+    continueAfter(
+        recorder.sendRead(access, recorder.getRowKey(slot)), this::finishRound, this::sendRead);
+  }
+
+  private void continueAfter(CompletableFuture<Boolean> request, Runnable next, Runnable retry) {
+    var unused =
+        request.thenAccept(
+            isSuccessful -> {
+              if (isSuccessful) {
+                next.run();
+              } else {
+                environment.schedule(RETRY_DELAY, retry);
+              }
+            });
+  }
+
+  private synchronized void finishRound() {
+    isInRound = false;
+    lastServedStartNanos = roundStartNanos;
+    recordOutage();
+    environment.schedule(options.probeInterval(), this::startRound);
+  }
+
+  private void recordOutage() {
+    long now = recorder.getNowNanos();
+    if (now - roundStartNanos >= MIN_OUTAGE_NANOS) {
+      history.addOutage(
+          new Outage(recorder.getRowKey(slot), roundStartNanos, now, ImmutableSet.copyOf(owners)));
+    }
+  }
+
+  /** A range without an owner counts as its last owner's. */
+  private void addCurrentOwner() {
+    RoutingTable routing = access.client().getRoutingTable();
+    TableRoutes table = routing.findTable(options.tableName());
+    RangeRoute route =
+        table == null ? null : table.findRoute(ByteString.copyFromUtf8(recorder.getRowKey(slot)));
+    ServerAddress owner = route == null ? null : routing.findServer(route.getOwner());
+    synchronized (this) {
+      if (owner != null) {
+        lastOwner = owner.getName();
+      }
+      if (!lastOwner.isEmpty()) {
+        owners.add(lastOwner);
+      }
+    }
+  }
+}

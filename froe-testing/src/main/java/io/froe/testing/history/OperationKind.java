@@ -1,0 +1,12 @@
+package io.froe.testing.history;
+
+/** What an operation does to its row. {@link RowState#applyOperation} is the specification. */
+public enum OperationKind {
+  READ,
+  PUT,
+  PUT_WITH_SERVER_TIME,
+  DELETE_CELLS,
+  DELETE_ROW,
+  INCREMENT,
+  COMPARE_AND_SET
+}

@@ -1,0 +1,27 @@
+package io.froe.testing.history;
+
+/** One broken promise, with the evidence. */
+public record Violation(Kind kind, String description) {
+  /** The check that failed. */
+  public enum Kind {
+    /** P1 to P3: no order of the operations on a row explains their results. */
+    NOT_LINEARIZABLE,
+    /** A row that no set of whole writes produces, or a scan that is out of order or bounds. */
+    MALFORMED_RESULT,
+    /** A valid request got an error that is neither retryable nor an unknown outcome. */
+    UNEXPECTED_ERROR,
+    /** P5. */
+    ACKNOWLEDGED_BY_DEAD_SERVER,
+    /** P4: a range did not serve again in time. */
+    HEAL_TIME,
+    /** P4: a range whose server had no fault stopped serving. */
+    HEALTHY_RANGE_PAUSED,
+    /** A process ended without a fault, or the catalog does not match the file store. */
+    CLUSTER_FAILURE
+  }
+
+  @Override
+  public String toString() {
+    return kind + ": " + description;
+  }
+}
