@@ -1,0 +1,134 @@
+package io.froe.storage.logsplit;
+
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.google.protobuf.ByteString;
+import io.froe.storage.cell.Bytes;
+import io.froe.storage.cell.EntryEncoder;
+import io.froe.storage.edit.EditReader;
+import io.froe.storage.token.TokenTable;
+import java.io.IOException;
+
+/**
+ * Checks one piece block at a time and turns its records into entries, in buffers that stay in the
+ * processor's cache. Not thread-safe.
+ */
+public final class BlockDecoder {
+  private final EditReader reader = new EditReader();
+  private final EntryEncoder entries = new EntryEncoder(0);
+  private final RangeSet<Long> counters = TreeRangeSet.create();
+  private byte[] block = {};
+  private int blockLength;
+  private long epoch;
+  private int entryCount;
+  private long maxServerTimestamp;
+  private TokenTable tokens = new TokenTable();
+
+  /** Decodes all records of {@code bytes}; a counter that occurs twice is decoded once. */
+  public void decodeBlock(ByteString bytes) throws IOException {
+    blockLength = bytes.size();
+    if (block.length < blockLength + Long.BYTES) {
+      block = new byte[blockLength + blockLength / 8 + Long.BYTES];
+    }
+    bytes.copyTo(block, 0);
+    PieceBlock.verifyBlock(block, 0, blockLength);
+    decodeExcept(ImmutableRangeSet.of());
+  }
+
+  /** Decodes the current block again, without the records whose counters are in {@code skipped}. */
+  void decodeExcept(RangeSet<Long> skipped) throws IOException {
+    entries.clear();
+    counters.clear();
+    entryCount = 0;
+    maxServerTimestamp = 0;
+    tokens = new TokenTable();
+    try {
+      epoch = EditReader.getEpoch(block, Bytes.skipVarint(block, PieceBlock.HEADER_LENGTH));
+      for (int position = PieceBlock.HEADER_LENGTH; position < blockLength; ) {
+        position = decodeInterval(position, skipped);
+      }
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw new IOException("piece block of epoch=" + epoch + " has a malformed edit: " + e, e);
+    }
+  }
+
+  /** Decodes new records with consecutive counters, or skips one record. Returns the next offset. */
+  private int decodeInterval(int start, RangeSet<Long> skipped) {
+    int position = openRecord(start);
+    long first = reader.getCounter();
+    if (skipped.contains(first) || counters.contains(first)) {
+      return position;
+    }
+    long limit = Math.min(findNextMember(skipped, first), findNextMember(counters, first));
+    long next = first + 1;
+    decodeRecord();
+    while (position < blockLength && next < limit) {
+      int end = openRecord(position);
+      if (reader.getCounter() != next) {
+        break;
+      }
+      decodeRecord();
+      position = end;
+      next++;
+    }
+    counters.add(Range.closedOpen(first, next));
+    return position;
+  }
+
+  private static long findNextMember(RangeSet<Long> set, long counter) {
+    if (set.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    RangeSet<Long> later = set.subRangeSet(Range.atLeast(counter));
+    return later.isEmpty() ? Long.MAX_VALUE : later.span().lowerEndpoint();
+  }
+
+  /** Points the reader at the record at {@code position}, and returns the record's end. */
+  private int openRecord(int position) {
+    long length = Bytes.getVarint(block, position);
+    int start = Bytes.skipVarint(block, position);
+    if (length < 0 || length > blockLength - start) {
+      throw new IllegalArgumentException("record of length=" + length + " ends after the block");
+    }
+    reader.reset(block, start, (int) length);
+    if (reader.getEpoch() != epoch) {
+      throw new IllegalArgumentException("record has epoch=" + reader.getEpoch());
+    }
+    return start + (int) length;
+  }
+
+  private void decodeRecord() {
+    maxServerTimestamp = Math.max(maxServerTimestamp, reader.getServerTimestamp());
+    reader.addTokenTo(tokens);
+    while (reader.hasNextEntry()) {
+      reader.addNextEntry(entries);
+      entryCount++;
+    }
+  }
+
+  public long getEpoch() {
+    return epoch;
+  }
+
+  RangeSet<Long> getCounters() {
+    return counters;
+  }
+
+  EntryEncoder getEntries() {
+    return entries;
+  }
+
+  int getEntryCount() {
+    return entryCount;
+  }
+
+  long getMaxServerTimestamp() {
+    return maxServerTimestamp;
+  }
+
+  TokenTable getTokens() {
+    return tokens;
+  }
+}

@@ -1,0 +1,202 @@
+package io.froe.storage.logsplit;
+
+import io.froe.storage.cell.Bytes;
+import io.froe.storage.cell.Entries;
+
+/**
+ * Sorts pointers to entries; the entries do not move.
+ *
+ * <p>It is a stable most-significant-digit radix sort on one 8-byte word of the row key at a time.
+ * The words are kept beside the pointers, so an entry costs one cache miss per word that is needed
+ * to tell it from its neighbors. Entries of one row are merge sorted, in linear time if they arrive
+ * in order. Not thread-safe.
+ */
+final class EntrySorter {
+  private static final int INSERTION_SORT_LIMIT = 24;
+  private static final int MAX_DIGIT_BITS = 11;
+
+  /** Bounds the recursion. Rows with a longer common prefix are merge sorted. */
+  private static final int MAX_KEY_DEPTH = 128;
+
+  private final byte[][] slabs;
+  private final long[] pointers;
+  private final long[] words;
+  private final long[] spareWords;
+  private final long[] sparePointers;
+  private int count;
+
+  EntrySorter(byte[][] slabs, int entryCount) {
+    this.slabs = slabs;
+    pointers = new long[entryCount];
+    words = new long[entryCount];
+    sparePointers = new long[entryCount];
+    spareWords = new long[entryCount];
+  }
+
+  static int getSlabIndex(long pointer) {
+    return (int) (pointer >>> Integer.SIZE);
+  }
+
+  static int getOffset(long pointer) {
+    return (int) pointer;
+  }
+
+  /** Adds adjacent entries. The sort is fastest if the oldest are added first. */
+  void addEntries(int slabIndex, int offset, int length) {
+    byte[] slab = slabs[slabIndex];
+    // Filled from the end, because newer entries of a column sort first.
+    int index = pointers.length - count;
+    for (int position = offset; position < offset + length; ) {
+      pointers[--index] = ((long) slabIndex << Integer.SIZE) | position;
+      words[index] =
+          Bytes.getPrefix(
+              slab, position + Entries.ROW_OFFSET, Entries.getRowLength(slab, position));
+      position += Entries.getLength(slab, position);
+    }
+    count = pointers.length - index;
+  }
+
+  /** Returns the pointers in the storage order. All entries must have been added. */
+  long[] sortPointers() {
+    sortByWord(0, count, 0);
+    return pointers;
+  }
+
+  /** Sorts entries whose rows agree before {@code depth}, and whose words at it are loaded. */
+  private void sortByWord(int start, int end, int depth) {
+    sortWords(start, end);
+    for (int groupStart = start; groupStart < end; ) {
+      int groupEnd = findGroupEnd(groupStart, end);
+      if (groupEnd - groupStart > 1) {
+        int nextDepth = depth + Long.BYTES;
+        if (nextDepth < MAX_KEY_DEPTH && loadWords(groupStart, groupEnd, nextDepth)) {
+          sortByWord(groupStart, groupEnd, nextDepth);
+        } else {
+          mergeSort(groupStart, groupEnd);
+        }
+      }
+      groupStart = groupEnd;
+    }
+  }
+
+  private int findGroupEnd(int start, int end) {
+    int index = start + 1;
+    while (index < end && words[index] == words[start]) {
+      index++;
+    }
+    return index;
+  }
+
+  /** Returns false if no row is longer than {@code depth}. */
+  private boolean loadWords(int start, int end, int depth) {
+    int maxRemaining = 0;
+    for (int i = start; i < end; i++) {
+      byte[] slab = slabs[getSlabIndex(pointers[i])];
+      int offset = getOffset(pointers[i]);
+      int remaining = Entries.getRowLength(slab, offset) - depth;
+      words[i] = Bytes.getPrefix(slab, offset + Entries.ROW_OFFSET + depth, remaining);
+      maxRemaining = Math.max(maxRemaining, remaining);
+    }
+    return maxRemaining > 0;
+  }
+
+  private void sortWords(int start, int end) {
+    if (end - start <= INSERTION_SORT_LIMIT) {
+      insertWords(start, end);
+      return;
+    }
+    long differingBits = findDifferingBits(start, end);
+    if (differingBits == 0) {
+      return;
+    }
+    int digitBits = Math.min(MAX_DIGIT_BITS, 30 - Integer.numberOfLeadingZeros(end - start));
+    int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(differingBits) - digitBits);
+    int[] positions = countDigits(start, end, shift, 1 << digitBits);
+    scatterByDigit(start, end, shift, positions);
+    int bucketStart = start;
+    for (int bucketEnd : positions) {
+      if (bucketEnd - bucketStart > 1) {
+        sortWords(bucketStart, bucketEnd);
+      }
+      bucketStart = bucketEnd;
+    }
+  }
+
+  /** Returns the bits in which the words differ, or 0 if they are already in order. */
+  private long findDifferingBits(int start, int end) {
+    int index = start + 1;
+    while (index < end && Long.compareUnsigned(words[index - 1], words[index]) <= 0) {
+      index++;
+    }
+    if (index == end) {
+      return 0;
+    }
+    long differingBits = 0;
+    for (int i = start; i < end; i++) {
+      differingBits |= words[i] ^ words[start];
+    }
+    return differingBits;
+  }
+
+  /** Returns the start of each digit's bucket. */
+  private int[] countDigits(int start, int end, int shift, int bucketCount) {
+    int[] positions = new int[bucketCount];
+    for (int i = start; i < end; i++) {
+      positions[(int) (words[i] >>> shift) & (bucketCount - 1)]++;
+    }
+    for (int digit = 0, position = start; digit < bucketCount; digit++) {
+      int bucketLength = positions[digit];
+      positions[digit] = position;
+      position += bucketLength;
+    }
+    return positions;
+  }
+
+  /** Moves the entries to their buckets, and leaves the end of each bucket in {@code positions}. */
+  private void scatterByDigit(int start, int end, int shift, int[] positions) {
+    for (int i = start; i < end; i++) {
+      int position = positions[(int) (words[i] >>> shift) & (positions.length - 1)]++;
+      spareWords[position] = words[i];
+      sparePointers[position] = pointers[i];
+    }
+    System.arraycopy(spareWords, start, words, start, end - start);
+    System.arraycopy(sparePointers, start, pointers, start, end - start);
+  }
+
+  private void insertWords(int start, int end) {
+    for (int i = start + 1; i < end; i++) {
+      long word = words[i];
+      long pointer = pointers[i];
+      int position = i;
+      for (; position > start && Long.compareUnsigned(words[position - 1], word) > 0; position--) {
+        words[position] = words[position - 1];
+        pointers[position] = pointers[position - 1];
+      }
+      words[position] = word;
+      pointers[position] = pointer;
+    }
+  }
+
+  private void mergeSort(int start, int end) {
+    if (end - start < 2) {
+      return;
+    }
+    int middle = (start + end) >>> 1;
+    mergeSort(start, middle);
+    mergeSort(middle, end);
+    if (!isAfter(pointers[middle - 1], pointers[middle])) {
+      return;
+    }
+    System.arraycopy(pointers, start, sparePointers, start, middle - start);
+    for (int left = start, right = middle, output = start; left < middle; output++) {
+      boolean takesRight = right < end && isAfter(sparePointers[left], pointers[right]);
+      pointers[output] = takesRight ? pointers[right++] : sparePointers[left++];
+    }
+  }
+
+  private boolean isAfter(long left, long right) {
+    return Entries.compare(
+            slabs[getSlabIndex(left)], getOffset(left), slabs[getSlabIndex(right)], getOffset(right))
+        > 0;
+  }
+}

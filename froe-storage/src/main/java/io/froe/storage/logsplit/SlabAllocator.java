@@ -1,0 +1,56 @@
+package io.froe.storage.logsplit;
+
+/**
+ * Hands out parts of a few large arrays, which are freed together.
+ *
+ * <p>Slabs grow quickly to a size at which the collector never copies them. Not thread-safe.
+ */
+final class SlabAllocator {
+  /** With the array header, a whole number of G1 regions on heaps below 16 GB. */
+  private static final int MAX_SLAB_LENGTH = (8 << 20) - 64;
+
+  private static final int GROWTH_FACTOR = 8;
+  private static final int MIN_SLABS_PER_BUDGET = 64;
+
+  private final int maxSlabLength;
+  private byte[] slab = {};
+  private int usedLength;
+  private long allocatedBytes;
+
+  /** Bytes {@code [offset, offset + length)} of a slab. */
+  record Slice(byte[] slab, int offset, int length) {}
+
+  /** Creates an allocator whose slabs are small in relation to {@code memoryBudget}. */
+  SlabAllocator(long memoryBudget) {
+    maxSlabLength = (int) Math.min(MAX_SLAB_LENGTH, memoryBudget / MIN_SLABS_PER_BUDGET);
+  }
+
+  /** Returns the length of the slab that {@code allocateSlice(length)} would create, or 0. */
+  int getGrowth(int length) {
+    if (length <= slab.length - usedLength) {
+      return 0;
+    }
+    // A large slice gets a slab of its own, so that it does not waste the rest of the current one.
+    return length > maxSlabLength / 4
+        ? length
+        : (int) Math.max(length, Math.min(maxSlabLength, GROWTH_FACTOR * allocatedBytes));
+  }
+
+  Slice allocateSlice(int length) {
+    int growth = getGrowth(length);
+    allocatedBytes += growth;
+    if (growth == length) {
+      return new Slice(new byte[length], 0, length);
+    }
+    if (growth > 0) {
+      slab = new byte[growth];
+      usedLength = 0;
+    }
+    usedLength += length;
+    return new Slice(slab, usedLength - length, length);
+  }
+
+  long getAllocatedBytes() {
+    return allocatedBytes;
+  }
+}
