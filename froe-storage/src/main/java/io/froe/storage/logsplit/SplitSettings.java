@@ -1,6 +1,8 @@
 package io.froe.storage.logsplit;
 
+import io.froe.runtime.Environment;
 import io.froe.runtime.Setting;
+import io.froe.runtime.Settings;
 import java.time.Duration;
 
 /** The settings of log splitting and replay. */
@@ -66,5 +68,16 @@ public final class SplitSettings {
           "Longest time that a new coordinator waits for workers to report finished tasks before"
               + " it hands out tasks.");
 
+  private static final int MAX_DEFAULT_THREADS = 6;
+
   private SplitSettings() {}
+
+  /** Returns the value of a thread count setting, with 0 resolved. */
+  public static int getThreadCount(
+      Environment environment, Settings settings, Setting<Integer> setting) {
+    int threadCount = settings.get(setting);
+    return threadCount > 0
+        ? threadCount
+        : Math.min(MAX_DEFAULT_THREADS, environment.getProcessorCount());
+  }
 }

@@ -1,0 +1,169 @@
+package io.froe.server.recovery;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.froe.protocol.LogSpan;
+import io.froe.protocol.SealedLog;
+import io.froe.protocol.TaskOutput;
+import io.froe.storage.logsplit.LogOffsets;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which outputs of one log to fetch for which epochs, and when an epoch is complete.
+ *
+ * <p>Invariant: an epoch is reported complete only if successful fetches of its blocks cover every
+ * byte of the sealed log and no fetch for it is running. Outputs may overlap, repeat, or belong to
+ * a file length that was never sealed; the last kind is ignored.
+ *
+ * <p>Does no I/O. Not thread-safe.
+ */
+final class FetchPlanner {
+  /** After this many failed fetches of a span, this server splits the span itself. */
+  private static final int MAX_REMOTE_FAILURES = 2;
+
+  private final LogOffsets offsets;
+  private final Map<Long, Progress> progressByEpoch = new LinkedHashMap<>();
+  private final Map<Long, Source> sourcesById = new LinkedHashMap<>();
+
+  /** The sources that some epoch may need, oldest first. */
+  private final Map<Long, Source> candidatesById = new LinkedHashMap<>();
+
+  private final Multiset<Range<Long>> failedSpans = HashMultiset.create();
+
+  /** An output, or with {@code isLocalSplit} the task of an output that could not be fetched. */
+  record Source(TaskOutput output, Range<Long> offsets, boolean isLocalSplit) {
+    LogSpan getSpan() {
+      return output.getSpan();
+    }
+  }
+
+  record Fetch(Source source, List<Long> epochs) {}
+
+  private static final class Progress {
+    final RangeSet<Long> fetched = TreeRangeSet.create();
+    final List<Range<Long>> running = new ArrayList<>();
+
+    boolean needsOffsets(Range<Long> span) {
+      return !fetched.encloses(span) && !running.contains(span);
+    }
+  }
+
+  FetchPlanner(SealedLog log) {
+    offsets = new LogOffsets(log);
+  }
+
+  void addEpoch(long epoch) {
+    progressByEpoch.put(epoch, new Progress());
+    candidatesById.putAll(sourcesById);
+  }
+
+  void removeEpoch(long epoch) {
+    progressByEpoch.remove(epoch);
+  }
+
+  void addOutput(TaskOutput output) {
+    Range<Long> span = offsets.findOffsets(output.getSpan());
+    if (span != null && !sourcesById.containsKey(output.getId())) {
+      addSource(new Source(output, span, /* isLocalSplit= */ false));
+    }
+  }
+
+  boolean hasCandidates() {
+    return !candidatesById.isEmpty();
+  }
+
+  /** Returns null if no known output is needed. The caller must report the fetch's outcome. */
+  @Nullable Fetch startFetch() {
+    while (hasCandidates()) {
+      Source source = candidatesById.values().iterator().next();
+      candidatesById.remove(source.output.getId());
+      List<Long> epochs = new ArrayList<>();
+      progressByEpoch.forEach(
+          (epoch, progress) -> {
+            if (progress.needsOffsets(source.offsets)) {
+              progress.running.add(source.offsets);
+              epochs.add(epoch);
+            }
+          });
+      if (!epochs.isEmpty()) {
+        return new Fetch(source, epochs);
+      }
+    }
+    return null;
+  }
+
+  void recordSuccess(Fetch fetch) {
+    endFetch(fetch).forEach(progress -> progress.fetched.add(fetch.source.offsets));
+  }
+
+  /**
+   * Gives up the failed output and all other needed outputs of its worker: trying each of them
+   * would cost one timeout each.
+   *
+   * @return the ids of the outputs that the coordinator should replace
+   */
+  List<Long> recordFailure(Fetch fetch) {
+    endFetch(fetch);
+    Source failed = fetch.source;
+    List<Long> rejectedIds = new ArrayList<>();
+    if (failed.isLocalSplit) {
+      sourcesById.remove(failed.output.getId());
+      rejectedIds.add(failed.output.getId());
+    } else if (failed.equals(sourcesById.get(failed.output.getId()))) {
+      for (Source source : List.copyOf(sourcesById.values())) {
+        if (!source.isLocalSplit && source.output.getWorker().equals(failed.output.getWorker())) {
+          giveUpSource(source, rejectedIds);
+        }
+      }
+    }
+    candidatesById.clear();
+    candidatesById.putAll(sourcesById);
+    return rejectedIds;
+  }
+
+  boolean isComplete(long epoch) {
+    Progress progress = progressByEpoch.get(epoch);
+    Range<Long> wholeLog = offsets.getWholeLog();
+    return progress != null
+        && progress.running.isEmpty()
+        && (wholeLog.isEmpty() || progress.fetched.encloses(wholeLog));
+  }
+
+  private void giveUpSource(Source source, List<Long> rejectedIds) {
+    sourcesById.remove(source.output.getId());
+    if (progressByEpoch.values().stream().allMatch(p -> p.fetched.encloses(source.offsets))) {
+      return;
+    }
+    failedSpans.add(source.offsets);
+    if (failedSpans.count(source.offsets) >= MAX_REMOTE_FAILURES) {
+      addSource(new Source(source.output, source.offsets, /* isLocalSplit= */ true));
+    } else {
+      rejectedIds.add(source.output.getId());
+    }
+  }
+
+  private void addSource(Source source) {
+    sourcesById.put(source.output.getId(), source);
+    candidatesById.put(source.output.getId(), source);
+  }
+
+  /** Returns the progress of the fetch's epochs that have not been removed since. */
+  private List<Progress> endFetch(Fetch fetch) {
+    List<Progress> affected = new ArrayList<>();
+    for (long epoch : fetch.epochs) {
+      Progress progress = progressByEpoch.get(epoch);
+      if (progress != null) {
+        progress.running.remove(fetch.source.offsets);
+        affected.add(progress);
+      }
+    }
+    return affected;
+  }
+}

@@ -1,0 +1,240 @@
+package io.froe.server.recovery;
+
+import static io.froe.storage.logsplit.LogSpans.describeSpan;
+
+import io.froe.protocol.ClaimTasksRequest;
+import io.froe.protocol.ClaimTasksResponse;
+import io.froe.protocol.FailedAttempt;
+import io.froe.protocol.FetchBlocksRequest;
+import io.froe.protocol.FetchBlocksResponse;
+import io.froe.protocol.PieceServiceGrpc;
+import io.froe.protocol.ReportAttemptsRequest;
+import io.froe.protocol.ServerAddress;
+import io.froe.protocol.SplitQueueServiceGrpc;
+import io.froe.protocol.SplitTask;
+import io.froe.protocol.TaskOutput;
+import io.froe.runtime.Environment;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.ScratchStore;
+import io.froe.runtime.filestore.ScratchStore.ScratchFile;
+import io.froe.server.hosting.CoordinatorLink;
+import io.froe.storage.logsplit.OutputStore;
+import io.froe.storage.logsplit.SplitOutput;
+import io.froe.storage.logsplit.SplitSettings;
+import io.froe.transport.Transport;
+import io.froe.transport.UnaryCalls;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Claims split tasks, runs them, and serves their outputs until no range needs the log.
+ *
+ * <p>It keeps one claim outstanding while it has a free thread. When a coordinator does not know
+ * it, or may have missed a report, it reports all its outputs again. Thread-safe.
+ */
+public final class SplitWorker {
+  private static final Logger logger = LoggerFactory.getLogger(SplitWorker.class);
+
+  /** The part of the worker's memory for open blocks; outputs get the rest. */
+  private static final double BUFFER_FRACTION = 0.1;
+
+  private final Environment environment;
+  private final CoordinatorLink link;
+  private final QueueClient queue;
+  private final QueueClient.PollLoop claimLoop;
+  private final OutputStore outputs;
+  private final TaskRunner runner;
+  private final int threadCount;
+  private final Executor taskExecutor;
+  private final Executor fetchExecutor;
+  private final long fetchBytes;
+
+  private volatile ServerAddress address = ServerAddress.getDefaultInstance();
+  private boolean needsRegistration = true;
+  private int runningTaskCount;
+  private CompletableFuture<Void> freeSlot = new CompletableFuture<>();
+
+  public SplitWorker(
+      Environment environment,
+      Settings settings,
+      FileStore fileStore,
+      ScratchStore scratchStore,
+      Transport transport,
+      CoordinatorLink link) {
+    this.environment = environment;
+    this.link = link;
+    threadCount = SplitSettings.getThreadCount(environment, settings, SplitSettings.WORKER_THREADS);
+    long memoryBudget =
+        (long)
+            (settings.get(RuntimeSettings.SERVER_MEMORY)
+                * settings.get(SplitSettings.WORKER_MEMORY_FRACTION));
+    long bufferBytes = (long) (BUFFER_FRACTION * memoryBudget);
+    outputs = new OutputStore(scratchStore, memoryBudget - bufferBytes);
+    runner = new TaskRunner(environment, settings, fileStore, outputs, bufferBytes / threadCount);
+    taskExecutor = environment.createExecutor("split-task", threadCount);
+    fetchExecutor = environment.createExecutor("split-serve", threadCount);
+    fetchBytes = settings.get(SplitSettings.FETCH_SIZE);
+    queue = new QueueClient(environment, settings, transport, link);
+    claimLoop = queue.createLoop(this::pollQueue);
+    environment
+        .getMeterRegistry()
+        .gauge("froe.split.output.memory.bytes", outputs, OutputStore::getMemoryBytes);
+  }
+
+  /** Returns the service from which owners fetch pieces. */
+  public ServerServiceDefinition getService() {
+    return new PieceServiceGrpc.PieceServiceImplBase() {
+      @Override
+      public void fetchBlocks(
+          FetchBlocksRequest request, StreamObserver<FetchBlocksResponse> observer) {
+        // With a handler, a response to a cancelled call is dropped without an exception.
+        ((ServerCallStreamObserver<FetchBlocksResponse>) observer).setOnCancelHandler(() -> {});
+        UnaryCalls.sendResponse(
+            Environment.submitTask(
+                fetchExecutor,
+                () -> {
+                  try {
+                    return readBlocks(request);
+                  } catch (IOException e) {
+                    throw Status.DATA_LOSS.withDescription(e.getMessage()).asException();
+                  }
+                }),
+            observer);
+      }
+    }.bindService();
+  }
+
+  /** Starts to claim tasks for the server at {@code serverAddress}, which serves the service. */
+  public void start(ServerAddress serverAddress) {
+    address = serverAddress;
+    link.addConnectListener(this::registerAgain);
+    claimLoop.restartLoop();
+  }
+
+  long getIncarnation() {
+    return address.getIncarnation();
+  }
+
+  /** Runs {@code task} on the calling thread, without a claim. Blocks. */
+  TaskOutput runTask(SplitTask task) throws IOException {
+    return describeOutput(runner.runTask(task));
+  }
+
+  /** Blocks. */
+  FetchBlocksResponse readBlocks(FetchBlocksRequest request) throws IOException {
+    SplitTask task = request.getTask();
+    SplitOutput output = outputs.findOutput(task.getSpan().getIncarnation(), request.getOutputId());
+    if (output == null) {
+      throw new IOException(
+          String.format("server=%s has no outputId=%x", address.getName(), request.getOutputId()));
+    }
+    return output.readBlocks(task, request.getBlockIndex(), fetchBytes);
+  }
+
+  private void registerAgain() {
+    synchronized (this) {
+      needsRegistration = true;
+    }
+    claimLoop.restartLoop();
+  }
+
+  private CompletableFuture<?> pollQueue() {
+    boolean registers;
+    int freeSlotCount;
+    synchronized (this) {
+      registers = needsRegistration;
+      needsRegistration = false;
+      freeSlotCount = threadCount - runningTaskCount;
+      if (!registers && freeSlotCount <= 0) {
+        return freeSlot;
+      }
+    }
+    if (registers) {
+      return reportAttempts(
+          ReportAttemptsRequest.newBuilder()
+              .setIsRegistration(true)
+              .addAllOutputs(outputs.getOutputs().stream().map(this::describeOutput).toList()));
+    }
+    ClaimTasksRequest request =
+        ClaimTasksRequest.newBuilder()
+            .setWorker(address)
+            .setFreeSlotCount(freeSlotCount)
+            .addAllHeldLogs(outputs.getLogs())
+            .build();
+    return queue
+        .startCall(SplitQueueServiceGrpc.getClaimTasksMethod(), request)
+        .thenAccept(this::applyClaim);
+  }
+
+  private void applyClaim(ClaimTasksResponse response) {
+    synchronized (this) {
+      needsRegistration |= response.getNeedsRegistration();
+      runningTaskCount += response.getTasksCount();
+    }
+    for (long incarnation : response.getObsoleteLogsList()) {
+      logger.info("Deleting the split outputs of the log of incarnation={}", incarnation);
+      environment.reachProbe("split.outputs-deleted");
+      List<ScratchFile> files = outputs.removeLog(incarnation);
+      fetchExecutor.execute(() -> files.forEach(ScratchFile::delete));
+      runner.releaseBuffers();
+    }
+    response.getTasksList().forEach(task -> taskExecutor.execute(() -> runClaimedTask(task)));
+  }
+
+  private void runClaimedTask(SplitTask task) {
+    ReportAttemptsRequest.Builder report = ReportAttemptsRequest.newBuilder();
+    long startNanos = environment.getMonotonicNanos();
+    try {
+      report.addOutputs(runTask(task));
+      if (logger.isDebugEnabled()) {
+        long millis = (environment.getMonotonicNanos() - startNanos) / 1_000_000;
+        logger.debug("Split {} in {} ms", describeSpan(task.getSpan()), millis);
+      }
+    } catch (IOException e) {
+      String error =
+          String.format(
+              "server=%s cannot split %s: %s", address.getName(), describeSpan(task.getSpan()), e);
+      logger.warn("{}", error);
+      environment.reachProbe("split.attempt-failed");
+      report.addFailures(FailedAttempt.newBuilder().setSpan(task.getSpan()).setError(error));
+    }
+    reportAttempts(report);
+    CompletableFuture<Void> slot;
+    synchronized (this) {
+      runningTaskCount--;
+      slot = freeSlot;
+      freeSlot = new CompletableFuture<>();
+    }
+    slot.complete(null);
+  }
+
+  private CompletableFuture<?> reportAttempts(ReportAttemptsRequest.Builder report) {
+    return queue
+        .startCall(
+            SplitQueueServiceGrpc.getReportAttemptsMethod(), report.setWorker(address).build())
+        .whenComplete(
+            (response, failure) -> {
+              synchronized (this) {
+                needsRegistration |= failure != null;
+              }
+            });
+  }
+
+  private TaskOutput describeOutput(SplitOutput output) {
+    return TaskOutput.newBuilder()
+        .setId(output.getId())
+        .setSpan(output.getTask().getSpan())
+        .setWorker(address)
+        .build();
+  }
+}

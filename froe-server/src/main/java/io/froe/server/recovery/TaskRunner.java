@@ -1,0 +1,84 @@
+package io.froe.server.recovery;
+
+import io.froe.protocol.SplitTask;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.storage.logsplit.LogPartitioner;
+import io.froe.storage.logsplit.OutputStore;
+import io.froe.storage.logsplit.SplitOutput;
+import io.froe.storage.logsplit.SplitSettings;
+import io.micrometer.core.instrument.Counter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Runs attempts on the calling threads, within the server's rate limit. Thread-safe. */
+final class TaskRunner {
+  private final Environment environment;
+  private final FileStore fileStore;
+  private final OutputStore outputs;
+  private final long bufferBytesPerTask;
+  private final long maxBytesPerSecond;
+  private final Counter splitBytes;
+  private final Deque<LogPartitioner> idlePartitioners = new ArrayDeque<>();
+  private long rateLimitEndNanos;
+
+  TaskRunner(
+      Environment environment,
+      Settings settings,
+      FileStore fileStore,
+      OutputStore outputs,
+      long bufferBytesPerTask) {
+    this.environment = environment;
+    this.fileStore = fileStore;
+    this.outputs = outputs;
+    this.bufferBytesPerTask = bufferBytesPerTask;
+    maxBytesPerSecond = settings.get(SplitSettings.MAX_BYTES_PER_SECOND);
+    splitBytes = environment.getMeterRegistry().counter("froe.split.bytes");
+    rateLimitEndNanos = environment.getMonotonicNanos();
+  }
+
+  /** Returns the output, which is then in the store. Blocks. */
+  SplitOutput runTask(SplitTask task) throws IOException {
+    LogPartitioner partitioner = takePartitioner();
+    try (OutputStore.Writer writer = outputs.createWriter(environment.nextRandomLong(), task)) {
+      environment.reachProbe("split.attempt-started");
+      partitioner.runTask(
+          task,
+          (epoch, block, length) -> {
+            splitBytes.increment(length);
+            if (maxBytesPerSecond > 0) {
+              environment.sleep(reserveRate(length));
+            }
+            writer.addBlock(epoch, block, length);
+          });
+      environment.reachProbe("split.attempt-written");
+      return writer.commitOutput();
+    } finally {
+      synchronized (this) {
+        idlePartitioners.push(partitioner);
+      }
+    }
+  }
+
+  synchronized void releaseBuffers() {
+    idlePartitioners.clear();
+  }
+
+  private synchronized LogPartitioner takePartitioner() {
+    return idlePartitioners.isEmpty()
+        ? new LogPartitioner(fileStore, bufferBytesPerTask)
+        : idlePartitioners.pop();
+  }
+
+  /** Returns how long the caller must wait before it writes {@code byteCount} bytes. */
+  private synchronized Duration reserveRate(int byteCount) {
+    long nowNanos = environment.getMonotonicNanos();
+    long delayNanos =
+        Math.max(0, rateLimitEndNanos - nowNanos) + byteCount * 1_000_000_000L / maxBytesPerSecond;
+    rateLimitEndNanos = nowNanos + delayNanos;
+    return Duration.ofNanos(delayNanos);
+  }
+}
