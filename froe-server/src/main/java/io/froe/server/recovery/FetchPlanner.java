@@ -16,23 +16,25 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which outputs of one log to fetch for which epochs, and when an epoch is complete.
+ * Decides which outputs of one log to fetch for which ranges, and when a range is complete.
  *
- * <p>Invariant: an epoch is reported complete only if successful fetches of its blocks cover every
+ * <p>Invariant: a range is reported complete only if successful fetches of its blocks cover every
  * byte of the sealed log and no fetch for it is running. Outputs may overlap, repeat, or belong to
  * a file length that was never sealed; the last kind is ignored.
  *
  * <p>Does no I/O. Not thread-safe.
+ *
+ * @param <T> one replay of one range
  */
-final class FetchPlanner {
+final class FetchPlanner<T> {
   /** After this many failed fetches of a span, this server splits the span itself. */
   private static final int MAX_REMOTE_FAILURES = 2;
 
   private final LogOffsets offsets;
-  private final Map<Long, Progress> progressByEpoch = new LinkedHashMap<>();
+  private final Map<T, Progress> progressByRange = new LinkedHashMap<>();
   private final Map<Long, Source> sourcesById = new LinkedHashMap<>();
 
-  /** The sources that some epoch may need, oldest first. */
+  /** The sources that some range may need, oldest first. */
   private final Map<Long, Source> candidatesById = new LinkedHashMap<>();
 
   private final Multiset<Range<Long>> failedSpans = HashMultiset.create();
@@ -44,7 +46,7 @@ final class FetchPlanner {
     }
   }
 
-  record Fetch(Source source, List<Long> epochs) {}
+  record Fetch<T>(Source source, List<T> ranges) {}
 
   private static final class Progress {
     final RangeSet<Long> fetched = TreeRangeSet.create();
@@ -59,13 +61,13 @@ final class FetchPlanner {
     offsets = new LogOffsets(log);
   }
 
-  void addEpoch(long epoch) {
-    progressByEpoch.put(epoch, new Progress());
+  void addRange(T range) {
+    progressByRange.put(range, new Progress());
     candidatesById.putAll(sourcesById);
   }
 
-  void removeEpoch(long epoch) {
-    progressByEpoch.remove(epoch);
+  void removeRange(T range) {
+    progressByRange.remove(range);
   }
 
   void addOutput(TaskOutput output) {
@@ -80,26 +82,26 @@ final class FetchPlanner {
   }
 
   /** Returns null if no known output is needed. The caller must report the fetch's outcome. */
-  @Nullable Fetch startFetch() {
+  @Nullable Fetch<T> startFetch() {
     while (hasCandidates()) {
       Source source = candidatesById.values().iterator().next();
       candidatesById.remove(source.output.getId());
-      List<Long> epochs = new ArrayList<>();
-      progressByEpoch.forEach(
-          (epoch, progress) -> {
+      List<T> ranges = new ArrayList<>();
+      progressByRange.forEach(
+          (range, progress) -> {
             if (progress.needsOffsets(source.offsets)) {
               progress.running.add(source.offsets);
-              epochs.add(epoch);
+              ranges.add(range);
             }
           });
-      if (!epochs.isEmpty()) {
-        return new Fetch(source, epochs);
+      if (!ranges.isEmpty()) {
+        return new Fetch<>(source, ranges);
       }
     }
     return null;
   }
 
-  void recordSuccess(Fetch fetch) {
+  void recordSuccess(Fetch<T> fetch) {
     endFetch(fetch).forEach(progress -> progress.fetched.add(fetch.source.offsets));
   }
 
@@ -109,7 +111,7 @@ final class FetchPlanner {
    *
    * @return the ids of the outputs that the coordinator should replace
    */
-  List<Long> recordFailure(Fetch fetch) {
+  List<Long> recordFailure(Fetch<T> fetch) {
     endFetch(fetch);
     Source failed = fetch.source;
     List<Long> rejectedIds = new ArrayList<>();
@@ -128,8 +130,8 @@ final class FetchPlanner {
     return rejectedIds;
   }
 
-  boolean isComplete(long epoch) {
-    Progress progress = progressByEpoch.get(epoch);
+  boolean isComplete(T range) {
+    Progress progress = progressByRange.get(range);
     Range<Long> wholeLog = offsets.getWholeLog();
     return progress != null
         && progress.running.isEmpty()
@@ -138,7 +140,7 @@ final class FetchPlanner {
 
   private void giveUpSource(Source source, List<Long> rejectedIds) {
     sourcesById.remove(source.output.getId());
-    if (progressByEpoch.values().stream().allMatch(p -> p.fetched.encloses(source.offsets))) {
+    if (progressByRange.values().stream().allMatch(p -> p.fetched.encloses(source.offsets))) {
       return;
     }
     failedSpans.add(source.offsets);
@@ -154,11 +156,11 @@ final class FetchPlanner {
     candidatesById.put(source.output.getId(), source);
   }
 
-  /** Returns the progress of the fetch's epochs that have not been removed since. */
-  private List<Progress> endFetch(Fetch fetch) {
+  /** Returns the progress of the fetch's ranges that have not been removed since. */
+  private List<Progress> endFetch(Fetch<T> fetch) {
     List<Progress> affected = new ArrayList<>();
-    for (long epoch : fetch.epochs) {
-      Progress progress = progressByEpoch.get(epoch);
+    for (T range : fetch.ranges) {
+      Progress progress = progressByRange.get(range);
       if (progress != null) {
         progress.running.remove(fetch.source.offsets);
         affected.add(progress);

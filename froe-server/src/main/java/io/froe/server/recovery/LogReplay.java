@@ -1,0 +1,219 @@
+package io.froe.server.recovery;
+
+import static io.froe.storage.logsplit.LogSpans.describeSpan;
+
+import io.froe.protocol.RejectOutputsRequest;
+import io.froe.protocol.SealedLog;
+import io.froe.protocol.SplitQueueServiceGrpc;
+import io.froe.protocol.SplitTask;
+import io.froe.protocol.WatchOutputsRequest;
+import io.froe.protocol.WatchOutputsResponse;
+import io.froe.runtime.Environment;
+import io.froe.server.recovery.FetchPlanner.Fetch;
+import io.froe.server.recovery.FetchPlanner.Source;
+import io.froe.storage.logsplit.BlockDecoder;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings the pieces of one sealed log to all the ranges on this server that need it: it watches the
+ * coordinator's list of outputs, and fetches each output once for all of them.
+ *
+ * <p>Thread-safe. It calls ranges only outside its lock.
+ */
+final class LogReplay {
+  private static final Logger logger = LoggerFactory.getLogger(LogReplay.class);
+
+  private final ReplayContext context;
+  private final Environment environment;
+  private final long incarnation;
+  private final QueueClient.PollLoop watchLoop;
+  private final FetchPlanner<RangeReplay> planner;
+  private final Map<RangeReplay, Long> epochsByRange = new LinkedHashMap<>();
+  private final long startNanos;
+
+  private WatchOutputsRequest watchRequest;
+  private String fetchError = "";
+  private int fetchTaskCount;
+  private long fetchedBytes;
+
+  LogReplay(ReplayContext context, long incarnation, SealedLog log) {
+    this.context = context;
+    this.incarnation = incarnation;
+    environment = context.environment();
+    planner = new FetchPlanner<>(log);
+    watchRequest = WatchOutputsRequest.newBuilder().setIncarnation(incarnation).build();
+    watchLoop = context.queue().createLoop(this::watchOutputs);
+    startNanos = environment.getMonotonicNanos();
+  }
+
+  /** Starts the watch, or moves it to a new coordinator. */
+  void restartWatch() {
+    watchLoop.restartLoop();
+  }
+
+  /** Adds the blocks of {@code epoch} to {@code range}, and then calls its {@code finishLog}. */
+  synchronized void addRange(RangeReplay range, long epoch) {
+    epochsByRange.put(range, epoch);
+    planner.addRange(range);
+    scheduleFetches();
+  }
+
+  synchronized void removeRange(RangeReplay range) {
+    epochsByRange.remove(range);
+    planner.removeRange(range);
+  }
+
+  /** Stops the watch and returns true if no range needs anything more. */
+  synchronized boolean stopIfUnused() {
+    if (epochsByRange.isEmpty()) {
+      watchLoop.stopLoop();
+    }
+    return epochsByRange.isEmpty();
+  }
+
+  /** Returns why {@code range} cannot get all its pieces now, or an empty string. */
+  synchronized String getError(RangeReplay range) {
+    if (!epochsByRange.containsKey(range)) {
+      return "";
+    }
+    return watchRequest.getError().isEmpty() ? fetchError : watchRequest.getError();
+  }
+
+  private CompletableFuture<?> watchOutputs() {
+    WatchOutputsRequest request;
+    synchronized (this) {
+      request = watchRequest;
+    }
+    return context
+        .queue()
+        .startCall(SplitQueueServiceGrpc.getWatchOutputsMethod(), request)
+        .thenAccept(this::addOutputs);
+  }
+
+  private synchronized void addOutputs(WatchOutputsResponse response) {
+    // After a poll with no news the whole list is read again, in case a rejection was lost.
+    watchRequest =
+        watchRequest.toBuilder()
+            .setListId(response.getListId())
+            .setNextIndex(response.getOutputsCount() == 0 ? 0 : response.getNextIndex())
+            .setError(response.getError())
+            .build();
+    response.getOutputsList().forEach(planner::addOutput);
+    scheduleFetches();
+  }
+
+  private void scheduleFetches() {
+    for (; planner.hasCandidates() && fetchTaskCount < context.threadCount(); fetchTaskCount++) {
+      context.executor().execute(this::runFetches);
+    }
+  }
+
+  private void runFetches() {
+    BlockDecoder decoder = new BlockDecoder();
+    while (true) {
+      Fetch<RangeReplay> fetch;
+      Map<Long, RangeReplay> rangesByEpoch = new HashMap<>();
+      synchronized (this) {
+        fetch = planner.startFetch();
+        if (fetch == null) {
+          fetchTaskCount--;
+          return;
+        }
+        fetch.ranges().forEach(range -> rangesByEpoch.put(epochsByRange.get(range), range));
+      }
+      try {
+        finishFetch(fetch, runFetch(fetch.source(), rangesByEpoch, decoder));
+      } catch (IOException e) {
+        failFetch(fetch, e);
+      }
+    }
+  }
+
+  /** Returns the number of bytes fetched. */
+  private long runFetch(Source source, Map<Long, RangeReplay> rangesByEpoch, BlockDecoder decoder)
+      throws IOException {
+    SplitTask.Builder task = SplitTask.newBuilder().setSpan(source.getSpan());
+    rangesByEpoch.forEach(
+        (epoch, range) -> task.putFlushedCounters(epoch, range.getRun().getFlushedCounter(epoch)));
+    long[] byteCount = {0};
+    PieceFetcher.BlockConsumer consumer =
+        block -> {
+          decoder.decodeBlock(block);
+          RangeReplay range = rangesByEpoch.get(decoder.getEpoch());
+          if (range == null) {
+            throw new IOException("block has epoch=" + decoder.getEpoch() + ", not a requested one");
+          }
+          range.getRun().addBlock(decoder);
+          byteCount[0] += block.size();
+          context.memory().enforceBudget();
+        };
+    if (source.isLocalSplit()) {
+      environment.reachProbe("replay.local-split");
+      context.fetcher().splitLocally(task.build(), consumer);
+    } else {
+      environment.reachProbe("replay.fetch-started");
+      context.fetcher().fetchPieces(source.output(), task.build(), consumer);
+    }
+    return byteCount[0];
+  }
+
+  private void finishFetch(Fetch<RangeReplay> fetch, long byteCount) {
+    synchronized (this) {
+      planner.recordSuccess(fetch);
+      fetchError = "";
+      fetchedBytes += byteCount;
+    }
+    finishCompleteRanges(fetch);
+  }
+
+  private void failFetch(Fetch<RangeReplay> fetch, IOException failure) {
+    Source source = fetch.source();
+    String error =
+        String.format(
+            "cannot get the pieces of %s from %s: %s",
+            describeSpan(source.getSpan()),
+            source.isLocalSplit() ? "the log" : "server=" + source.output().getWorker().getName(),
+            failure.getMessage());
+    environment.reachProbe("replay.fetch-failed");
+    List<Long> rejectedIds;
+    synchronized (this) {
+      rejectedIds = planner.recordFailure(fetch);
+      fetchError = error;
+      scheduleFetches();
+    }
+    logger.warn("Rejecting outputCount={}: {}", rejectedIds.size(), error);
+    if (!rejectedIds.isEmpty()) {
+      RejectOutputsRequest request =
+          RejectOutputsRequest.newBuilder()
+              .setIncarnation(incarnation)
+              .addAllOutputIds(rejectedIds)
+              .build();
+      context.queue().startCall(SplitQueueServiceGrpc.getRejectOutputsMethod(), request);
+    }
+    finishCompleteRanges(fetch);
+  }
+
+  private void finishCompleteRanges(Fetch<RangeReplay> fetch) {
+    List<RangeReplay> completeRanges = new ArrayList<>();
+    synchronized (this) {
+      fetch.ranges().stream().filter(planner::isComplete).forEach(completeRanges::add);
+      completeRanges.forEach(this::removeRange);
+      if (!completeRanges.isEmpty() && epochsByRange.isEmpty()) {
+        logger.info(
+            "Fetched pieceBytes={} of the log of incarnation={} in {} ms",
+            fetchedBytes,
+            incarnation,
+            (environment.getMonotonicNanos() - startNanos) / 1_000_000);
+      }
+    }
+    completeRanges.forEach(RangeReplay::finishLog);
+  }
+}

@@ -1,0 +1,14 @@
+package io.froe.server.recovery;
+
+import io.froe.runtime.Environment;
+import io.froe.storage.logsplit.ReplayMemory;
+import java.util.concurrent.Executor;
+
+/** What all replays on one server share. */
+record ReplayContext(
+    Environment environment,
+    QueueClient queue,
+    PieceFetcher fetcher,
+    ReplayMemory memory,
+    Executor executor,
+    int threadCount) {}
