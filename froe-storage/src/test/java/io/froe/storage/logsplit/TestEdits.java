@@ -1,0 +1,68 @@
+package io.froe.storage.logsplit;
+
+import com.google.protobuf.ByteString;
+import io.froe.storage.cell.Bytes;
+import io.froe.storage.cell.Entry;
+import io.froe.storage.cell.EntryStream;
+import io.froe.storage.cell.EntryType;
+import io.froe.storage.edit.EditEncoder;
+import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.token.WriteToken;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Builds log records and piece blocks. */
+final class TestEdits {
+  private TestEdits() {}
+
+  static byte[] createPut(long epoch, long counter) {
+    ByteString row = ByteString.copyFromUtf8("row" + counter % 7);
+    return createEdit(epoch, counter, row, EntryType.PUT, 0, null);
+  }
+
+  static byte[] createEdit(
+      long epoch, long counter, ByteString row, EntryType type, long timestamp, WriteToken token) {
+    EditEncoder encoder = new EditEncoder();
+    encoder.beginEdit(row, token, ByteString.EMPTY);
+    try {
+      encoder.addMutation(type, 1, ByteString.EMPTY, timestamp, ByteString.copyFromUtf8("v" + counter));
+    } catch (InvalidRequestException e) {
+      throw new AssertionError(e);
+    }
+    encoder.finishEdit(epoch, counter, 0);
+    return Arrays.copyOfRange(
+        encoder.getBuffer(), encoder.getOffset(), encoder.getOffset() + encoder.getLength());
+  }
+
+  static byte[] createBlock(List<byte[]> records) {
+    byte[] block = new byte[5 + records.stream().mapToInt(record -> record.length + 5).sum()];
+    int position = PieceBlock.HEADER_LENGTH;
+    for (byte[] record : records) {
+      position = Bytes.putVarint(block, position, record.length);
+      System.arraycopy(record, 0, block, position, record.length);
+      position += record.length;
+    }
+    PieceBlock.writeHeader(block, position);
+    return Arrays.copyOf(block, position);
+  }
+
+  static BlockDecoder decodeRecords(List<byte[]> records) throws IOException {
+    BlockDecoder decoder = new BlockDecoder();
+    decoder.decodeBlock(ByteString.copyFrom(createBlock(records)));
+    return decoder;
+  }
+
+  static BlockDecoder decodePuts(long epoch, long... counters) throws IOException {
+    return decodeRecords(Arrays.stream(counters).mapToObj(counter -> createPut(epoch, counter)).toList());
+  }
+
+  static List<Entry> readEntries(Entry first, EntryStream rest) throws IOException {
+    List<Entry> entries = new ArrayList<>();
+    for (Entry entry = first; entry != null; entry = rest.next()) {
+      entries.add(entry.duplicate());
+    }
+    return entries;
+  }
+}
