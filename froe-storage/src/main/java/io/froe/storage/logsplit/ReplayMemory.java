@@ -28,6 +28,7 @@ public final class ReplayMemory {
 
   private final Environment environment;
   private final LongSupplier rangeMemoryBytes;
+  private final Duration retryDelay;
   private final long sharedBudget;
   private final long maxBudget;
   private final long minBudget;
@@ -39,6 +40,7 @@ public final class ReplayMemory {
   public ReplayMemory(Environment environment, Settings settings, LongSupplier rangeMemoryBytes) {
     this.environment = environment;
     this.rangeMemoryBytes = rangeMemoryBytes;
+    retryDelay = settings.get(SplitSettings.RETRY_DELAY);
     long heapBytes = settings.get(RuntimeSettings.SERVER_MEMORY);
     sharedBudget = (long) (SHARED_FRACTION * heapBytes);
     maxBudget = (long) (settings.get(SplitSettings.REPLAY_MEMORY_FRACTION) * heapBytes);
@@ -66,10 +68,10 @@ public final class ReplayMemory {
         }
       }
       // Otherwise other threads are about to free half, and what is left would make tiny files.
-      if (largest != null && spillableBytes > getBudget() / 2) {
-        largest.spillLargestSegment();
-      } else {
+      if (largest == null || spillableBytes <= getBudget() / 2) {
         environment.sleep(POLL_INTERVAL);
+      } else if (!largest.spillLargestSegment()) {
+        environment.sleep(retryDelay);
       }
     }
   }

@@ -1,0 +1,211 @@
+package io.froe.server.recovery;
+
+import io.froe.protocol.PendingLog;
+import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.SealedLog;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.server.hosting.CoordinatorLink;
+import io.froe.storage.logsplit.ReplayMemory;
+import io.froe.storage.logsplit.RunBuilder;
+import io.froe.storage.logsplit.SpillWriter;
+import io.froe.storage.logsplit.SplitSettings;
+import io.froe.storage.range.FileAttempt;
+import io.froe.storage.range.Range;
+import io.froe.storage.range.RangeCatalog;
+import io.froe.storage.range.RangeContext;
+import io.froe.storage.range.RecoveredRun;
+import io.froe.transport.Transport;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replays the pending logs of the ranges that this server has been assigned.
+ *
+ * <p>A replay retries until it succeeds or is cancelled; meanwhile {@link #getBlockingError} says
+ * what it waits for. Thread-safe, and no method blocks. Its lock is taken before that of a {@link
+ * LogReplay}.
+ */
+public final class RangeReplayer {
+  private static final Logger logger = LoggerFactory.getLogger(RangeReplayer.class);
+
+  private final Environment environment;
+  private final RangeCatalog catalog;
+  private final ReplayContext context;
+  private final Executor sortExecutor;
+  private final Map<Long, RangeReplay> replaysByEpoch = new LinkedHashMap<>();
+  private final Map<LogKey, LogReplay> logReplays = new LinkedHashMap<>();
+
+  /** The replays that wait for a sorting thread, oldest first. */
+  private final List<RangeReplay> fetchedReplays = new ArrayList<>();
+
+  private final Set<Long> awaitedEpochs = new HashSet<>();
+  private long busySinceNanos;
+  private int openedRangeCount;
+
+  /** The content of a log changes when an operator accepts the loss of a part of it. */
+  private record LogKey(long incarnation, SealedLog log) {}
+
+  public RangeReplayer(
+      RangeContext rangeContext, Transport transport, CoordinatorLink link, SplitWorker worker) {
+    environment = rangeContext.getEnvironment();
+    catalog = rangeContext.getCatalog();
+    Settings settings = rangeContext.getSettings();
+    int threadCount =
+        SplitSettings.getThreadCount(environment, settings, SplitSettings.REPLAY_THREADS);
+    ReplayMemory memory = new ReplayMemory(environment, settings, rangeContext::getMemoryBytes);
+    context =
+        new ReplayContext(
+            environment,
+            new QueueClient(environment, settings, transport, link),
+            new PieceFetcher(environment, settings, transport, worker),
+            memory,
+            environment.createExecutor("replay-fetch", threadCount),
+            threadCount);
+    sortExecutor = environment.createExecutor("replay-sort", threadCount);
+    environment.getMeterRegistry().gauge("froe.replay.memory.bytes", memory, ReplayMemory::getUsedBytes);
+    link.addConnectListener(() -> getLogReplays().forEach(LogReplay::restartWatch));
+  }
+
+  /** Starts a replay that ends in {@link Range#completeReplay}. */
+  public void replay(Range range, RangeDescriptor descriptor, Map<Long, SealedLog> sealedLogs) {
+    SpillWriter spillWriter =
+        (entries, lastSequence) -> {
+          FileAttempt attempt = catalog.allocateFile();
+          try {
+            return new SpillWriter.Spill(
+                range.writeReplayedEdits(attempt, entries, lastSequence), attempt::close);
+          } catch (IOException e) {
+            attempt.close();
+            throw e;
+          }
+        };
+    startReplay(descriptor, Map.copyOf(sealedLogs), spillWriter, range::completeReplay);
+  }
+
+  /** Puts the range of {@code epoch} before those that no request waits for. */
+  public synchronized void prioritize(long epoch) {
+    if (replaysByEpoch.containsKey(epoch)) {
+      awaitedEpochs.add(epoch);
+    }
+  }
+
+  /** Ends the replay for the range of {@code epoch}, if there is one, and frees its memory. */
+  public void cancel(long epoch) {
+    RangeReplay replay;
+    synchronized (this) {
+      replay = replaysByEpoch.remove(epoch);
+      if (replay == null) {
+        return;
+      }
+      awaitedEpochs.remove(epoch);
+      logReplays.values().forEach(log -> log.removeRange(replay));
+      logReplays.values().removeIf(LogReplay::stopIfUnused);
+    }
+    environment.reachProbe("replay.cancelled");
+    replay.getRun().discardRun();
+  }
+
+  /** Returns why the range of {@code epoch} cannot open, or an empty string if nothing failed. */
+  public synchronized String getBlockingError(long epoch) {
+    RangeReplay replay = replaysByEpoch.get(epoch);
+    if (replay == null) {
+      return "";
+    }
+    String error = replay.getError();
+    for (LogReplay log : logReplays.values()) {
+      error = error.isEmpty() ? log.getError(replay) : error;
+    }
+    return error;
+  }
+
+  private void startReplay(
+      RangeDescriptor descriptor,
+      Map<Long, SealedLog> sealedLogs,
+      SpillWriter spillWriter,
+      Consumer<RecoveredRun> runConsumer) {
+    RunBuilder run = RunBuilder.create(environment, descriptor, context.memory(), spillWriter);
+    RangeReplay replay = new RangeReplay(descriptor, sealedLogs, run, runConsumer, this::queueSort);
+    List<LogReplay> newLogs = new ArrayList<>();
+    synchronized (this) {
+      // A range that returns in a new epoch asks for the same blocks as its previous replay.
+      for (RangeReplay other : List.copyOf(replaysByEpoch.values())) {
+        if (other.getDescriptor().getId() == descriptor.getId()) {
+          cancel(other.getDescriptor().getEpoch());
+        }
+      }
+      if (replaysByEpoch.isEmpty()) {
+        busySinceNanos = environment.getMonotonicNanos();
+        openedRangeCount = 0;
+      }
+      replaysByEpoch.put(descriptor.getEpoch(), replay);
+      for (PendingLog pendingLog : descriptor.getPendingLogsList()) {
+        SealedLog sealedLog = replay.getSealedLog(pendingLog);
+        if (sealedLog.getExtentsList().stream().allMatch(extent -> extent.getLength() == 0)) {
+          replay.finishLog();
+          continue;
+        }
+        LogKey key = new LogKey(pendingLog.getIncarnation(), sealedLog);
+        LogReplay log = logReplays.get(key);
+        if (log == null) {
+          logger.info("Replaying the log of incarnation={}", key.incarnation);
+          log = new LogReplay(context, key.incarnation, sealedLog);
+          logReplays.put(key, log);
+          newLogs.add(log);
+        }
+        log.addRange(replay, pendingLog.getEpoch());
+      }
+    }
+    newLogs.forEach(LogReplay::restartWatch);
+    replay.finishLog();
+  }
+
+  private synchronized List<LogReplay> getLogReplays() {
+    return List.copyOf(logReplays.values());
+  }
+
+  private synchronized void queueSort(RangeReplay replay) {
+    logReplays.values().removeIf(LogReplay::stopIfUnused);
+    fetchedReplays.add(replay);
+    sortExecutor.execute(this::openNextRange);
+  }
+
+  private void openNextRange() {
+    RangeReplay replay;
+    synchronized (this) {
+      replay =
+          fetchedReplays.stream()
+              .filter(fetched -> awaitedEpochs.contains(fetched.getDescriptor().getEpoch()))
+              .findFirst()
+              .orElse(fetchedReplays.get(0));
+      fetchedReplays.remove(replay);
+    }
+    environment.reachProbe("replay.pieces-complete");
+    if (!replay.openRange()) {
+      environment.reachProbe("replay.counter-gap");
+      return;
+    }
+    synchronized (this) {
+      long epoch = replay.getDescriptor().getEpoch();
+      awaitedEpochs.remove(epoch);
+      if (replaysByEpoch.remove(epoch, replay)) {
+        openedRangeCount++;
+        if (replaysByEpoch.isEmpty()) {
+          logger.info(
+              "Opened rangeCount={} after {} ms of replay",
+              openedRangeCount,
+              (environment.getMonotonicNanos() - busySinceNanos) / 1_000_000);
+        }
+      }
+    }
+  }
+}

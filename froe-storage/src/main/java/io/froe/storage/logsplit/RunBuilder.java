@@ -1,0 +1,277 @@
+package io.froe.storage.logsplit;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.froe.protocol.PendingLog;
+import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.SequenceNumber;
+import io.froe.runtime.Environment;
+import io.froe.storage.cell.Sequence;
+import io.froe.storage.logsplit.SpillWriter.Spill;
+import io.froe.storage.range.RecoveredRun;
+import io.froe.storage.token.TokenTable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Collects the piece blocks of one range, from all its pending logs, into a {@link RecoveredRun}.
+ *
+ * <p>Blocks may arrive in any order, any number of times, and on several threads. Invariant: each
+ * edit that was added and is not flushed is in exactly one place: a segment in {@code segments}, a
+ * detached segment that one thread sorts or writes, or a spilled file.
+ *
+ * <p>Thread-safe. Sorting and writing happen outside the lock.
+ */
+public final class RunBuilder {
+  private static final Logger logger = LoggerFactory.getLogger(RunBuilder.class);
+
+  /** Bounds the time and the temporary memory, 24 bytes per entry, of one sort. */
+  private static final int MAX_SEGMENT_ENTRIES = 1 << 20;
+
+  private final Environment environment;
+  private final RangeDescriptor range;
+  private final ReplayMemory memory;
+  private final SpillWriter spillWriter;
+  private final ReplayedCounters counters;
+  private final TokenTable tokens = new TokenTable();
+  private final List<Segment> segments = new ArrayList<>();
+  private final List<Spill> spills = new ArrayList<>();
+  private final CompletableFuture<Void> detachedSegmentsReturned = new CompletableFuture<>();
+
+  /** The member of {@code segments} that takes new entries. */
+  private @Nullable Segment openSegment;
+
+  private int detachedSegmentCount;
+  private long accountedBytes;
+  private long maxServerTimestamp;
+  private boolean isFinishing;
+  private boolean isDiscarded;
+  private volatile String spillError = "";
+
+  private RunBuilder(
+      Environment environment, RangeDescriptor range, ReplayMemory memory, SpillWriter writer) {
+    this.environment = environment;
+    this.range = range;
+    this.memory = memory;
+    spillWriter = writer;
+    counters = new ReplayedCounters(range);
+  }
+
+  /** Returns a builder, on which the caller must call {@link #finishRun} or {@link #discardRun}. */
+  public static RunBuilder create(
+      Environment environment, RangeDescriptor range, ReplayMemory memory, SpillWriter writer) {
+    RunBuilder builder = new RunBuilder(environment, range, memory, writer);
+    memory.addBuilder(builder);
+    return builder;
+  }
+
+  /** Returns the counter up to which the range needs no edit of {@code epoch}. */
+  public long getFlushedCounter(long epoch) {
+    return counters.getFlushedCounter(epoch);
+  }
+
+  /** Returns why the last write of a segment failed, or an empty string if it succeeded. */
+  public String getSpillError() {
+    return spillError;
+  }
+
+  /** Adds the edits of the decoder's block that the range does not have yet. */
+  public void addBlock(BlockDecoder decoder) throws IOException {
+    Segment fullSegment;
+    synchronized (this) {
+      if (isDiscarded || !addCounters(decoder)) {
+        return;
+      }
+      tokens.mergeFrom(decoder.getTokens());
+      maxServerTimestamp = Math.max(maxServerTimestamp, decoder.getMaxServerTimestamp());
+      if (decoder.getEntryCount() == 0) {
+        return;
+      }
+      if (openSegment == null) {
+        openSegment = memory.createSegment();
+        segments.add(openSegment);
+      }
+      long previousBytes = openSegment.getMemoryBytes();
+      openSegment.addEntries(decoder);
+      accountBytes(openSegment.getMemoryBytes() - previousBytes);
+      if (openSegment.getEntryCount() < MAX_SEGMENT_ENTRIES
+          && openSegment.getMemoryBytes() < memory.getMaxSegmentBytes()) {
+        return;
+      }
+      fullSegment = detachSegment(openSegment);
+    }
+    environment.reachProbe("replay.segment-full");
+    fullSegment.sortEntries();
+    returnSegment(fullSegment, null);
+  }
+
+  /**
+   * Checks that no edit is missing, and returns the run, which then owns the memory and the files.
+   * Blocks. Every {@link #addBlock} must have returned, with blocks that cover all pending logs.
+   *
+   * @param logsWithGaps the logs for which an operator has accepted the loss of edits
+   * @return null if the builder was discarded
+   * @throws IOException if the counters of an epoch are not dense
+   */
+  public @Nullable RecoveredRun finishRun(List<PendingLog> logsWithGaps) throws IOException {
+    synchronized (this) {
+      for (PendingLog log : range.getPendingLogsList()) {
+        if (!logsWithGaps.contains(log)) {
+          counters.checkDensity(log);
+        }
+      }
+      isFinishing = true;
+      if (detachedSegmentCount == 0) {
+        detachedSegmentsReturned.complete(null);
+      }
+    }
+    environment.await(detachedSegmentsReturned);
+    List<Segment> finalSegments;
+    synchronized (this) {
+      finalSegments = List.copyOf(segments);
+    }
+    var sources = finalSegments.stream().map(Segment::sortEntries).toList();
+    memory.removeBuilder(this);
+    synchronized (this) {
+      if (isDiscarded) {
+        return null;
+      }
+      List<Spill> finalSpills = List.copyOf(spills);
+      RecoveredRun run =
+          new RecoveredRun(
+              sources,
+              finalSpills.stream().flatMap(spill -> spill.files().stream()).toList(),
+              counters.getLastSequence(),
+              range.getPendingLogsList(),
+              tokens,
+              maxServerTimestamp,
+              accountedBytes,
+              () -> finalSpills.forEach(spill -> spill.releaseAction().run()));
+      clearContent();
+      return run;
+    }
+  }
+
+  /** Frees the memory and gives up the files. Later blocks are ignored. Never blocks. */
+  public void discardRun() {
+    List<Spill> abandonedSpills;
+    synchronized (this) {
+      abandonedSpills = List.copyOf(spills);
+      clearContent();
+    }
+    abandonedSpills.forEach(spill -> spill.releaseAction().run());
+    memory.removeBuilder(this);
+  }
+
+  synchronized long getSpillableBytes() {
+    return isFinishing ? 0 : segments.stream().mapToLong(Segment::getMemoryBytes).sum();
+  }
+
+  synchronized long getLargestSegmentBytes() {
+    Segment largest = findLargestSegment();
+    return largest == null ? 0 : largest.getMemoryBytes();
+  }
+
+  /** Moves a segment to a file. Blocks. Returns false if the write failed, which changes nothing. */
+  boolean spillLargestSegment() {
+    Segment segment;
+    synchronized (this) {
+      segment = findLargestSegment();
+      if (segment == null) {
+        return true;
+      }
+      detachSegment(segment);
+    }
+    environment.reachProbe("replay.spill-started");
+    Sequence last = segment.getLastSequence();
+    Spill spill = null;
+    try {
+      spill =
+          spillWriter.writeEntries(
+              segment.sortEntries(),
+              SequenceNumber.newBuilder().setEpoch(last.epoch()).setCounter(last.counter()).build());
+      spillError = "";
+      environment.reachProbe("replay.spill-written");
+    } catch (IOException e) {
+      spillError = "the replayed edits exceed the memory budget and cannot be written: " + e;
+      logger.warn("rangeId={}: {}", range.getId(), spillError);
+      environment.reachProbe("replay.spill-failed");
+    }
+    returnSegment(segment, spill);
+    return spill != null;
+  }
+
+  /** Records the decoder's counters, after it drops known ones. Returns whether any is new. */
+  private boolean addCounters(BlockDecoder decoder) throws IOException {
+    RangeSet<Long> known = counters.getCounters(decoder.getEpoch());
+    for (Range<Long> interval : decoder.getCounters().asRanges()) {
+      if (known.intersects(interval)) {
+        decoder.decodeExcept(known);
+        break;
+      }
+    }
+    known.addAll(decoder.getCounters());
+    return !decoder.getCounters().isEmpty();
+  }
+
+  private @Nullable Segment findLargestSegment() {
+    Segment largest = null;
+    for (Segment segment : isFinishing ? List.<Segment>of() : segments) {
+      if (largest == null || segment.getMemoryBytes() > largest.getMemoryBytes()) {
+        largest = segment;
+      }
+    }
+    return largest;
+  }
+
+  @CanIgnoreReturnValue
+  private Segment detachSegment(Segment segment) {
+    segments.remove(segment);
+    detachedSegmentCount++;
+    if (segment.equals(openSegment)) {
+      openSegment = null;
+    }
+    return segment;
+  }
+
+  /** Takes back a detached segment, or the file that replaces it. */
+  private void returnSegment(Segment segment, @Nullable Spill spill) {
+    boolean isAbandoned;
+    boolean isLast;
+    synchronized (this) {
+      isAbandoned = isDiscarded;
+      if (!isAbandoned && spill != null) {
+        spills.add(spill);
+        accountBytes(-segment.getMemoryBytes());
+      } else if (!isAbandoned) {
+        segments.add(segment);
+      }
+      isLast = --detachedSegmentCount == 0 && isFinishing;
+    }
+    if (isAbandoned && spill != null) {
+      spill.releaseAction().run();
+    }
+    if (isLast) {
+      detachedSegmentsReturned.complete(null);
+    }
+  }
+
+  private void accountBytes(long byteCount) {
+    accountedBytes += byteCount;
+    memory.addUsedBytes(byteCount);
+  }
+
+  private void clearContent() {
+    isDiscarded = true;
+    accountBytes(-accountedBytes);
+    segments.clear();
+    spills.clear();
+    openSegment = null;
+  }
+}
