@@ -14,7 +14,6 @@ import io.froe.storage.range.FileAttempt;
 import io.froe.storage.range.Range;
 import io.froe.storage.range.RangeCatalog;
 import io.froe.storage.range.RangeContext;
-import io.froe.storage.range.RecoveredRun;
 import io.froe.transport.Transport;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -24,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,18 +76,42 @@ public final class RangeReplayer {
 
   /** Starts a replay that ends in {@link Range#completeReplay}. */
   public void replay(Range range, RangeDescriptor descriptor, Map<Long, SealedLog> sealedLogs) {
-    SpillWriter spillWriter =
-        (entries, lastSequence) -> {
-          FileAttempt attempt = catalog.allocateFile();
-          try {
-            return new SpillWriter.Spill(
-                range.writeReplayedEdits(attempt, entries, lastSequence), attempt::close);
-          } catch (IOException e) {
-            attempt.close();
-            throw e;
-          }
-        };
-    startReplay(descriptor, Map.copyOf(sealedLogs), spillWriter, range::completeReplay);
+    RunBuilder run =
+        RunBuilder.create(environment, descriptor, context.memory(), createSpillWriter(range));
+    RangeReplay replay =
+        new RangeReplay(descriptor, Map.copyOf(sealedLogs), run, range::completeReplay, this::queueSort);
+    List<LogReplay> newLogs = new ArrayList<>();
+    synchronized (this) {
+      // A range that returns in a new epoch asks for the same blocks as its previous replay.
+      for (RangeReplay other : List.copyOf(replaysByEpoch.values())) {
+        if (other.getDescriptor().getId() == descriptor.getId()) {
+          cancel(other.getDescriptor().getEpoch());
+        }
+      }
+      if (replaysByEpoch.isEmpty()) {
+        busySinceNanos = environment.getMonotonicNanos();
+        openedRangeCount = 0;
+      }
+      replaysByEpoch.put(descriptor.getEpoch(), replay);
+      for (PendingLog pendingLog : descriptor.getPendingLogsList()) {
+        SealedLog sealedLog = replay.getSealedLog(pendingLog);
+        if (sealedLog.getExtentsList().stream().allMatch(extent -> extent.getLength() == 0)) {
+          replay.finishLog();
+          continue;
+        }
+        LogKey key = new LogKey(pendingLog.getIncarnation(), sealedLog);
+        LogReplay log = logReplays.get(key);
+        if (log == null) {
+          logger.info("Replaying the log of incarnation={}", key.incarnation);
+          log = new LogReplay(context, key.incarnation, sealedLog);
+          logReplays.put(key, log);
+          newLogs.add(log);
+        }
+        log.addRange(replay, pendingLog.getEpoch());
+      }
+    }
+    newLogs.forEach(LogReplay::restartWatch);
+    replay.finishLog();
   }
 
   /** Puts the range of {@code epoch} before those that no request waits for. */
@@ -128,45 +150,17 @@ public final class RangeReplayer {
     return error;
   }
 
-  private void startReplay(
-      RangeDescriptor descriptor,
-      Map<Long, SealedLog> sealedLogs,
-      SpillWriter spillWriter,
-      Consumer<RecoveredRun> runConsumer) {
-    RunBuilder run = RunBuilder.create(environment, descriptor, context.memory(), spillWriter);
-    RangeReplay replay = new RangeReplay(descriptor, sealedLogs, run, runConsumer, this::queueSort);
-    List<LogReplay> newLogs = new ArrayList<>();
-    synchronized (this) {
-      // A range that returns in a new epoch asks for the same blocks as its previous replay.
-      for (RangeReplay other : List.copyOf(replaysByEpoch.values())) {
-        if (other.getDescriptor().getId() == descriptor.getId()) {
-          cancel(other.getDescriptor().getEpoch());
-        }
+  private SpillWriter createSpillWriter(Range range) {
+    return (entries, lastSequence) -> {
+      FileAttempt attempt = catalog.allocateFile();
+      try {
+        return new SpillWriter.Spill(
+            range.writeReplayedEdits(attempt, entries, lastSequence), attempt::close);
+      } catch (IOException e) {
+        attempt.close();
+        throw e;
       }
-      if (replaysByEpoch.isEmpty()) {
-        busySinceNanos = environment.getMonotonicNanos();
-        openedRangeCount = 0;
-      }
-      replaysByEpoch.put(descriptor.getEpoch(), replay);
-      for (PendingLog pendingLog : descriptor.getPendingLogsList()) {
-        SealedLog sealedLog = replay.getSealedLog(pendingLog);
-        if (sealedLog.getExtentsList().stream().allMatch(extent -> extent.getLength() == 0)) {
-          replay.finishLog();
-          continue;
-        }
-        LogKey key = new LogKey(pendingLog.getIncarnation(), sealedLog);
-        LogReplay log = logReplays.get(key);
-        if (log == null) {
-          logger.info("Replaying the log of incarnation={}", key.incarnation);
-          log = new LogReplay(context, key.incarnation, sealedLog);
-          logReplays.put(key, log);
-          newLogs.add(log);
-        }
-        log.addRange(replay, pendingLog.getEpoch());
-      }
-    }
-    newLogs.forEach(LogReplay::restartWatch);
-    replay.finishLog();
+    };
   }
 
   private synchronized List<LogReplay> getLogReplays() {
