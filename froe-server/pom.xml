@@ -31,5 +31,10 @@
       <artifactId>froe-simulation</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.froe</groupId>
+      <artifactId>froe-coordinator</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

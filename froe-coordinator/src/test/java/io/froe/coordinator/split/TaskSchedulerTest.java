@@ -56,15 +56,19 @@ class TaskSchedulerTest {
     scheduler.addExtent(
         LOG, createExtent("a", 100).toBuilder().setUncompressedLength(400).build(), COUNTERS);
 
-    assertThat(getSpans(first)).containsExactly(createSpan("a", 100, 0, 25), createSpan("a", 100, 50, 75));
-    assertThat(getSpans(second)).containsExactly(createSpan("a", 100, 25, 50), createSpan("a", 100, 75, 100));
+    assertThat(getSpans(first))
+        .containsExactly(createSpan("a", 100, 0, 25), createSpan("a", 100, 50, 75));
+    assertThat(getSpans(second))
+        .containsExactly(createSpan("a", 100, 25, 50), createSpan("a", 100, 75, 100));
     assertThat(first.join().getTasks(0).getFlushedCountersMap()).isEqualTo(COUNTERS);
   }
 
   @Test
   void prefersTasksWithLocalReplicas() {
     registerWorkers(2);
-    sealLog(createExtent("a", 100), createExtent("b", 100).toBuilder().addReplicaHosts("host2").build());
+    sealLog(
+        createExtent("a", 100),
+        createExtent("b", 100).toBuilder().addReplicaHosts("host2").build());
 
     assertThat(getSpans(startClaim(2, 2))).extracting(LogSpan::getPath).containsExactly("b", "a");
   }
@@ -147,7 +151,8 @@ class TaskSchedulerTest {
     registerWorkers(1, 2);
     sealLog(createExtent("a", 100));
     LogSpan span = getSpans(startClaim(1, 1)).get(0);
-    CompletableFuture<WatchOutputsResponse> watch = startWatch(WatchOutputsResponse.getDefaultInstance());
+    CompletableFuture<WatchOutputsResponse> watch =
+        startWatch(WatchOutputsResponse.getDefaultInstance());
     CompletableFuture<ClaimTasksResponse> retry = startClaim(2, 1);
 
     reportFailure(1, span, "corrupt file a");
@@ -228,7 +233,10 @@ class TaskSchedulerTest {
     List<CompletableFuture<ClaimTasksResponse>> claims = new ArrayList<>();
     LongStream.of(workers).forEach(worker -> claims.add(startClaim(worker, 4)));
 
-    sealLog(LongStream.range(0, 600).mapToObj(i -> createExtent("f" + i, 200)).toArray(LogExtent[]::new));
+    sealLog(
+        LongStream.range(0, 600)
+            .mapToObj(i -> createExtent("f" + i, 200))
+            .toArray(LogExtent[]::new));
     for (int i = 0; i < workers.length; i++) {
       assertThat(getSpans(claims.get(i))).hasSizeBetween(3, 4);
       for (LogSpan span : getSpans(claims.get(i))) {
@@ -242,7 +250,9 @@ class TaskSchedulerTest {
 
   private TaskScheduler startScheduler(Long... liveServers) {
     return new TaskScheduler(
-        simulation.createProcess("coordinator" + liveServers.length), SETTINGS, List.of(liveServers));
+        simulation.createProcess("coordinator" + liveServers.length),
+        SETTINGS,
+        List.of(liveServers));
   }
 
   private void sealLog(LogExtent... extents) {
@@ -256,7 +266,8 @@ class TaskSchedulerTest {
     }
   }
 
-  private CompletableFuture<ClaimTasksResponse> startClaim(long worker, int slotCount, Long... heldLogs) {
+  private CompletableFuture<ClaimTasksResponse> startClaim(
+      long worker, int slotCount, Long... heldLogs) {
     return scheduler.claimTasks(
         ClaimTasksRequest.newBuilder()
             .setWorker(createAddress(worker))
@@ -283,7 +294,9 @@ class TaskSchedulerTest {
 
   private void reportFailure(long worker, LogSpan span, String error) {
     scheduler.reportAttempts(
-        createReport(worker).addFailures(FailedAttempt.newBuilder().setSpan(span).setError(error)).build());
+        createReport(worker)
+            .addFailures(FailedAttempt.newBuilder().setSpan(span).setError(error))
+            .build());
   }
 
   private void rejectOutput(TaskOutput output) {
@@ -292,7 +305,11 @@ class TaskSchedulerTest {
   }
 
   private TaskOutput createOutput(long worker, LogSpan span) {
-    return TaskOutput.newBuilder().setId(nextOutputId++).setSpan(span).setWorker(createAddress(worker)).build();
+    return TaskOutput.newBuilder()
+        .setId(nextOutputId++)
+        .setSpan(span)
+        .setWorker(createAddress(worker))
+        .build();
   }
 
   private static List<LogSpan> getSpans(CompletableFuture<ClaimTasksResponse> claim) {
@@ -305,7 +322,10 @@ class TaskSchedulerTest {
   }
 
   private static ServerAddress createAddress(long worker) {
-    return ServerAddress.newBuilder().setIncarnation(worker).setEndpoint("host" + worker + ":1").build();
+    return ServerAddress.newBuilder()
+        .setIncarnation(worker)
+        .setEndpoint("host" + worker + ":1")
+        .build();
   }
 
   private static LogExtent createExtent(String path, long length) {
@@ -313,6 +333,12 @@ class TaskSchedulerTest {
   }
 
   private static LogSpan createSpan(String path, long fileLength, long start, long end) {
-    return LogSpan.newBuilder().setIncarnation(LOG).setPath(path).setFileLength(fileLength).setStart(start).setEnd(end).build();
+    return LogSpan.newBuilder()
+        .setIncarnation(LOG)
+        .setPath(path)
+        .setFileLength(fileLength)
+        .setStart(start)
+        .setEnd(end)
+        .build();
   }
 }

@@ -149,7 +149,8 @@ final class LogReplay {
           decoder.decodeBlock(block);
           RangeReplay range = rangesByEpoch.get(decoder.getEpoch());
           if (range == null) {
-            throw new IOException("block has epoch=" + decoder.getEpoch() + ", not a requested one");
+            throw new IOException(
+                "block has epoch=" + decoder.getEpoch() + ", not a requested one");
           }
           range.getRun().addBlock(decoder);
           byteCount[0] += block.size();

@@ -16,7 +16,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads the blocks of some epochs from an output, on another server or on this one. Thread-safe. */
+/**
+ * Reads the blocks of some epochs from an output, on another server or on this one. Thread-safe.
+ */
 final class PieceFetcher {
   /** May block. */
   interface BlockConsumer {

@@ -3,7 +3,7 @@ package io.froe.server.recovery;
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.SealedLog;
-import io.froe.storage.logsplit.RunBuilder;
+import io.froe.storage.logsplit.RunAssembler;
 import io.froe.storage.range.RecoveredRun;
 import java.io.IOException;
 import java.util.List;
@@ -19,7 +19,7 @@ final class RangeReplay {
 
   private final RangeDescriptor descriptor;
   private final Map<Long, SealedLog> logsByIncarnation;
-  private final RunBuilder run;
+  private final RunAssembler run;
   private final Consumer<RecoveredRun> runConsumer;
   private final Consumer<RangeReplay> onFetched;
   private final AtomicInteger unfinishedLogCount;
@@ -29,7 +29,7 @@ final class RangeReplay {
   RangeReplay(
       RangeDescriptor descriptor,
       Map<Long, SealedLog> logsByIncarnation,
-      RunBuilder run,
+      RunAssembler run,
       Consumer<RecoveredRun> runConsumer,
       Consumer<RangeReplay> onFetched) {
     this.descriptor = descriptor;
@@ -45,7 +45,7 @@ final class RangeReplay {
     return descriptor;
   }
 
-  RunBuilder getRun() {
+  RunAssembler getRun() {
     return run;
   }
 
@@ -53,7 +53,10 @@ final class RangeReplay {
     SealedLog sealedLog = logsByIncarnation.get(log.getIncarnation());
     if (sealedLog == null) {
       throw new IllegalArgumentException(
-          "rangeId=" + descriptor.getId() + " has no sealed log for incarnation=" + log.getIncarnation());
+          "rangeId="
+              + descriptor.getId()
+              + " has no sealed log for incarnation="
+              + log.getIncarnation());
     }
     return sealedLog;
   }
@@ -73,7 +76,9 @@ final class RangeReplay {
   /** Sorts the run and opens the range. Blocks. Returns false if the range must stay closed. */
   boolean openRange() {
     List<PendingLog> logsWithGaps =
-        descriptor.getPendingLogsList().stream().filter(log -> getSealedLog(log).getHasGaps()).toList();
+        descriptor.getPendingLogsList().stream()
+            .filter(log -> getSealedLog(log).getHasGaps())
+            .toList();
     try {
       RecoveredRun recoveredRun = run.finishRun(logsWithGaps);
       if (recoveredRun != null) {
@@ -101,6 +106,8 @@ final class RangeReplay {
         ? "epoch=" + log.getEpoch() + " in no file"
         : String.format(
             "epoch=%d in %s to %s",
-            log.getEpoch(), sealedLog.getExtents(0).getPath(), sealedLog.getExtents(count - 1).getPath());
+            log.getEpoch(),
+            sealedLog.getExtents(0).getPath(),
+            sealedLog.getExtents(count - 1).getPath());
   }
 }

@@ -1,13 +1,15 @@
 package io.froe.server.recovery;
 
+import com.google.common.base.Strings;
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.server.hosting.CoordinatorLink;
+import io.froe.server.hosting.Replayer;
 import io.froe.storage.logsplit.ReplayMemory;
-import io.froe.storage.logsplit.RunBuilder;
+import io.froe.storage.logsplit.RunAssembler;
 import io.froe.storage.logsplit.SpillWriter;
 import io.froe.storage.logsplit.SplitSettings;
 import io.froe.storage.range.FileAttempt;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * what it waits for. Thread-safe, and no method blocks. Its lock is taken before that of a {@link
  * LogReplay}.
  */
-public final class RangeReplayer {
+public final class RangeReplayer implements Replayer {
   private static final Logger logger = LoggerFactory.getLogger(RangeReplayer.class);
 
   private final Environment environment;
@@ -70,16 +73,19 @@ public final class RangeReplayer {
             environment.createExecutor("replay-fetch", threadCount),
             threadCount);
     sortExecutor = environment.createExecutor("replay-sort", threadCount);
-    environment.getMeterRegistry().gauge("froe.replay.memory.bytes", memory, ReplayMemory::getUsedBytes);
+    environment
+        .getMeterRegistry()
+        .gauge("froe.replay.memory.bytes", memory, ReplayMemory::getUsedBytes);
     link.addConnectListener(() -> getLogReplays().forEach(LogReplay::restartWatch));
   }
 
-  /** Starts a replay that ends in {@link Range#completeReplay}. */
+  @Override
   public void replay(Range range, RangeDescriptor descriptor, Map<Long, SealedLog> sealedLogs) {
-    RunBuilder run =
-        RunBuilder.create(environment, descriptor, context.memory(), createSpillWriter(range));
+    RunAssembler run =
+        RunAssembler.create(environment, descriptor, context.memory(), createSpillWriter(range));
     RangeReplay replay =
-        new RangeReplay(descriptor, Map.copyOf(sealedLogs), run, range::completeReplay, this::queueSort);
+        new RangeReplay(
+            descriptor, Map.copyOf(sealedLogs), run, range::completeReplay, this::queueSort);
     List<LogReplay> newLogs = new ArrayList<>();
     synchronized (this) {
       // A range that returns in a new epoch asks for the same blocks as its previous replay.
@@ -114,14 +120,14 @@ public final class RangeReplayer {
     replay.finishLog();
   }
 
-  /** Puts the range of {@code epoch} before those that no request waits for. */
+  @Override
   public synchronized void prioritize(long epoch) {
     if (replaysByEpoch.containsKey(epoch)) {
       awaitedEpochs.add(epoch);
     }
   }
 
-  /** Ends the replay for the range of {@code epoch}, if there is one, and frees its memory. */
+  @Override
   public void cancel(long epoch) {
     RangeReplay replay;
     synchronized (this) {
@@ -137,17 +143,17 @@ public final class RangeReplayer {
     replay.getRun().discardRun();
   }
 
-  /** Returns why the range of {@code epoch} cannot open, or an empty string if nothing failed. */
-  public synchronized String getBlockingError(long epoch) {
+  @Override
+  public synchronized @Nullable String getBlockingError(long epoch) {
     RangeReplay replay = replaysByEpoch.get(epoch);
     if (replay == null) {
-      return "";
+      return null;
     }
     String error = replay.getError();
     for (LogReplay log : logReplays.values()) {
       error = error.isEmpty() ? log.getError(replay) : error;
     }
-    return error;
+    return Strings.emptyToNull(error);
   }
 
   private SpillWriter createSpillWriter(Range range) {

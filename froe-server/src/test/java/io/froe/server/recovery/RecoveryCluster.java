@@ -109,7 +109,8 @@ final class RecoveryCluster implements AutoCloseable {
   static SortedMap<String, String> readRows(Range range) throws IOException {
     SortedMap<String, String> rows = new TreeMap<>();
     try (RowCursor cursor =
-        range.scanRows(ByteString.EMPTY, ByteString.EMPTY, false, ReadHints.ALL, ReadMode.BLOCKING)) {
+        range.scanRows(
+            ByteString.EMPTY, ByteString.EMPTY, false, ReadHints.ALL, ReadMode.BLOCKING)) {
       for (Row row = cursor.nextRow(); row != null; row = cursor.nextRow()) {
         String key = row.key().toStringUtf8();
         row.cells().forEach(cell -> rows.merge(key, cell.value().toStringUtf8(), String::concat));
@@ -154,8 +155,10 @@ final class RecoveryCluster implements AutoCloseable {
       fileStore.createDirectories(StorePaths.getDataDirectory(incarnation));
       LogWriter log = LogWriter.create(process, fileStore, settings, logDirectory, failure -> {});
       rangeContext =
-          new RangeContext(process, settings, fileStore, log, new BlockCache(process, settings), this);
-      SplitWorker worker = new SplitWorker(process, settings, fileStore, scratchStore, transport, this);
+          new RangeContext(
+              process, settings, fileStore, log, new BlockCache(process, settings), this);
+      SplitWorker worker =
+          new SplitWorker(process, settings, fileStore, scratchStore, transport, this);
       replayer = new RangeReplayer(rangeContext, transport, this, worker);
       String endpoint = process.getHost() + ":1";
       transport.listen(endpoint, List.of(worker.getService()));
@@ -189,7 +192,8 @@ final class RecoveryCluster implements AutoCloseable {
 
     @Override
     public FileAttempt allocateFile() {
-      FileId id = FileId.newBuilder().setIncarnation(incarnation).setNumber(nextFileNumber++).build();
+      FileId id =
+          FileId.newBuilder().setIncarnation(incarnation).setNumber(nextFileNumber++).build();
       openAttempts.add(id.getNumber());
       return new FileAttempt() {
         @Override

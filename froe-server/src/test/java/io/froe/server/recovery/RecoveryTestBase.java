@@ -62,7 +62,8 @@ abstract class RecoveryTestBase {
 
   Range openRange(Server server, long id) throws IOException {
     rangesById.put(
-        id, server.openRange(describeRange(id).build(), Map.of(log.incarnation, log.getSealedLog())));
+        id,
+        server.openRange(describeRange(id).build(), Map.of(log.incarnation, log.getSealedLog())));
     return rangesById.get(id);
   }
 

@@ -61,11 +61,13 @@ class ReplayTest extends RecoveryTestBase {
     log.writeEdits(3, 30, expectedRowsByRange.get(3L));
     SealedLog sealedLog = log.getSealedLog();
     if (reversesFiles) {
-      sealedLog = SealedLog.newBuilder().addAllExtents(Lists.reverse(sealedLog.getExtentsList())).build();
+      sealedLog =
+          SealedLog.newBuilder().addAllExtents(Lists.reverse(sealedLog.getExtentsList())).build();
     }
 
     cluster.queue.setSealedLog(log.incarnation, sealedLog, log.flushedCounters);
-    Range range = getOwner().openRange(describeRange(3).build(), Map.of(log.incarnation, sealedLog));
+    Range range =
+        getOwner().openRange(describeRange(3).build(), Map.of(log.incarnation, sealedLog));
     rangesById.put(3L, range);
 
     assertRecovered();
@@ -74,14 +76,18 @@ class ReplayTest extends RecoveryTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void replaysTheLogsOfSuccessiveOwnersInEitherOrder(boolean splitsNewerLogFirst) throws IOException {
+  void replaysTheLogsOfSuccessiveOwnersInEitherOrder(boolean splitsNewerLogFirst)
+      throws IOException {
     startCluster(Map.of());
     DeadLog newerLog = new DeadLog(cluster, /* incarnation= */ 101);
     newerLog.writeEdits(20, 30, expectedRowsByRange.get(1L));
     RangeDescriptor descriptor =
-        describeRange(1).addPendingLogs(PendingLog.newBuilder().setIncarnation(101).setEpoch(20)).build();
+        describeRange(1)
+            .addPendingLogs(PendingLog.newBuilder().setIncarnation(101).setEpoch(20))
+            .build();
     Range range =
-        getOwner().openRange(descriptor, Map.of(100L, log.getSealedLog(), 101L, newerLog.getSealedLog()));
+        getOwner()
+            .openRange(descriptor, Map.of(100L, log.getSealedLog(), 101L, newerLog.getSealedLog()));
     rangesById.put(1L, range);
 
     cluster.splitLog(splitsNewerLogFirst ? newerLog : log);
@@ -165,8 +171,7 @@ class ReplayTest extends RecoveryTestBase {
     startRecovery();
 
     assertThat(assertStaysClosed(1)).contains(path);
-    // The second inversion restores the byte.
-    cluster.hdfs.corruptReplica(path, 2, 1100, /* isSilent= */ true);
+    cluster.hdfs.corruptReplica(path, 2, /* offset= */ -1, /* isSilent= */ true);
 
     assertRecovered();
   }
@@ -194,7 +199,7 @@ class ReplayTest extends RecoveryTestBase {
   @Test
   void staysWithinSmallBudgetsAndCommitsSpilledFilesWithTheFirstFlush() throws IOException {
     startCluster(SMALL_BUDGETS);
-    long budget = (long) (0.0001 * (64 << 20));
+    double budget = 0.0001 * (64 << 20);
     double[] maxReplayBytes = {0};
     simulation.addProbeListener(
         (process, probe) ->
@@ -204,7 +209,7 @@ class ReplayTest extends RecoveryTestBase {
     startRecovery();
     assertRecovered();
 
-    assertThat(maxReplayBytes[0]).isBetween(1.0 * budget, 1.5 * budget);
+    assertThat(maxReplayBytes[0]).isBetween(budget, 1.5 * budget);
     assertThat(getOwner().getGaugeValue("froe.split.output.memory.bytes")).isLessThan(budget);
     assertThat(getOwner().scratchStore.getUsedBytes()).isPositive();
     for (Range range : rangesById.values()) {
@@ -223,10 +228,13 @@ class ReplayTest extends RecoveryTestBase {
     Cancellable fault =
         cluster.hdfs.addFaultInjector(
             (process, operation, path) ->
-                operation == FileOperation.CLOSE && path.endsWith(".sst") ? FileFault.FAIL_AFTER : null);
+                operation == FileOperation.CLOSE && path.endsWith(".sst")
+                    ? FileFault.FAIL_AFTER
+                    : null);
     startRecovery();
 
-    assertThat(assertStaysClosed(1) + assertStaysClosed(2) + assertStaysClosed(3)).contains("memory budget");
+    assertThat(assertStaysClosed(1) + assertStaysClosed(2) + assertStaysClosed(3))
+        .contains("memory budget");
     fault.cancel();
 
     assertRecovered();
@@ -240,7 +248,7 @@ class ReplayTest extends RecoveryTestBase {
 
     rangesById.values().forEach(range -> getOwner().replayer.cancel(range.getEpoch()));
 
-    assertThat(assertStaysClosed(1)).isEmpty();
+    assertThat(assertStaysClosed(1)).isNull();
     assertThat(getOwner().getGaugeValue("froe.replay.memory.bytes")).isZero();
     assertThat(getOwner().openAttempts).isEmpty();
   }

@@ -19,21 +19,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failures of workers, owners, coordinators and messages during a split. */
 class SplitFaultTest extends RecoveryTestBase {
-  private static final Map<String, String> SCRATCH_ONLY = Map.of("split.worker-memory-fraction", "0");
+  private static final Map<String, String> SCRATCH_ONLY =
+      Map.of("split.worker-memory-fraction", "0");
   private static final Map<String, String> SLOW_SPLIT =
       Map.of("split.max-bytes-per-second", "4KB", "split.claim-timeout", "20s");
 
   @ParameterizedTest
-  @CsvSource({
-    "split.attempt-started, false",
-    "split.attempt-started, true",
-    "split.attempt-written, false",
-    "split.attempt-written, true"
-  })
-  void ignoresAStalledAttemptThatResumesAfterItsReplacement(String probe, boolean resumesAfterOpen)
-      throws IOException {
+  @CsvSource({"OPEN, false", "OPEN, true", "READ, false", "READ, true"})
+  void ignoresAStalledAttemptThatResumesAfterItsReplacement(
+      FileOperation step, boolean resumesAfterOpen) throws IOException {
     startCluster(Map.of());
-    Breakpoint attempt = simulation.addBreakpoint(probe);
+    log.getSealedLog();
+    Breakpoint attempt = cluster.hdfs.addBreakpoint(step, "sealed");
     startRecovery();
     simulation.runUntil(() -> simulation.getProbeCount("split.claim-expired") > 0, HEAL_TIMEOUT);
     if (resumesAfterOpen) {
@@ -52,12 +49,14 @@ class SplitFaultTest extends RecoveryTestBase {
 
   @Test
   void keepsRangesClosedWhileTheOnlyAttemptIsHalfWritten() throws IOException {
-    startCluster(Map.of("split.claim-timeout", "1h"));
-    Breakpoint attempt = simulation.addBreakpoint("split.attempt-written");
+    startCluster(Map.of("split.claim-timeout", "1h", "split.worker-memory-fraction", "0"));
+    Server worker = cluster.servers.get(1);
     startRecovery();
+    simulation.runUntil(() -> worker.scratchStore.getUsedBytes() > 0, HEAL_TIMEOUT);
+    worker.process.pause();
 
     assertStaysClosed(1);
-    attempt.resume();
+    worker.process.resume();
 
     assertRecovered();
   }
@@ -96,7 +95,8 @@ class SplitFaultTest extends RecoveryTestBase {
     startRecovery();
     assertRecovered();
 
-    assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos)).isLessThan(Duration.ofSeconds(5));
+    assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(5));
   }
 
   @Test
@@ -145,7 +145,8 @@ class SplitFaultTest extends RecoveryTestBase {
     assertRecovered();
 
     assertThat(before.attemptCount()).isLessThan(before.taskCount());
-    assertThat(getProgress().attemptCount()).isLessThanOrEqualTo(before.taskCount() - before.finishedTaskCount());
+    assertThat(getProgress().attemptCount())
+        .isLessThanOrEqualTo(before.taskCount() - before.finishedTaskCount());
     assertThat(simulation.getProbeCount("split.attempt-started")).isEqualTo(before.taskCount());
   }
 
@@ -156,11 +157,13 @@ class SplitFaultTest extends RecoveryTestBase {
     startRecovery();
 
     assertRecovered();
-    assertThat(simulation.getProbeCount("split.claim-expired")).isGreaterThanOrEqualTo(getProgress().taskCount());
+    assertThat(simulation.getProbeCount("split.claim-expired"))
+        .isGreaterThanOrEqualTo(getProgress().taskCount());
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"ClaimTasks", "ReportAttempts", "WatchOutputs", "FetchBlocks", "RejectOutputs"})
+  @ValueSource(
+      strings = {"ClaimTasks", "ReportAttempts", "WatchOutputs", "FetchBlocks", "RejectOutputs"})
   void toleratesEachFaultOfEachCall(String method) throws IOException {
     startCluster(SCRATCH_ONLY);
     cluster.servers.get(1).scratchStore.setCorruptionProbability(1);
@@ -176,7 +179,9 @@ class SplitFaultTest extends RecoveryTestBase {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
   void toleratesRandomFaults(int seed) throws IOException {
-    startCluster(seed, Map.of("split.worker-memory-fraction", "0.0001", "split.replay-memory-fraction", "0.0002"));
+    startCluster(
+        seed,
+        Map.of("split.worker-memory-fraction", "0.0001", "split.replay-memory-fraction", "0.0002"));
     log.getSealedLog();
     cluster.network.setFaultProbability(0.05, method -> true);
     cluster.hdfs.setFaultProbability(0.05);
@@ -215,7 +220,8 @@ class SplitFaultTest extends RecoveryTestBase {
 
   private void splitWholeLog() throws IOException {
     cluster.splitLog(log);
-    simulation.runUntil(() -> getProgress().finishedTaskCount() == getProgress().taskCount(), HEAL_TIMEOUT);
+    simulation.runUntil(
+        () -> getProgress().finishedTaskCount() == getProgress().taskCount(), HEAL_TIMEOUT);
   }
 
   private SplitProgress getProgress() {

@@ -54,7 +54,9 @@ public final class BlockDecoder {
     }
   }
 
-  /** Decodes new records with consecutive counters, or skips one record. Returns the next offset. */
+  /**
+   * Decodes new records with consecutive counters, or skips one record. Returns the next offset.
+   */
   private int decodeInterval(int start, RangeSet<Long> skipped) {
     int position = openRecord(start);
     long first = reader.getCounter();

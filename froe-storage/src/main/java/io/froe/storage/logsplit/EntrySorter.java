@@ -196,7 +196,10 @@ final class EntrySorter {
 
   private boolean isAfter(long left, long right) {
     return Entries.compare(
-            slabs[getSlabIndex(left)], getOffset(left), slabs[getSlabIndex(right)], getOffset(right))
+            slabs[getSlabIndex(left)],
+            getOffset(left),
+            slabs[getSlabIndex(right)],
+            getOffset(right))
         > 0;
   }
 }

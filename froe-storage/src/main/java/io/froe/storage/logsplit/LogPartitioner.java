@@ -72,7 +72,8 @@ public final class LogPartitioner {
       int slotCount = 8 * Integer.highestOneBit(epochCount);
       hashShift = Long.numberOfLeadingZeros(slotCount - 1L);
       blockCapacity =
-          (int) Longs.constrainToRange(bufferBudget / epochCount, MIN_BLOCK_LENGTH, MAX_BLOCK_LENGTH);
+          (int)
+              Longs.constrainToRange(bufferBudget / epochCount, MIN_BLOCK_LENGTH, MAX_BLOCK_LENGTH);
       epochs = new long[slotCount];
       flushedCounters = new long[slotCount];
       blocks = new byte[slotCount][0];
@@ -90,7 +91,9 @@ public final class LogPartitioner {
     Arrays.fill(blockLengths, PieceBlock.HEADER_LENGTH);
   }
 
-  /** Returns the slot of {@code epoch}, or a free slot, in which every counter counts as flushed. */
+  /**
+   * Returns the slot of {@code epoch}, or a free slot, in which every counter counts as flushed.
+   */
   private int findSlot(long epoch) {
     int slot = (int) ((epoch * 0x9E3779B97F4A7C15L) >>> hashShift);
     while (epochs[slot] != epoch && epochs[slot] != NO_EPOCH) {

@@ -34,7 +34,7 @@ public final class ReplayMemory {
   private final long minBudget;
   private final long maxSegmentBytes;
   private final AtomicLong usedBytes = new AtomicLong();
-  private final Set<RunBuilder> builders = new LinkedHashSet<>();
+  private final Set<RunAssembler> assemblers = new LinkedHashSet<>();
 
   /** Creates a budget that shrinks as {@code rangeMemoryBytes}, the ranges' memory, grows. */
   public ReplayMemory(Environment environment, Settings settings, LongSupplier rangeMemoryBytes) {
@@ -56,14 +56,14 @@ public final class ReplayMemory {
   /** Blocks until the replays are within their budget. */
   public void enforceBudget() {
     while (usedBytes.get() > getBudget()) {
-      RunBuilder largest = null;
+      RunAssembler largest = null;
       long largestBytes = 0;
       long spillableBytes = 0;
-      for (RunBuilder builder : getBuilders()) {
-        long segmentBytes = builder.getLargestSegmentBytes();
-        spillableBytes += builder.getSpillableBytes();
+      for (RunAssembler assembler : getAssemblers()) {
+        long segmentBytes = assembler.getLargestSegmentBytes();
+        spillableBytes += assembler.getSpillableBytes();
         if (segmentBytes > largestBytes) {
-          largest = builder;
+          largest = assembler;
           largestBytes = segmentBytes;
         }
       }
@@ -92,15 +92,15 @@ public final class ReplayMemory {
     usedBytes.addAndGet(byteCount);
   }
 
-  synchronized void addBuilder(RunBuilder builder) {
-    builders.add(builder);
+  synchronized void addAssembler(RunAssembler assembler) {
+    assemblers.add(assembler);
   }
 
-  synchronized void removeBuilder(RunBuilder builder) {
-    builders.remove(builder);
+  synchronized void removeAssembler(RunAssembler assembler) {
+    assemblers.remove(assembler);
   }
 
-  private synchronized List<RunBuilder> getBuilders() {
-    return List.copyOf(builders);
+  private synchronized List<RunAssembler> getAssemblers() {
+    return List.copyOf(assemblers);
   }
 }

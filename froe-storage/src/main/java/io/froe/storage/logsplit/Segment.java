@@ -8,14 +8,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A bounded part of one range's replayed entries: the unit that is sorted, and that is written to
  * an SSTable when memory is short. The segments of a range overlap in keys and in sequence numbers.
  *
- * <p>Not thread-safe: {@link RunBuilder} passes it to one thread at a time.
+ * <p>Not thread-safe: {@link RunAssembler} passes it to one thread at a time.
  */
 public final class Segment {
   private final SlabAllocator allocator;
@@ -58,7 +57,7 @@ public final class Segment {
   /** Returns the entries in the storage order. The first call sorts them. */
   public CellSource sortEntries() {
     if (sorted == null) {
-      Map<byte[], Integer> indexesBySlab = new IdentityHashMap<>();
+      IdentityHashMap<byte[], Integer> indexesBySlab = new IdentityHashMap<>();
       List<byte[]> slabList = new ArrayList<>();
       for (Batch batch : batches) {
         if (indexesBySlab.putIfAbsent(batch.slice.slab(), slabList.size()) == null) {
@@ -70,7 +69,8 @@ public final class Segment {
       batches.sort(Comparator.comparing(Batch::lastSequence));
       for (Batch batch : batches) {
         Slice slice = batch.slice;
-        sorter.addEntries(indexesBySlab.getOrDefault(slice.slab(), -1), slice.offset(), slice.length());
+        sorter.addEntries(
+            indexesBySlab.getOrDefault(slice.slab(), -1), slice.offset(), slice.length());
       }
       sorted = new SortedSegment(slabs, sorter.sortPointers());
       batches.clear();

@@ -86,7 +86,8 @@ public final class SplitOutput {
       if (task.getFlushedCountersOrDefault(epoch, Long.MAX_VALUE) > entry.getValue()) {
         throw new IOException(
             String.format(
-                "outputId=%x omits edits of epoch=%d after counter=%d", id, epoch, entry.getValue()));
+                "outputId=%x omits edits of epoch=%d after counter=%d",
+                id, epoch, entry.getValue()));
       }
     }
   }

@@ -56,7 +56,9 @@ class BlockDecoderTest {
   void rejectsABlockOfTwoEpochs() {
     assertThatIOException()
         .isThrownBy(
-            () -> TestEdits.decodeRecords(List.of(TestEdits.createPut(5, 1), TestEdits.createPut(6, 2))))
+            () ->
+                TestEdits.decodeRecords(
+                    List.of(TestEdits.createPut(5, 1), TestEdits.createPut(6, 2))))
         .withMessageContaining("epoch=6");
   }
 

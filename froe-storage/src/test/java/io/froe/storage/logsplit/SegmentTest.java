@@ -43,7 +43,8 @@ class SegmentTest {
       }
       EntryType type = random.nextInt(4) == 0 ? EntryType.DELETE_COLUMN : EntryType.PUT;
       records.add(
-          TestEdits.createEdit(5, counter, ByteString.copyFrom(row), type, random.nextInt(3), null));
+          TestEdits.createEdit(
+              5, counter, ByteString.copyFrom(row), type, random.nextInt(3), null));
     }
     List<List<byte[]>> blocks = new ArrayList<>(Lists.partition(records, 97));
     Collections.shuffle(blocks, random);
@@ -63,7 +64,8 @@ class SegmentTest {
     for (int i = 0; i < 200 && editCount > 1; i++) {
       int index = random.nextInt(editCount - 1);
       Entry later = entries.get(index + 1 + random.nextInt(Math.min(40, editCount - index - 1)));
-      assertThat(cursor.findLastBefore(entries.get(index + 1)).compareKey(entries.get(index))).isZero();
+      assertThat(cursor.findLastBefore(entries.get(index + 1)).compareKey(entries.get(index)))
+          .isZero();
       assertThat(cursor.seek(entries.get(index)).compareKey(entries.get(index))).isZero();
       assertThat(cursor.seekForward(later).compareKey(later)).isZero();
       assertThat(cursor.seekForward(SeekKeys.afterRow(entries.get(editCount - 1)))).isNull();

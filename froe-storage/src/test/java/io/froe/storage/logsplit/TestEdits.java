@@ -27,7 +27,8 @@ final class TestEdits {
     EditEncoder encoder = new EditEncoder();
     encoder.beginEdit(row, token, ByteString.EMPTY);
     try {
-      encoder.addMutation(type, 1, ByteString.EMPTY, timestamp, ByteString.copyFromUtf8("v" + counter));
+      encoder.addMutation(
+          type, 1, ByteString.EMPTY, timestamp, ByteString.copyFromUtf8("v" + counter));
     } catch (InvalidRequestException e) {
       throw new AssertionError(e);
     }
@@ -55,7 +56,8 @@ final class TestEdits {
   }
 
   static BlockDecoder decodePuts(long epoch, long... counters) throws IOException {
-    return decodeRecords(Arrays.stream(counters).mapToObj(counter -> createPut(epoch, counter)).toList());
+    return decodeRecords(
+        Arrays.stream(counters).mapToObj(counter -> createPut(epoch, counter)).toList());
   }
 
   static List<Entry> readEntries(Entry first, EntryStream rest) throws IOException {

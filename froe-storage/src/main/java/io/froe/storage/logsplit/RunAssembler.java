@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Thread-safe. Sorting and writing happen outside the lock.
  */
-public final class RunBuilder {
-  private static final Logger logger = LoggerFactory.getLogger(RunBuilder.class);
+public final class RunAssembler {
+  private static final Logger logger = LoggerFactory.getLogger(RunAssembler.class);
 
   /** Bounds the time and the temporary memory, 24 bytes per entry, of one sort. */
   private static final int MAX_SEGMENT_ENTRIES = 1 << 20;
@@ -54,7 +54,7 @@ public final class RunBuilder {
   private boolean isDiscarded;
   private volatile String spillError = "";
 
-  private RunBuilder(
+  private RunAssembler(
       Environment environment, RangeDescriptor range, ReplayMemory memory, SpillWriter writer) {
     this.environment = environment;
     this.range = range;
@@ -63,12 +63,14 @@ public final class RunBuilder {
     counters = new ReplayedCounters(range);
   }
 
-  /** Returns a builder, on which the caller must call {@link #finishRun} or {@link #discardRun}. */
-  public static RunBuilder create(
+  /**
+   * Returns an assembler, on which the caller must call {@link #finishRun} or {@link #discardRun}.
+   */
+  public static RunAssembler create(
       Environment environment, RangeDescriptor range, ReplayMemory memory, SpillWriter writer) {
-    RunBuilder builder = new RunBuilder(environment, range, memory, writer);
-    memory.addBuilder(builder);
-    return builder;
+    RunAssembler assembler = new RunAssembler(environment, range, memory, writer);
+    memory.addAssembler(assembler);
+    return assembler;
   }
 
   /** Returns the counter up to which the range needs no edit of {@code epoch}. */
@@ -116,7 +118,7 @@ public final class RunBuilder {
    * Blocks. Every {@link #addBlock} must have returned, with blocks that cover all pending logs.
    *
    * @param logsWithGaps the logs for which an operator has accepted the loss of edits
-   * @return null if the builder was discarded
+   * @return null if the assembler was discarded
    * @throws IOException if the counters of an epoch are not dense
    */
   public @Nullable RecoveredRun finishRun(List<PendingLog> logsWithGaps) throws IOException {
@@ -137,7 +139,7 @@ public final class RunBuilder {
       finalSegments = List.copyOf(segments);
     }
     var sources = finalSegments.stream().map(Segment::sortEntries).toList();
-    memory.removeBuilder(this);
+    memory.removeAssembler(this);
     synchronized (this) {
       if (isDiscarded) {
         return null;
@@ -166,7 +168,7 @@ public final class RunBuilder {
       clearContent();
     }
     abandonedSpills.forEach(spill -> spill.releaseAction().run());
-    memory.removeBuilder(this);
+    memory.removeAssembler(this);
   }
 
   synchronized long getSpillableBytes() {
@@ -178,7 +180,9 @@ public final class RunBuilder {
     return largest == null ? 0 : largest.getMemoryBytes();
   }
 
-  /** Moves a segment to a file. Blocks. Returns false if the write failed, which changes nothing. */
+  /**
+   * Moves a segment to a file. Blocks. Returns false if the write failed, which changes nothing.
+   */
   boolean spillLargestSegment() {
     Segment segment;
     synchronized (this) {
@@ -195,7 +199,10 @@ public final class RunBuilder {
       spill =
           spillWriter.writeEntries(
               segment.sortEntries(),
-              SequenceNumber.newBuilder().setEpoch(last.epoch()).setCounter(last.counter()).build());
+              SequenceNumber.newBuilder()
+                  .setEpoch(last.epoch())
+                  .setCounter(last.counter())
+                  .build());
       spillError = "";
       environment.reachProbe("replay.spill-written");
     } catch (IOException e) {
