@@ -1,0 +1,89 @@
+package io.froe.storage.range;
+
+import static io.froe.storage.range.RangeFixture.addToSum;
+import static io.froe.storage.range.RangeFixture.deleteRow;
+import static io.froe.storage.range.RangeFixture.readCells;
+import static io.froe.storage.range.RangeFixture.scanValues;
+import static io.froe.storage.range.RangeFixture.setCell;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.bigtable.v2.Mutation;
+import com.google.common.primitives.Longs;
+import io.froe.storage.range.RangeFixture.Server;
+import io.froe.storage.token.WriteToken;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class EarlyWriteTest extends RangeTestBase {
+  @Test
+  void acknowledgesOnlyBlindWritesBeforeReplay() throws Exception {
+    WriteToken oldToken = fixture.createToken(1, 1);
+    Range range = createRecoveringRange();
+
+    assertThat(fixture.writeRow(range, "a", fixture.createToken(2, 1), setCell(1000, "early")))
+        .isEqualTo(WriteOutcome.ACCEPTED);
+    fixture.mutateRow(range, "b", deleteRow());
+    assertThat(fixture.writeRow(range, "c", oldToken, setCell(1000, "1")))
+        .isEqualTo(WriteOutcome.NOT_READY);
+    assertThat(fixture.writeRow(range, "c", null, setCell(-1, "1")))
+        .isEqualTo(WriteOutcome.NOT_READY);
+    assertThatThrownBy(() -> scanValues(range)).isInstanceOf(RangeUnavailableException.class);
+    assertThatThrownBy(() -> fixture.incrementRow(range, "c", null))
+        .isInstanceOf(RangeUnavailableException.class);
+    fixture.replayLogs(range);
+    assertThat(scanValues(range)).containsExactly("a=early");
+  }
+
+  @Test
+  void freesOldLogFilesAndSurvivesSecondCrash() throws Exception {
+    Range range = createRecoveringRange();
+    Server server = fixture.getOwner(range);
+    fixture.putRow(range, "a", "early");
+    server.trimLog();
+    fixture.mutateRow(range, "c", addToSum(1));
+    range.flush();
+    server.trimLog();
+    fixture.mutateRow(range, "c", addToSum(2));
+
+    assertThat(server.getFirstLogFileNumber()).isEqualTo(2);
+    range = fixture.crashAndRecover(range);
+    assertThat(scanValues(range)).startsWith("a=early", "b=old");
+    assertThat(readCells(range, "c").get(0).value().toByteArray()).isEqualTo(Longs.toByteArray(3));
+  }
+
+  @Test
+  void waitsForReplayBeforeClose() throws Exception {
+    Range range = createRecoveringRange();
+    fixture.putRow(range, "a", "early");
+    CompletableFuture<Boolean> close = fixture.getOwner(range).startTask(range::close);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(close).isNotDone();
+    fixture.replayLogs(range);
+    simulation.await(close);
+
+    assertThat(scanValues(fixture.startServer().openRange(1))).containsExactly("a=early", "b=old");
+  }
+
+  @Test
+  void holdsWritesAboveMemoryBudgetUntilReplayEnds() throws Exception {
+    fixture.setSetting(RangeSettings.EARLY_WRITE_MEMORY_FRACTION, "0.00001");
+    Range range = createRecoveringRange();
+    Mutation largeCell = setCell(0, "x".repeat(400));
+    fixture.mutateRow(range, "c", largeCell);
+
+    assertThat(fixture.writeRow(range, "d", null, largeCell)).isEqualTo(WriteOutcome.NOT_READY);
+    fixture.replayLogs(range);
+    assertThat(fixture.writeRow(range, "d", null, largeCell)).isEqualTo(WriteOutcome.ACCEPTED);
+    assertThat(fixture.getOwner(range).context.earlyWriteBytes).hasValue(0);
+  }
+
+  private Range createRecoveringRange() throws Exception {
+    fixture.setSetting(RangeSettings.EARLY_WRITES, "true");
+    Range range = fixture.createRange();
+    fixture.putRow(range, "a", "old");
+    fixture.putRow(range, "b", "old");
+    return fixture.crashOwner(range);
+  }
+}

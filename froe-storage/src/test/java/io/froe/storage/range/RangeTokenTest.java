@@ -1,0 +1,234 @@
+package io.froe.storage.range;
+
+import static io.froe.storage.range.RangeFixture.addToSum;
+import static io.froe.storage.range.RangeFixture.deleteRow;
+import static io.froe.storage.range.RangeFixture.readCells;
+import static io.froe.storage.range.RangeFixture.scanValues;
+import static io.froe.storage.range.RangeFixture.setCell;
+import static io.froe.storage.range.RangeFixture.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.bigtable.v2.Mutation;
+import com.google.common.primitives.Longs;
+import com.google.rpc.Code;
+import io.froe.simulation.FileFault;
+import io.froe.simulation.FileOperation;
+import io.froe.storage.cell.ReadMode;
+import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.row.ReadHints;
+import io.froe.storage.token.WriteToken;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RangeTokenTest extends RangeTestBase {
+  /** What happens to a range between a write and its retry. */
+  enum Transition {
+    NONE,
+    CRASH,
+    TWO_CRASHES,
+    CRASH_AND_MOVE,
+    FLUSH_AND_CRASH,
+    COMPACTION_AND_MOVE,
+    SPLIT,
+    SPLIT_AND_MERGE
+  }
+
+  /** F25. */
+  @ParameterizedTest
+  @EnumSource
+  void appliesEachKindOfWriteOnce(Transition transition) throws Exception {
+    Range range = fixture.createRange();
+    WriteToken putToken = fixture.createToken(1, 1);
+    WriteToken incrementToken = fixture.createToken(2, 1);
+    WriteToken conditionToken = fixture.createToken(3, 1);
+    WriteToken externalToken =
+        WriteToken.fromExternal(toBytes("12345678"), toBytes("d"), simulation.getWallMicros());
+    fixture.writeRow(range, "a", putToken, setCell(1000, "first"));
+    fixture.incrementRow(range, "b", incrementToken);
+    assertThat(deleteIfPresent(range, "c", conditionToken)).isFalse();
+    fixture.writeRow(range, "d", externalToken, addToSum(5));
+    fixture.putRow(range, "a", "second");
+    fixture.incrementRow(range, "b", null);
+    fixture.putRow(range, "c", "kept");
+
+    range = applyTransition(range, transition);
+    retryWrite(range, "d", externalToken, addToSum(5));
+    retryWrite(range, "a", putToken, setCell(1000, "first"));
+    assertThat(fixture.incrementRow(range, "b", incrementToken)).isEqualTo(1);
+    assertThat(deleteIfPresent(range, "c", conditionToken)).isFalse();
+
+    assertThat(scanValues(range)).contains("a=second", "c=kept");
+    assertThat(fixture.incrementRow(range, "b", null)).isEqualTo(3);
+    assertThat(readCells(range, "d").get(0).value().toByteArray()).isEqualTo(Longs.toByteArray(5));
+  }
+
+  @Test
+  void remembersTokenOfDeletedRowAfterCompaction() throws Exception {
+    Range range = fixture.createRange();
+    WriteToken token = fixture.createToken(1, 1);
+    fixture.writeRow(range, "a", token, setCell(1000, "1"));
+    fixture.mutateRow(range, "a", deleteRow());
+    range = applyTransition(range, Transition.COMPACTION_AND_MOVE);
+    retryWrite(range, "a", token, setCell(1000, "1"));
+
+    assertThat(scanValues(range)).isEmpty();
+  }
+
+  @Test
+  void acknowledgesRetryOnlyAfterFirstAttemptIsDurable() throws Exception {
+    Range range = fixture.createRange();
+    WriteToken token = fixture.createToken(1, 1);
+    RangeContext context = fixture.getOwner(range).context;
+    new WriteBatch(context).add(range, toBytes("a"), List.of(setCell(0, "1")), token);
+    WriteBatch retry = new WriteBatch(context);
+    retry.add(range, toBytes("a"), List.of(setCell(0, "1")), token);
+    CompletableFuture<Void> acknowledgment = retry.commit();
+
+    assertThat(acknowledgment).isNotDone();
+    simulation.await(acknowledgment);
+    assertThat(scanValues(range)).containsExactly("a=1");
+  }
+
+  @Test
+  void repeatsErrorOfIncrementAfterRowChanges() throws Exception {
+    Range range = fixture.createRange();
+    WriteToken token = fixture.createToken(1, 1);
+    fixture.putRow(range, "a", "text");
+    assertThatThrownBy(() -> fixture.incrementRow(range, "a", token))
+        .hasMessageContaining("size=4");
+    fixture.mutateRow(range, "a", deleteRow());
+
+    assertThatThrownBy(() -> fixture.incrementRow(range, "a", token))
+        .hasMessageContaining("size=4");
+    assertThat(scanValues(range)).isEmpty();
+  }
+
+  @Test
+  void rejectsDelayedAttemptBelowWatermark() throws Exception {
+    Range range = fixture.createRange();
+    WriteToken token = fixture.createToken(1, 1);
+    fixture.writeRow(range, "a", token, setCell(1000, "1"));
+    fixture.writeRow(range, "a", fixture.createToken(1000, 1000), setCell(1000, "2"));
+    Range successor = fixture.crashAndRecover(range);
+
+    assertRefusal(successor, token, Code.FAILED_PRECONDITION);
+    assertThat(scanValues(successor)).containsExactly("a=2");
+  }
+
+  @Test
+  void freesAndRejectsExpiredTokenEvenIfClockGoesBack() throws Exception {
+    fixture.setSetting(RangeSettings.TOKEN_WINDOW, "10s");
+    Range range = fixture.createRange();
+    WriteToken token = fixture.createToken(1, 1);
+    fixture.writeRow(range, "a", token, setCell(1000, "1"));
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(fixture.getOwner(range).context.tokenBytes).hasValue(0);
+    assertRefusal(range, token, Code.FAILED_PRECONDITION);
+    Range successor = fixture.moveRange(range);
+    fixture.getOwner(successor).process.setClockOffset(Duration.ofSeconds(-20));
+    assertRefusal(successor, token, Code.FAILED_PRECONDITION);
+  }
+
+  @Test
+  void readsNoFileForTokenOfCurrentEpoch() throws Exception {
+    Range range = fixture.createRange();
+    fixture.writeRow(range, "a", fixture.createToken(1, 1), setCell(1000, "1"));
+    range = fixture.moveRange(range);
+
+    assertThat(fixture.writeRow(range, "a", fixture.createToken(2, 2), setCell(1000, "2")))
+        .isEqualTo(WriteOutcome.ACCEPTED);
+    assertThat(fixture.hdfs.getOperationCount(FileOperation.READ)).isZero();
+  }
+
+  @Test
+  void neverTakesUnreadableHistoryForEmpty() throws Exception {
+    Range range = fixture.createRange();
+    WriteToken token = fixture.createToken(1, 1);
+    fixture.writeRow(range, "a", token, addToSum(1));
+    range = fixture.moveRange(range);
+    var faults =
+        fixture.hdfs.addFaultInjector(
+            (process, operation, path) -> path.contains("/data/") ? FileFault.FAIL_BEFORE : null);
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThat(fixture.writeRow(range, "a", token, addToSum(1)))
+          .isEqualTo(WriteOutcome.NOT_READY);
+      simulation.await(range.awaitReady());
+    }
+    faults.cancel();
+    retryWrite(range, "a", token, addToSum(1));
+
+    assertThat(range.getStatistics().writeCount()).isZero();
+  }
+
+  @Test
+  void refusesNewTokensAboveMemoryBudget() throws Exception {
+    fixture.setSetting(RangeSettings.TOKEN_MEMORY_FRACTION, "0.000001");
+    Range range = fixture.createRange();
+    fixture.writeRow(range, "a", fixture.createToken(1, 1), setCell(1000, "1"));
+
+    assertRefusal(range, fixture.createToken(2, 1), Code.RESOURCE_EXHAUSTED);
+    retryWrite(range, "a", fixture.createToken(2, 2), setCell(1000, "2"));
+  }
+
+  private Range applyTransition(Range range, Transition transition) throws Exception {
+    return switch (transition) {
+      case NONE -> range;
+      case CRASH -> fixture.crashAndRecover(range);
+      case TWO_CRASHES -> fixture.crashAndRecover(fixture.crashAndRecover(range));
+      case CRASH_AND_MOVE -> fixture.moveRange(fixture.crashAndRecover(range));
+      case FLUSH_AND_CRASH -> {
+        range.flush();
+        fixture.getOwner(range).trimLog();
+        yield fixture.crashAndRecover(range);
+      }
+      case COMPACTION_AND_MOVE -> {
+        range.compact(true);
+        yield fixture.moveRange(range);
+      }
+      case SPLIT, SPLIT_AND_MERGE -> {
+        range.close();
+        List<Long> ids = fixture.catalog.splitRange(range.getDescriptor().getId(), toBytes("0"));
+        yield fixture
+            .startServer()
+            .openRange(
+                transition == Transition.SPLIT
+                    ? ids.get(1)
+                    : fixture.catalog.mergeRanges(ids.get(0), ids.get(1)));
+      }
+    };
+  }
+
+  private void retryWrite(Range range, String key, WriteToken token, Mutation mutation)
+      throws Exception {
+    WriteOutcome outcome = fixture.writeRow(range, key, token, mutation);
+    if (outcome == WriteOutcome.NOT_READY) {
+      simulation.await(range.awaitReady());
+      outcome = fixture.writeRow(range, key, token, mutation);
+    }
+    assertThat(outcome).isEqualTo(WriteOutcome.ACCEPTED);
+  }
+
+  private void assertRefusal(Range range, WriteToken token, Code expectedCode) {
+    assertThatThrownBy(() -> retryWrite(range, "a", token, setCell(1000, "refused")))
+        .isInstanceOfSatisfying(
+            InvalidRequestException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode));
+  }
+
+  private boolean deleteIfPresent(Range range, String key, WriteToken token) throws Exception {
+    return simulation.await(
+        range.checkAndMutate(
+            toBytes(key),
+            ReadHints.ALL,
+            row -> true,
+            List.of(deleteRow()),
+            List.of(),
+            token,
+            ReadMode.BLOCKING));
+  }
+}
