@@ -4,10 +4,12 @@ import static com.google.common.base.Preconditions.checkNotNull;
 
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.SealedLog;
+import io.froe.protocol.SplitAttemptStatus;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.grpc.ServerServiceDefinition;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +65,12 @@ public final class SplitTaskQueue {
   public SplitProgress getProgress(long incarnation) {
     TaskScheduler current = scheduler;
     return current == null ? SplitProgress.NONE : current.getProgress(incarnation);
+  }
+
+  /** Returns the latest attempts of each task in this term, until the log is removed. */
+  public List<SplitAttemptStatus> getAttempts(long incarnation) {
+    TaskScheduler current = scheduler;
+    return current == null ? List.of() : current.getAttempts(incarnation);
   }
 
   private TaskScheduler getScheduler() {

@@ -1,7 +1,12 @@
 package io.froe.coordinator.split;
 
 import io.froe.protocol.LogSpan;
+import io.froe.protocol.ServerAddress;
+import io.froe.protocol.SplitAttemptStatus;
+import io.froe.storage.logsplit.LogSpans;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The scheduling state of one span of a log. Guarded by the lock of {@link TaskScheduler}. */
 final class Task {
@@ -14,6 +19,16 @@ final class Task {
     /** The span is no longer part of a log that some range needs. */
     CANCELLED
   }
+
+  static final long NO_WORKER = 0;
+
+  private static final int MAX_RECENT_ATTEMPTS = 4;
+
+  /** For status output only. */
+  private record Attempt(
+      ServerAddress worker, long startMicros, long endMicros, boolean isAbandoned) {}
+
+  private final List<Attempt> recentAttempts = new ArrayList<>();
 
   final LogSplit log;
   final LogSpan span;
@@ -34,6 +49,42 @@ final class Task {
     this.log = log;
     this.span = span;
     this.replicaHosts = replicaHosts;
+  }
+
+  void recordClaim(ServerAddress worker, long nowMicros) {
+    lastWorker = worker.getIncarnation();
+    attemptCount++;
+    if (recentAttempts.size() == MAX_RECENT_ATTEMPTS) {
+      recentAttempts.remove(0);
+    }
+    recentAttempts.add(
+        new Attempt(worker, nowMicros, /* endMicros= */ 0, /* isAbandoned= */ false));
+  }
+
+  /**
+   * Ends the running attempts: that of {@code finishedWorker} as a success, others as abandoned.
+   */
+  void recordEnd(long finishedWorker, long nowMicros) {
+    recentAttempts.replaceAll(
+        attempt -> {
+          boolean isSuccess = attempt.worker.getIncarnation() == finishedWorker;
+          return attempt.endMicros == 0 || (isSuccess && attempt.isAbandoned)
+              ? new Attempt(attempt.worker, attempt.startMicros, nowMicros, !isSuccess)
+              : attempt;
+        });
+  }
+
+  Stream<SplitAttemptStatus> describeAttempts() {
+    return recentAttempts.stream()
+        .map(
+            attempt ->
+                SplitAttemptStatus.newBuilder()
+                    .setWorker(attempt.worker.getName())
+                    .setTask(LogSpans.describeSpan(span))
+                    .setStartMicros(attempt.startMicros)
+                    .setEndMicros(attempt.endMicros)
+                    .setIsAbandoned(attempt.isAbandoned)
+                    .build());
   }
 
   boolean canBeClaimedBy(long worker, long nowNanos) {

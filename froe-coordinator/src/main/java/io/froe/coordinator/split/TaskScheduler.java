@@ -13,6 +13,8 @@ import io.froe.protocol.LogSpan;
 import io.froe.protocol.RejectOutputsRequest;
 import io.froe.protocol.ReportAttemptsRequest;
 import io.froe.protocol.SealedLog;
+import io.froe.protocol.ServerAddress;
+import io.froe.protocol.SplitAttemptStatus;
 import io.froe.protocol.TaskOutput;
 import io.froe.protocol.WatchOutputsRequest;
 import io.froe.protocol.WatchOutputsResponse;
@@ -109,7 +111,7 @@ final class TaskScheduler {
       for (Task task : log.getTasks()) {
         if (task.state == State.CLAIMED && task.lastWorker == worker) {
           environment.reachProbe("split.claim-of-removed-worker");
-          queuedTasks.setState(task, State.QUEUED);
+          queueForOtherWorker(task);
         }
       }
     }
@@ -119,6 +121,13 @@ final class TaskScheduler {
   synchronized SplitProgress getProgress(long incarnation) {
     LogSplit log = logs.get(incarnation);
     return log == null ? SplitProgress.NONE : log.getProgress();
+  }
+
+  synchronized List<SplitAttemptStatus> getAttempts(long incarnation) {
+    LogSplit log = logs.get(incarnation);
+    return log == null
+        ? List.of()
+        : log.getTasks().stream().flatMap(Task::describeAttempts).toList();
   }
 
   synchronized CompletableFuture<ClaimTasksResponse> claimTasks(ClaimTasksRequest request) {
@@ -150,7 +159,7 @@ final class TaskScheduler {
       LogSplit log = logs.get(incarnation);
       if (log != null) {
         log.addOutput(output);
-        finishCoveredTasks(log, output.getSpan());
+        finishCoveredTasks(log, output.getSpan(), worker);
       }
     }
     request.getFailuresList().forEach(failure -> recordFailure(worker, failure));
@@ -206,7 +215,7 @@ final class TaskScheduler {
     List<Task> tasks = log.addExtent(extent, taskBytes);
     tasks.forEach(task -> queuedTasks.setState(task, State.QUEUED));
     if (!tasks.isEmpty()) {
-      finishCoveredTasks(log, tasks.get(0).span);
+      finishCoveredTasks(log, tasks.get(0).span, Task.NO_WORKER);
     }
   }
 
@@ -214,11 +223,12 @@ final class TaskScheduler {
     queuedTasks.setState(task, State.CANCELLED);
   }
 
-  private void finishCoveredTasks(LogSplit log, LogSpan span) {
+  private void finishCoveredTasks(LogSplit log, LogSpan span, long worker) {
     RangeSet<Long> coverage = log.getCoverage(span);
     for (Task task : log.getExtentTasks(span)) {
       if (task.state != State.FINISHED && coverage.encloses(LogSplit.toRange(task.span))) {
         queuedTasks.setState(task, State.FINISHED);
+        task.recordEnd(worker, environment.getWallMicros());
         task.error = "";
         if (queuedTasks.isEmpty() && log.isFinished()) {
           logger.info(
@@ -271,6 +281,7 @@ final class TaskScheduler {
   }
 
   private void queueForOtherWorker(Task task) {
+    task.recordEnd(Task.NO_WORKER, environment.getWallMicros());
     task.avoidUntilNanos = environment.getMonotonicNanos() + claimTimeout.toNanos();
     queuedTasks.setState(task, State.QUEUED);
     scheduleUpdate(claimTimeout, () -> {});
@@ -306,7 +317,7 @@ final class TaskScheduler {
         for (int i = 0; i < candidates.size(); i++) {
           ClaimTasksRequest request = candidates.get(i).request;
           if (responses.get(i).getTasksCount() < request.getFreeSlotCount()) {
-            Task task = assignTask(request.getWorker().getIncarnation(), requiresLocality);
+            Task task = assignTask(request.getWorker(), requiresLocality);
             if (task != null) {
               responses.get(i).addTasks(task.log.describeTask(task));
               hasAssigned = true;
@@ -322,7 +333,8 @@ final class TaskScheduler {
     }
   }
 
-  private @Nullable Task assignTask(long worker, boolean requiresLocality) {
+  private @Nullable Task assignTask(ServerAddress address, boolean requiresLocality) {
+    long worker = address.getIncarnation();
     String host = hostsByWorker.get(worker);
     if (host == null) {
       return null;
@@ -331,8 +343,7 @@ final class TaskScheduler {
     Task task = queuedTasks.findTask(worker, requiresLocality ? host : null, nowNanos);
     if (task != null) {
       queuedTasks.setState(task, State.CLAIMED);
-      task.lastWorker = worker;
-      task.attemptCount++;
+      task.recordClaim(address, environment.getWallMicros());
       environment.getMeterRegistry().counter("froe.split.claims").increment();
       environment.reachProbe("split.task-claimed");
       scheduleNextAttempt(task, claimTimeout, "split.claim-expired");

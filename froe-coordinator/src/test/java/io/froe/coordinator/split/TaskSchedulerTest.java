@@ -97,6 +97,9 @@ class TaskSchedulerTest {
     simulation.runFor(Duration.ofMinutes(1));
 
     assertThat(sameWorker).isNotDone();
+    assertThat(scheduler.getAttempts(LOG))
+        .extracting(attempt -> attempt.getIsAbandoned())
+        .containsExactly(false, true);
     assertThat(scheduler.getProgress(LOG)).isEqualTo(new SplitProgress(1, 1, 100, 100, 2, 1, ""));
   }
 
