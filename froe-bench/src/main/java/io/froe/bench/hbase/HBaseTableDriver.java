@@ -30,6 +30,8 @@ import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.io.compress.Compression;
+import org.apache.log4j.Level;
+import org.apache.log4j.LogManager;
 
 /** Drives HBase through its asynchronous client, configured by the class path's site files. */
 public final class HBaseTableDriver implements TableDriver {
@@ -43,6 +45,8 @@ public final class HBaseTableDriver implements TableDriver {
   private final List<ServerName> servers;
 
   public HBaseTableDriver() {
+    // The client logs a stack trace for each retry, which would slow it down during a recovery.
+    LogManager.getRootLogger().setLevel(Level.ERROR);
     connection = ConnectionFactory.createAsyncConnection(configuration).join();
     table = connection.getTable(TABLE);
     servers = new ArrayList<>(connection.getAdmin().getRegionServers().join());
