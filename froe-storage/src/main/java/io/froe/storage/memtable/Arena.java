@@ -11,7 +11,7 @@ import java.util.Arrays;
  * <p>One writer. A reader may use any address that the writer has published to it.
  */
 final class Arena {
-  private static final int MIN_CHUNK_BYTES = 256;
+  private static final int MIN_CHUNK_BYTES = 512;
 
   /** Below half of the smallest G1 region, so that no chunk is a humongous object. */
   private static final int MAX_CHUNK_BYTES = 256 << 10;
@@ -32,7 +32,7 @@ final class Arena {
       // Chunks are an eighth of the total, which bounds the unused space of a small memtable.
       int chunkBytes =
           (int) Math.min(MAX_CHUNK_BYTES, Math.max(MIN_CHUNK_BYTES, allocatedBytes / 8));
-      if (length > chunkBytes / 8) {
+      if (length > chunkBytes / 3) {
         return appendAlone(Arrays.copyOfRange(buffer, offset, offset + length));
       }
       openChunk = new byte[chunkBytes];

@@ -24,6 +24,7 @@ final class CellResolver {
   private final TableSchema schema;
   private final ReadHints hints;
   private final Sequence readPoint;
+  private final boolean isCompaction;
   private final ColumnResolver columnResolver;
   private final byte[] startQualifier;
   private final byte @Nullable [] endQualifier;
@@ -41,7 +42,9 @@ final class CellResolver {
       TableSchema schema,
       ReadHints hints,
       Sequence readPoint,
-      long nowMicros) {
+      long nowMicros,
+      boolean isCompaction) {
+    this.isCompaction = isCompaction;
     this.walker = walker;
     this.rangeEdits = rangeEdits;
     this.schema = schema;
@@ -76,6 +79,7 @@ final class CellResolver {
     Entry entry;
     while ((entry = walker.getCurrent()) != null && entry.hasSameRow(row)) {
       if (entry.isAfter(readPoint)) {
+        checkDiscardable(entry);
         walker.advance();
       } else if ((hasColumn && columnResolver.isInColumn(entry)) || startColumn(entry)) {
         Entry cell = columnResolver.resolveEntry(entry);
@@ -128,6 +132,7 @@ final class CellResolver {
     int familyId = entry.getFamilyId();
     Family found = family != null && family.id() == familyId ? family : schema.findFamily(familyId);
     if (found == null || (hints.familyIds() != null && !hints.familyIds().contains(familyId))) {
+      checkDiscardable(entry);
       skipFamily(entry);
       return false;
     }
@@ -135,6 +140,28 @@ final class CellResolver {
     familyMask = rowMask;
     hasFamily = true;
     return true;
+  }
+
+  /** Fails a compaction whose read point or schema is too old for {@code entry}. */
+  void checkDiscardable(Entry entry) throws IOException {
+    if (!isCompaction) {
+      return;
+    }
+    if (entry.isAfter(readPoint)) {
+      throw new IOException(
+          "entry=("
+              + entry
+              + ") is after readPoint="
+              + readPoint
+              + "; the compaction is abandoned");
+    }
+    int lastFamilyId = schema.getDescriptor().getLastFamilyId();
+    if (lastFamilyId > 0 && entry.getFamilyId() > lastFamilyId) {
+      throw new IOException(
+          String.format(
+              "entry=(%s) is newer than the schema of lastFamilyId=%d; the compaction is abandoned",
+              entry, lastFamilyId));
+    }
   }
 
   private void skipFamily(Entry entry) throws IOException {

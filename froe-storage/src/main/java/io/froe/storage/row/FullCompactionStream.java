@@ -38,6 +38,7 @@ final class FullCompactionStream implements EntryStream {
         return null;
       }
       if (entry.isRangeEdit()) {
+        resolver.checkDiscardable(entry);
         Entry edit = entry.duplicate();
         walker.advance();
         if (edit.getType() == EntryType.GC_RULE_CHANGE) {

@@ -101,7 +101,8 @@ public final class RowResolver {
     EntryWalker walker =
         new EntryWalker(MergingCursor.open(sources, ReadMode.SEQUENTIAL), ReadMode.SEQUENTIAL);
     return new FullCompactionStream(
-        walker, new CellResolver(walker, rangeEdits, schema, ReadHints.ALL, readPoint, nowMicros));
+        walker,
+        new CellResolver(walker, rangeEdits, schema, ReadHints.ALL, readPoint, nowMicros, true));
   }
 
   private RowCursor openScanner(
@@ -117,7 +118,7 @@ public final class RowResolver {
     cursor.setEndHint(endKey);
     EntryWalker walker = new EntryWalker(cursor, readMode);
     CellResolver resolver =
-        new CellResolver(walker, rangeEdits, schema, hints, readPoint, nowMicros);
+        new CellResolver(walker, rangeEdits, schema, hints, readPoint, nowMicros, false);
     return new RowScanner(walker, resolver, startKey, endKey, reversed, hints.maxCells(), readMode);
   }
 
