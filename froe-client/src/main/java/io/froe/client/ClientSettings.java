@@ -39,7 +39,7 @@ public final class ClientSettings {
   public static final Setting<Boolean> IDEMPOTENCY_TOKENS =
       Setting.defineBoolean(
           "client.idempotency-tokens",
-          false,
+          true,
           "Whether writes carry tokens. Without them a write whose response is lost is not"
               + " resent, and fails with UNKNOWN.");
   public static final Setting<Duration> ROUTING_POLL_INTERVAL =

@@ -1,5 +1,6 @@
 package io.froe.client.dispatch;
 
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What a caller waits for: one or more operations on a table, with one deadline. */
@@ -21,4 +22,16 @@ abstract class Call {
 
   /** Delivers the results of the operations that have completed since the last flush. */
   void flushResults() {}
+
+  /** Creates a future whose cancellation prevents further attempts of this call. */
+  final <T> CompletableFuture<T> createFuture() {
+    return new CompletableFuture<>() {
+      @Override
+      public boolean cancel(boolean mayInterruptIfRunning) {
+        boolean isCancelled = super.cancel(mayInterruptIfRunning);
+        abortOperations("the call was cancelled");
+        return isCancelled;
+      }
+    };
+  }
 }

@@ -3,6 +3,7 @@ package io.froe.client.dispatch;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.rpc.Code;
+import com.google.rpc.Status;
 import io.froe.client.EntryListener;
 import io.froe.client.FroeException;
 import io.froe.client.dispatch.HoldQueue.Trigger;
@@ -33,11 +34,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A write of unknown outcome is resent only under an idempotency token, so no write is applied
  * twice. Thread-safe. No method blocks; results are delivered on network and timer threads.
+ * Cancelling a returned future prevents further attempts.
  */
 public final class Dispatcher implements AutoCloseable {
   /** Above this size a request would not fit in a message. */
   private static final int MAX_PAYLOAD_BYTES = 256 << 20;
 
+  private static final Duration TABLE_POLL_INTERVAL = Duration.ofMillis(50);
   private static final String CLOSED_MESSAGE = "the client is closed";
 
   private final Environment environment;
@@ -92,7 +95,14 @@ public final class Dispatcher implements AutoCloseable {
       List<MutateRowsRequest.Entry> entries,
       long deadlineNanos,
       EntryListener listener) {
-    return startWrite(tableName, entries, deadlineNanos, /* isCoalesced= */ true, listener);
+    if (entries.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    WriteCall call =
+        new WriteCall(
+            deadlineTracker, tableName, entries, deadlineNanos, /* isCoalesced= */ true, listener);
+    startCall(call, call.entries);
+    return call.completion;
   }
 
   /** Writes one row. Unless {@code isCoalesced}, it is sent at once in an RPC of its own. */
@@ -105,19 +115,25 @@ public final class Dispatcher implements AutoCloseable {
     if (request.hasIdempotency()) {
       entry.setIdempotency(request.getIdempotency());
     }
-    CompletableFuture<Void> result = new CompletableFuture<>();
-    startWrite(
-        request.getTableName(),
-        List.of(entry.build()),
-        deadlineNanos,
-        isCoalesced,
-        (index, status) -> {
-          if (status.getCode() == Code.OK_VALUE) {
+    Status[] statuses = new Status[1];
+    WriteCall call =
+        new WriteCall(
+            deadlineTracker,
+            request.getTableName(),
+            List.of(entry.build()),
+            deadlineNanos,
+            isCoalesced,
+            (index, status) -> statuses[0] = status);
+    CompletableFuture<Void> result = call.createFuture();
+    call.completion.thenRun(
+        () -> {
+          if (statuses[0].getCode() == Code.OK_VALUE) {
             result.complete(null);
           } else {
-            result.completeExceptionally(new FroeException(status));
+            result.completeExceptionally(new FroeException(statuses[0]));
           }
         });
+    startCall(call, call.entries);
     return result;
   }
 
@@ -128,25 +144,34 @@ public final class Dispatcher implements AutoCloseable {
     return call.result;
   }
 
+  /** Returns the routes of a table, which may have been created a moment ago. */
+  public CompletableFuture<TableRoutes> awaitTable(String tableName, long deadlineNanos) {
+    return awaitTable(tableName, environment.getMonotonicNanos(), deadlineNanos);
+  }
+
+  private CompletableFuture<TableRoutes> awaitTable(
+      String tableName, long sinceNanos, long deadlineNanos) {
+    TableRoutes table = routingTable.findTable(tableName);
+    if (table != null) {
+      return CompletableFuture.completedFuture(table);
+    }
+    if (isAbsenceConfirmed(sinceNanos)) {
+      return CompletableFuture.failedFuture(
+          new FroeException(Code.NOT_FOUND, describeMissingTable(tableName, sinceNanos)));
+    }
+    if (environment.getMonotonicNanos() - deadlineNanos >= 0) {
+      return CompletableFuture.failedFuture(
+          new FroeException(Code.UNAVAILABLE, describeMissingTable(tableName, sinceNanos)));
+    }
+    return environment
+        .createDelay(TABLE_POLL_INTERVAL)
+        .thenCompose(unused -> awaitTable(tableName, sinceNanos, deadlineNanos));
+  }
+
   /** Fails every call that has not completed. */
   @Override
   public void close() {
     deadlineTracker.close(CLOSED_MESSAGE);
-  }
-
-  private CompletableFuture<Void> startWrite(
-      String tableName,
-      List<MutateRowsRequest.Entry> entries,
-      long deadlineNanos,
-      boolean isCoalesced,
-      EntryListener listener) {
-    if (entries.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    WriteCall call =
-        new WriteCall(deadlineTracker, tableName, entries, deadlineNanos, isCoalesced, listener);
-    startCall(call, call.entries);
-    return call.completion;
   }
 
   private void startCall(Call call, List<? extends Operation> operations) {
@@ -213,21 +238,29 @@ public final class Dispatcher implements AutoCloseable {
   }
 
   private void handleMissingTable(Operation operation) {
-    long now = environment.getMonotonicNanos();
     if (operation.tableMissingSinceNanos == null) {
-      operation.tableMissingSinceNanos = now;
+      operation.tableMissingSinceNanos = environment.getMonotonicNanos();
     }
     long sinceNanos = operation.tableMissingSinceNanos;
-    boolean isRefreshed = routingSource.isRefreshedSince(sinceNanos);
-    String message = "table=" + operation.getCall().tableName + " does not exist";
-    if (isRefreshed && now - sinceNanos >= options.unknownTableTimeout().toNanos()) {
+    String message = describeMissingTable(operation.getCall().tableName, sinceNanos);
+    if (isAbsenceConfirmed(sinceNanos)) {
       operation.fail(Code.NOT_FOUND_VALUE, message);
       return;
     }
     operation.route = RangeRoute.getDefaultInstance();
     operation.retryCount++;
-    holdQueue.holdOperation(
-        operation, Trigger.BACKOFF, isRefreshed ? message : routingSource.describeDelay());
+    holdQueue.holdOperation(operation, Trigger.BACKOFF, message);
+  }
+
+  private boolean isAbsenceConfirmed(long sinceNanos) {
+    return routingSource.isRefreshedSince(sinceNanos)
+        && environment.getMonotonicNanos() - sinceNanos >= options.unknownTableTimeout().toNanos();
+  }
+
+  private String describeMissingTable(String tableName, long sinceNanos) {
+    return routingSource.isRefreshedSince(sinceNanos)
+        ? "table=" + tableName + " does not exist"
+        : routingSource.describeDelay();
   }
 
   /** Ends the current attempts of {@code operations}, and holds or fails each. */

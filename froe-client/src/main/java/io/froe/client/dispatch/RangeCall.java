@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A read or a conditional write, which has an RPC of its own. */
 final class RangeCall extends Call {
-  final CompletableFuture<RangeResponse> result = new CompletableFuture<>();
+  final CompletableFuture<RangeResponse> result = createFuture();
   final Request operation;
 
   private final DeadlineTracker deadlineTracker;

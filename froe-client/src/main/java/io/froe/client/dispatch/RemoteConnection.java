@@ -50,7 +50,11 @@ public final class RemoteConnection implements OwnerConnection {
 
   @Override
   public CompletableFuture<RangeResponse> executeRequest(RangeRequest request) {
-    return startCall(DirectServiceGrpc.getExecuteRequestMethod(), request);
+    return startCall(
+        request.hasScan()
+            ? DirectServiceGrpc.getReadPageMethod()
+            : DirectServiceGrpc.getWriteConditionallyMethod(),
+        request);
   }
 
   @Override

@@ -18,7 +18,7 @@ final class WriteCall extends Call {
   /** Whether entries may wait to share an RPC with those of other calls. */
   final boolean isCoalesced;
 
-  final CompletableFuture<Void> completion = new CompletableFuture<>();
+  final CompletableFuture<Void> completion = createFuture();
 
   private final DeadlineTracker deadlineTracker;
   private final EntryListener listener;
@@ -52,7 +52,7 @@ final class WriteCall extends Call {
   void flushResults() {
     if (remainingCount.get() > 0) {
       listener.onGroupCompleted();
-    } else if (!completion.isDone()) {
+    } else if (remainingCount.compareAndSet(0, -1)) {
       deadlineTracker.removeCall(this);
       completion.complete(null);
     }

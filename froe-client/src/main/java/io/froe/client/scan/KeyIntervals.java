@@ -42,6 +42,16 @@ public final class KeyIntervals {
     return isBeforeEnd(start, end) ? createInterval(start, end) : null;
   }
 
+  /**
+   * Returns the part of {@code interval} that a scan reads after {@code bound}, which is not empty.
+   */
+  public static @Nullable KeyInterval clipRemainder(
+      KeyInterval interval, ByteString bound, boolean isReversed) {
+    return isReversed
+        ? clipInterval(interval, ByteString.EMPTY, bound)
+        : clipInterval(interval, bound, ByteString.EMPTY);
+  }
+
   /** Converts {@code rowSet} to disjoint, ascending intervals. An empty set is the whole table. */
   static List<KeyInterval> normalizeRowSet(RowSet rowSet) throws FroeException {
     if (rowSet.getRowKeysCount() + rowSet.getRowRangesCount() == 0) {

@@ -1,6 +1,6 @@
 package io.froe.client.scan;
 
-import static io.froe.client.scan.KeyIntervals.clipInterval;
+import static io.froe.client.scan.KeyIntervals.clipRemainder;
 
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.Row;
@@ -133,11 +133,9 @@ public final class PageScanner {
     Segment segment = segments.remove();
     remainingRowCount -= page.getRowCount();
     if (remainingRowCount > 0 && !page.getResumeKey().isEmpty()) {
-      ByteString start = request.getReversed() ? ByteString.EMPTY : page.getResumeKey();
-      ByteString end = request.getReversed() ? page.getResumeKey() : ByteString.EMPTY;
       List<KeyInterval> remainder =
           segment.intervals.stream()
-              .map(interval -> clipInterval(interval, start, end))
+              .map(interval -> clipRemainder(interval, page.getResumeKey(), request.getReversed()))
               .filter(Objects::nonNull)
               .toList();
       if (!remainder.isEmpty()) {
@@ -165,12 +163,10 @@ public final class PageScanner {
     List<KeyInterval> intervals = new ArrayList<>();
     while (!unstartedIntervals.isEmpty() && intervals.size() < MAX_INTERVALS_PER_SEGMENT) {
       KeyInterval interval = unstartedIntervals.remove();
-      KeyInterval below =
-          boundary.isEmpty() ? null : clipInterval(interval, ByteString.EMPTY, boundary);
-      KeyInterval above =
-          boundary.isEmpty() ? null : clipInterval(interval, boundary, ByteString.EMPTY);
-      KeyInterval inside = request.getReversed() ? above : below;
-      KeyInterval outside = request.getReversed() ? below : above;
+      KeyInterval outside =
+          boundary.isEmpty() ? null : clipRemainder(interval, boundary, request.getReversed());
+      KeyInterval inside =
+          outside == null ? null : clipRemainder(interval, boundary, !request.getReversed());
       if (outside == null || (inside == null && intervals.isEmpty())) {
         intervals.add(interval);
         continue;

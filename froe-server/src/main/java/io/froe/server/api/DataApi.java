@@ -1,0 +1,110 @@
+package io.froe.server.api;
+
+import com.google.bigtable.admin.v2.BigtableInstanceAdminGrpc;
+import io.froe.client.ClientSettings;
+import io.froe.client.dispatch.Dispatcher;
+import io.froe.client.routing.RoutingSource;
+import io.froe.client.routing.RoutingTable;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.server.api.bigtable.BigtableService;
+import io.froe.server.api.bigtable.UnsupportedCalls;
+import io.froe.server.api.direct.ApiSettings;
+import io.froe.server.api.direct.DirectService;
+import io.froe.server.api.direct.LocalOwner;
+import io.froe.server.api.direct.RoutingService;
+import io.froe.server.hosting.RangeHost;
+import io.froe.transport.Transport;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.protobuf.services.HealthStatusManager;
+import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.micrometer.core.instrument.Gauge;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The services of a table server through which clients read and write rows. */
+public final class DataApi {
+  private final List<ServerServiceDefinition> services;
+
+  private DataApi(List<ServerServiceDefinition> services) {
+    this.services = services;
+  }
+
+  /** Creates the services. The caller applies the coordinator's updates to {@code routingTable}. */
+  public static DataApi create(
+      Environment environment,
+      Settings settings,
+      Transport transport,
+      RoutingTable routingTable,
+      RangeHost host) {
+    LocalOwner owner = new LocalOwner(environment, settings, host);
+    Dispatcher dispatcher =
+        new Dispatcher(
+            environment,
+            ClientSettings.createDispatchOptions(
+                settings,
+                ApiSettings.getBytes(settings, ApiSettings.FORWARD_MEMORY_FRACTION),
+                ApiSettings.getBytes(settings, ApiSettings.HOLD_MEMORY_FRACTION)),
+            transport,
+            routingTable,
+            new CoordinatorRoutes(routingTable),
+            incarnation -> incarnation == host.getIncarnation() ? owner : null);
+    BigtableService bigtableService =
+        new BigtableService(
+            environment,
+            dispatcher,
+            settings.get(ClientSettings.TIMEOUT),
+            ApiSettings.getBytes(settings, ApiSettings.SCAN_MEMORY_FRACTION));
+    RoutingService routingService = new RoutingService(environment, routingTable);
+    routingService.start();
+    registerGauge(environment, "froe.api.forwarded.bytes", dispatcher::getBufferedBytes);
+    registerGauge(environment, "froe.api.held.bytes", dispatcher::getHeldBytes);
+    registerGauge(environment, "froe.api.stalled.scan.bytes", bigtableService::getStalledScanBytes);
+    return new DataApi(
+        List.of(
+            UnsupportedCalls.bindService(bigtableService),
+            UnsupportedCalls.bindService(
+                new BigtableInstanceAdminGrpc.BigtableInstanceAdminImplBase() {}),
+            new DirectService(owner).bindService(),
+            routingService.bindService(),
+            createHealthService(routingTable),
+            ProtoReflectionServiceV1.newInstance().bindService()));
+  }
+
+  public List<ServerServiceDefinition> getServices() {
+    return services;
+  }
+
+  /** A server is healthy once it has routes, and can therefore answer for any row. */
+  private static ServerServiceDefinition createHealthService(RoutingTable routingTable) {
+    HealthStatusManager health = new HealthStatusManager();
+    Runnable updateStatus =
+        () ->
+            health.setStatus(
+                HealthStatusManager.SERVICE_NAME_ALL_SERVICES,
+                routingTable.getVersion() == null
+                    ? ServingStatus.NOT_SERVING
+                    : ServingStatus.SERVING);
+    routingTable.addListener(updateStatus);
+    updateStatus.run();
+    return health.getHealthService().bindService();
+  }
+
+  private static void registerGauge(Environment environment, String name, Supplier<Number> value) {
+    Gauge.builder(name, value).register(environment.getMeterRegistry());
+  }
+
+  /** The coordinator pushes every change, so routes are current once they exist. */
+  private record CoordinatorRoutes(RoutingTable routingTable) implements RoutingSource {
+    @Override
+    public boolean isRefreshedSince(long nanos) {
+      return routingTable.getVersion() != null;
+    }
+
+    @Override
+    public String describeDelay() {
+      return "the server has not yet reached a coordinator";
+    }
+  }
+}

@@ -1,0 +1,288 @@
+package io.froe.server.api.bigtable;
+
+import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.CheckAndMutateRowRequest;
+import com.google.bigtable.v2.CheckAndMutateRowResponse;
+import com.google.bigtable.v2.ClientConfiguration;
+import com.google.bigtable.v2.GetClientConfigurationRequest;
+import com.google.bigtable.v2.MutateRowRequest;
+import com.google.bigtable.v2.MutateRowResponse;
+import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.bigtable.v2.MutateRowsResponse;
+import com.google.bigtable.v2.PingAndWarmRequest;
+import com.google.bigtable.v2.PingAndWarmResponse;
+import com.google.bigtable.v2.ReadModifyWriteRowRequest;
+import com.google.bigtable.v2.ReadModifyWriteRowResponse;
+import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.ReadRowsResponse;
+import com.google.bigtable.v2.SampleRowKeysRequest;
+import com.google.bigtable.v2.SampleRowKeysResponse;
+import com.google.rpc.Code;
+import io.froe.client.FroeException;
+import io.froe.client.dispatch.Dispatcher;
+import io.froe.client.routing.TableRoutes;
+import io.froe.client.scan.PageScanner;
+import io.froe.protocol.RangeRequest;
+import io.froe.protocol.RangeResponse;
+import io.froe.runtime.Environment;
+import io.grpc.Context;
+import io.grpc.Deadline;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/**
+ * The Bigtable v2 data API, for any row of any table.
+ *
+ * <p>A request for a range that is recovering is held until shortly before its deadline, because
+ * Google's clients give up after a few quick retries. Runs on network threads and never blocks.
+ */
+public final class BigtableService extends BigtableGrpc.BigtableImplBase {
+  private static final int MAX_MUTATION_COUNT = 100_000;
+  private static final long MAX_DEADLINE_MARGIN_NANOS = Duration.ofMillis(500).toNanos();
+
+  private final Environment environment;
+  private final Dispatcher dispatcher;
+  private final long defaultTimeoutNanos;
+  private final StalledScans stalledScans;
+
+  /**
+   * Creates the service.
+   *
+   * @param defaultTimeout the longest wait of a write or a page, whatever the call's deadline
+   */
+  public BigtableService(
+      Environment environment,
+      Dispatcher dispatcher,
+      Duration defaultTimeout,
+      long stalledScanBytes) {
+    this.environment = environment;
+    this.dispatcher = dispatcher;
+    defaultTimeoutNanos = defaultTimeout.toNanos();
+    stalledScans = new StalledScans(stalledScanBytes);
+  }
+
+  public long getStalledScanBytes() {
+    return stalledScans.getTotalBytes();
+  }
+
+  @Override
+  public void mutateRow(MutateRowRequest request, StreamObserver<MutateRowResponse> observer) {
+    if (checkTarget(request.getTableName(), request.getAuthorizedViewName(), observer)) {
+      sendResult(
+          dispatcher.writeRow(request, createDeadlines().getAsLong(), /* isCoalesced= */ true),
+          unused -> MutateRowResponse.getDefaultInstance(),
+          !request.getIdempotency().getToken().isEmpty(),
+          observer);
+    }
+  }
+
+  @Override
+  public void mutateRows(MutateRowsRequest request, StreamObserver<MutateRowsResponse> observer) {
+    if (!checkTarget(request.getTableName(), request.getAuthorizedViewName(), observer)) {
+      return;
+    }
+    long mutationCount = 0;
+    for (MutateRowsRequest.Entry entry : request.getEntriesList()) {
+      mutationCount += Math.max(1, entry.getMutationsCount());
+    }
+    if (mutationCount == 0 || mutationCount > MAX_MUTATION_COUNT) {
+      sendFailure(
+          new FroeException(
+              Code.INVALID_ARGUMENT,
+              "entries has mutationCount="
+                  + mutationCount
+                  + ", expected 1 to "
+                  + MAX_MUTATION_COUNT),
+          observer);
+      return;
+    }
+    long deadlineNanos = createDeadlines().getAsLong();
+    CompletableFuture<Void> cancellation = new CompletableFuture<>();
+    setCancelHandler(observer, () -> cancellation.complete(null));
+    MutateRowsStream stream = new MutateRowsStream(environment, request, observer);
+    runWithTable(
+        request.getTableName(),
+        deadlineNanos,
+        observer,
+        table -> {
+          CompletableFuture<Void> completion =
+              dispatcher.writeEntries(
+                  request.getTableName(), request.getEntriesList(), deadlineNanos, stream);
+          completion.thenRun(stream::endStream);
+          cancellation.thenRun(() -> completion.cancel(false));
+        });
+  }
+
+  @Override
+  public void checkAndMutateRow(
+      CheckAndMutateRowRequest request, StreamObserver<CheckAndMutateRowResponse> observer) {
+    if (checkTarget(request.getTableName(), request.getAuthorizedViewName(), observer)) {
+      executeRequest(
+          RangeRequest.newBuilder().setTableName(request.getTableName()).setCheckAndMutate(request),
+          RangeResponse::getCheckAndMutate,
+          observer);
+    }
+  }
+
+  @Override
+  public void readModifyWriteRow(
+      ReadModifyWriteRowRequest request, StreamObserver<ReadModifyWriteRowResponse> observer) {
+    if (checkTarget(request.getTableName(), request.getAuthorizedViewName(), observer)) {
+      executeRequest(
+          RangeRequest.newBuilder()
+              .setTableName(request.getTableName())
+              .setReadModifyWrite(request),
+          RangeResponse::getReadModifyWrite,
+          observer);
+    }
+  }
+
+  @Override
+  public void readRows(ReadRowsRequest request, StreamObserver<ReadRowsResponse> observer) {
+    String viewName = request.getAuthorizedViewName() + request.getMaterializedViewName();
+    if (!checkTarget(request.getTableName(), viewName, observer)) {
+      return;
+    }
+    try {
+      PageScanner scanner = new PageScanner(dispatcher, request, createDeadlines());
+      new ReadRowsStream(
+              environment,
+              scanner,
+              (ServerCallStreamObserver<ReadRowsResponse>) observer,
+              stalledScans)
+          .start();
+    } catch (FroeException e) {
+      sendFailure(e, observer);
+    }
+  }
+
+  @Override
+  public void sampleRowKeys(
+      SampleRowKeysRequest request, StreamObserver<SampleRowKeysResponse> observer) {
+    String viewName = request.getAuthorizedViewName() + request.getMaterializedViewName();
+    if (!checkTarget(request.getTableName(), viewName, observer)) {
+      return;
+    }
+    setCancelHandler(observer, () -> {});
+    runWithTable(
+        request.getTableName(),
+        createDeadlines().getAsLong(),
+        observer,
+        table -> {
+          // The samples are no larger than the routes that this server already holds.
+          RowKeySamples.createSamples(table, request).forEach(observer::onNext);
+          observer.onCompleted();
+        });
+  }
+
+  @Override
+  public void pingAndWarm(
+      PingAndWarmRequest request, StreamObserver<PingAndWarmResponse> observer) {
+    observer.onNext(PingAndWarmResponse.getDefaultInstance());
+    observer.onCompleted();
+  }
+
+  /** Keeps Google's Java client on the classic RPCs, instead of its session protocol. */
+  @Override
+  public void getClientConfiguration(
+      GetClientConfigurationRequest request, StreamObserver<ClientConfiguration> observer) {
+    observer.onNext(ClientConfiguration.newBuilder().setStopPolling(true).build());
+    observer.onCompleted();
+  }
+
+  private <R> void executeRequest(
+      RangeRequest.Builder request,
+      Function<RangeResponse, R> converter,
+      StreamObserver<R> observer) {
+    sendResult(
+        dispatcher.executeRequest(request.build(), createDeadlines().getAsLong()),
+        converter,
+        /* hasToken= */ false,
+        observer);
+  }
+
+  private void runWithTable(
+      String tableName,
+      long deadlineNanos,
+      StreamObserver<?> observer,
+      Consumer<TableRoutes> action) {
+    dispatcher
+        .awaitTable(tableName, deadlineNanos)
+        .thenAccept(action)
+        .whenComplete(
+            (unused, failure) -> {
+              if (failure != null) {
+                sendFailure(failure, observer);
+              }
+            });
+  }
+
+  /** Returns the deadline of work that starts when it is asked, within the current call's. */
+  private LongSupplier createDeadlines() {
+    Deadline deadline = Context.current().getDeadline();
+    if (deadline == null) {
+      return () -> environment.getMonotonicNanos() + defaultTimeoutNanos;
+    }
+    long timeoutNanos = deadline.timeRemaining(TimeUnit.NANOSECONDS);
+    // The margin lets the status reach the client, whose own timeout would hide the outcome.
+    long usableNanos = timeoutNanos - Math.min(timeoutNanos / 10, MAX_DEADLINE_MARGIN_NANOS);
+    long startNanos = environment.getMonotonicNanos();
+    return () -> {
+      long now = environment.getMonotonicNanos();
+      return now + Math.min(defaultTimeoutNanos, usableNanos - (now - startNanos));
+    };
+  }
+
+  /** Returns false after it has failed a call that does not address a table. */
+  private static boolean checkTarget(
+      String tableName, String viewName, StreamObserver<?> observer) {
+    if (!viewName.isEmpty()) {
+      sendFailure(
+          new FroeException(
+              Code.UNIMPLEMENTED, "Froe does not implement views; set table_name instead"),
+          observer);
+      return false;
+    }
+    if (tableName.isEmpty()) {
+      sendFailure(
+          new FroeException(
+              Code.INVALID_ARGUMENT,
+              "table_name is empty, expected projects/P/instances/I/tables/T"),
+          observer);
+      return false;
+    }
+    return true;
+  }
+
+  private static <T, R> void sendResult(
+      CompletableFuture<T> result,
+      Function<T, R> converter,
+      boolean hasToken,
+      StreamObserver<R> observer) {
+    // A held write must not be applied long after its client has gone, and perhaps retried it.
+    setCancelHandler(observer, () -> result.cancel(false));
+    result.whenComplete(
+        (value, failure) -> {
+          if (failure == null) {
+            observer.onNext(converter.apply(value));
+            observer.onCompleted();
+          } else {
+            observer.onError(ApiStatuses.convertFailure(failure, hasToken).asException());
+          }
+        });
+  }
+
+  private static void sendFailure(Throwable failure, StreamObserver<?> observer) {
+    observer.onError(ApiStatuses.convertFailure(failure, /* hasToken= */ false).asException());
+  }
+
+  private static void setCancelHandler(StreamObserver<?> observer, Runnable handler) {
+    ((ServerCallStreamObserver<?>) observer).setOnCancelHandler(handler);
+  }
+}

@@ -1,0 +1,63 @@
+package io.froe.server.api.direct;
+
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Setting;
+import io.froe.runtime.Settings;
+import java.time.Duration;
+
+/** Settings of a table server's data API. */
+public final class ApiSettings {
+  public static final Setting<Double> FORWARD_MEMORY_FRACTION =
+      Setting.defineDouble(
+          "api.forward-memory-fraction",
+          0.03,
+          "Fraction of server.memory for Bigtable API requests that await a range owner's answer.");
+  public static final Setting<Double> HOLD_MEMORY_FRACTION =
+      Setting.defineDouble(
+          "api.hold-memory-fraction",
+          0.02,
+          "Fraction of server.memory for Bigtable API requests that wait for a range to recover.");
+  public static final Setting<Double> SCAN_MEMORY_FRACTION =
+      Setting.defineDouble(
+          "api.scan-memory-fraction",
+          0.02,
+          "Fraction of server.memory for rows that ReadRows clients are slow to accept. Beyond it,"
+              + " the stream that has stalled longest ends with UNAVAILABLE.");
+  public static final Setting<Double> BACK_PRESSURE_MEMORY_FRACTION =
+      Setting.defineDouble(
+          "api.back-pressure-memory-fraction",
+          0.02,
+          "Fraction of server.memory for writes that wait while this server is overloaded,"
+              + " and separately for reads that wait for its read lease.");
+  public static final Setting<Duration> BACK_PRESSURE_TIMEOUT =
+      Setting.defineDuration(
+          "api.back-pressure-timeout",
+          "1s",
+          "Time for which a write waits at an overloaded server before it is rejected.");
+  public static final Setting<Long> PAGE_SIZE =
+      Setting.defineSize(
+          "api.page-size", "512KB", "Size of the rows after which a page of a scan ends.");
+  public static final Setting<Duration> PAGE_TIMEOUT =
+      Setting.defineDuration(
+          "api.page-timeout",
+          "100ms",
+          "Time after which a page of a scan ends, however few rows its filter has passed.");
+  public static final Setting<Integer> READ_THREADS =
+      Setting.defineInteger(
+          "api.read-threads",
+          32,
+          1,
+          "Threads for single-row requests that miss the cache. Scans have half as many.");
+  public static final Setting<Integer> MAX_QUEUED_READS =
+      Setting.defineInteger(
+          "api.max-queued-reads",
+          2048,
+          1,
+          "Requests that may wait for each pool of read threads, beyond which they are rejected.");
+
+  private ApiSettings() {}
+
+  public static long getBytes(Settings settings, Setting<Double> fraction) {
+    return (long) (settings.get(RuntimeSettings.SERVER_MEMORY) * settings.get(fraction));
+  }
+}

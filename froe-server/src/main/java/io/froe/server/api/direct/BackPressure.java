@@ -1,0 +1,103 @@
+package io.froe.server.api.direct;
+
+import io.froe.protocol.Rejection;
+import io.froe.runtime.Cancellable;
+import io.froe.runtime.Environment;
+import io.froe.server.hosting.RangeHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Lets writes wait while the server is overloaded, within bounds of memory and time. The wait fills
+ * the clients' limits of unanswered RPCs, which slows them without any resending.
+ *
+ * <p>Thread-safe. All waiters share one callback, so an expired request leaves nothing behind.
+ */
+final class BackPressure {
+  static final Rejection REJECTION =
+      Rejections.createUnavailable("the server is overloaded: its flushes or its log are behind");
+
+  private static final int REQUEST_OVERHEAD_BYTES = 1024;
+
+  private final Environment environment;
+  private final Executor executor;
+  private final RangeHost host;
+  private final long limitBytes;
+  private final Duration timeout;
+
+  // Guarded by this. Whoever removes a waiter completes it.
+  private final Map<Long, Waiter> waitersById = new LinkedHashMap<>();
+  private long nextWaiterId;
+  private long waitingBytes;
+  private boolean isSubscribed;
+
+  private record Waiter(CompletableFuture<Boolean> result, long bytes, Cancellable timer) {}
+
+  BackPressure(Environment environment, RangeHost host, long limitBytes, Duration timeout) {
+    this.environment = environment;
+    executor = environment.createExecutor("back-pressure", environment.getProcessorCount());
+    this.host = host;
+    this.limitBytes = limitBytes;
+    this.timeout = timeout;
+  }
+
+  /** Completes with true, on a pool, when the server has capacity; with false at a limit. */
+  CompletableFuture<Boolean> awaitCapacity(long payloadBytes) {
+    environment.reachProbe("api.back-pressure");
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    long bytes = payloadBytes + REQUEST_OVERHEAD_BYTES;
+    synchronized (this) {
+      if (waitingBytes >= limitBytes && !waitersById.isEmpty()) {
+        return CompletableFuture.completedFuture(false);
+      }
+      long id = nextWaiterId++;
+      waitingBytes += bytes;
+      waitersById.put(
+          id, new Waiter(result, bytes, environment.schedule(timeout, () -> expireWaiter(id))));
+      if (isSubscribed) {
+        return result;
+      }
+      isSubscribed = true;
+    }
+    host.awaitCapacity().whenComplete((unused, failure) -> releaseWaiters(failure == null));
+    return result;
+  }
+
+  private void expireWaiter(long id) {
+    Waiter waiter;
+    synchronized (this) {
+      waiter = waitersById.remove(id);
+    }
+    if (waiter != null) {
+      completeWaiter(waiter, false);
+    }
+  }
+
+  private void releaseWaiters(boolean hasCapacity) {
+    List<Waiter> waiters;
+    synchronized (this) {
+      waiters = new ArrayList<>(waitersById.values());
+      waitersById.clear();
+      isSubscribed = false;
+    }
+    for (Waiter waiter : waiters) {
+      waiter.timer.cancel();
+      executor.execute(() -> completeWaiter(waiter, hasCapacity));
+    }
+  }
+
+  private void completeWaiter(Waiter waiter, boolean hasCapacity) {
+    synchronized (this) {
+      waitingBytes -= waiter.bytes;
+    }
+    if (!hasCapacity) {
+      environment.reachProbe("api.back-pressure-timeout");
+    }
+    waiter.result.complete(hasCapacity);
+  }
+}

@@ -1,0 +1,116 @@
+package io.froe.server.api.direct;
+
+import com.google.bigtable.v2.MutateRowsRequest;
+import io.froe.protocol.RejectedEntries;
+import io.froe.protocol.Rejection;
+import io.froe.protocol.TokenRun;
+import io.froe.protocol.WriteRowsRequest;
+import io.froe.protocol.WriteRowsResponse;
+import io.froe.server.hosting.RangeHost;
+import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.range.Range;
+import io.froe.storage.range.WriteBatch;
+import io.froe.storage.range.WriteOutcome;
+import io.froe.storage.row.TableSchema;
+import io.froe.storage.token.WriteToken;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one request's blind writes, with one wait for the log. An entry that its range cannot
+ * take now is rejected, so it delays no other. Never blocks; used once.
+ */
+final class BatchWriter {
+  private final RangeHost host;
+  private final WriteRowsRequest request;
+  private final long nowMicros;
+  private final Map<Rejection, RejectedEntries.Builder> entriesByRejection = new LinkedHashMap<>();
+  private final BitSet isRejectedByIndex = new BitSet(0);
+
+  BatchWriter(RangeHost host, WriteRowsRequest request, long nowMicros) {
+    this.host = host;
+    this.request = request;
+    this.nowMicros = nowMicros;
+  }
+
+  CompletableFuture<WriteRowsResponse> writeEntries() {
+    TableSchema table = host.findTable(request.getTableName());
+    if (table == null) {
+      return CompletableFuture.completedFuture(rejectRemainingEntries(Rejections.WRONG_OWNER));
+    }
+    WriteBatch batch = new WriteBatch(host.getRangeContext());
+    Iterator<TokenRun> runs = request.getTokensList().iterator();
+    TokenRun run = TokenRun.getDefaultInstance();
+    int runStartIndex = 0;
+    for (int index = 0; index < request.getEntriesCount(); index++) {
+      if (index - runStartIndex == run.getEpochsCount() && runs.hasNext()) {
+        run = runs.next();
+        runStartIndex = index;
+      }
+      WriteToken token = WriteTokens.findToken(run, index - runStartIndex);
+      Rejection rejection = addEntry(batch, table, request.getEntries(index), token);
+      if (rejection != null) {
+        rejectEntry(index, rejection);
+      }
+    }
+    if (isRejectedByIndex.cardinality() == request.getEntriesCount()) {
+      return CompletableFuture.completedFuture(createResponse());
+    }
+    return batch
+        .commit()
+        .handle(
+            (unused, failure) ->
+                failure == null
+                    ? createResponse()
+                    : rejectRemainingEntries(Rejections.convertLateFailure(failure)));
+  }
+
+  /** Returns the response in which every entry that has no rejection yet has this one. */
+  WriteRowsResponse rejectRemainingEntries(Rejection rejection) {
+    for (int index = 0; index < request.getEntriesCount(); index++) {
+      if (!isRejectedByIndex.get(index)) {
+        rejectEntry(index, rejection);
+      }
+    }
+    return createResponse();
+  }
+
+  private @Nullable Rejection addEntry(
+      WriteBatch batch,
+      TableSchema table,
+      MutateRowsRequest.Entry entry,
+      @Nullable WriteToken clientToken) {
+    Range range = host.findRange(table.getTableId(), entry.getRowKey());
+    if (range == null) {
+      return Rejections.WRONG_OWNER;
+    }
+    try {
+      // The caller's token covers its own retries as well as those of the forwarder.
+      WriteToken token =
+          entry.getIdempotency().getToken().isEmpty()
+              ? clientToken
+              : WriteTokens.convertExternalToken(entry, nowMicros);
+      WriteOutcome outcome = batch.add(range, entry.getRowKey(), entry.getMutationsList(), token);
+      return outcome == WriteOutcome.ACCEPTED ? null : Rejections.convertOutcome(outcome);
+    } catch (InvalidRequestException | RuntimeException e) {
+      return Rejections.convertException(e, /* isWrite= */ true);
+    }
+  }
+
+  private void rejectEntry(int index, Rejection rejection) {
+    isRejectedByIndex.set(index);
+    entriesByRejection
+        .computeIfAbsent(rejection, key -> RejectedEntries.newBuilder().setRejection(key))
+        .addIndexes(index);
+  }
+
+  private WriteRowsResponse createResponse() {
+    WriteRowsResponse.Builder response = WriteRowsResponse.newBuilder();
+    entriesByRejection.values().forEach(response::addRejected);
+    return response.build();
+  }
+}

@@ -1,0 +1,272 @@
+package io.froe.server.api.direct;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.bigtable.v2.CheckAndMutateRowRequest;
+import com.google.bigtable.v2.CheckAndMutateRowResponse;
+import com.google.bigtable.v2.ReadModifyWriteRowRequest;
+import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
+import io.froe.client.dispatch.OwnerConnection;
+import io.froe.client.routing.RowKeys;
+import io.froe.client.scan.KeyIntervals;
+import io.froe.protocol.AwaitRangeRequest;
+import io.froe.protocol.AwaitRangeResponse;
+import io.froe.protocol.KeyInterval;
+import io.froe.protocol.RangeRequest;
+import io.froe.protocol.RangeResponse;
+import io.froe.protocol.Rejection;
+import io.froe.protocol.ScanRequest;
+import io.froe.protocol.WriteRowsRequest;
+import io.froe.protocol.WriteRowsResponse;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.server.filter.CompiledFilter;
+import io.froe.server.hosting.RangeHost;
+import io.froe.storage.cell.ReadMode;
+import io.froe.storage.cell.WouldBlockException;
+import io.froe.storage.edit.ApiLimits;
+import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.range.Range;
+import io.froe.storage.range.RangeUnavailableException;
+import io.froe.storage.row.TableSchema;
+import io.froe.storage.token.WriteToken;
+import io.froe.storage.wal.LogWriter;
+import io.micrometer.core.instrument.Counter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes requests on this server's ranges, for clients and for its own Bigtable service.
+ *
+ * <p>Invariant: a response that reveals rows leaves only after the read lease was seen to hold,
+ * after the rows were read. Writes and cached reads run on the calling thread; other work moves to
+ * a pool. Thread-safe; never blocks.
+ */
+public final class LocalOwner implements OwnerConnection {
+  private static final long MAX_AWAIT_MILLIS = 10_000;
+  private static final int RESPONSE_OVERHEAD_BYTES = 1024;
+
+  private final Environment environment;
+  private final RangeHost host;
+  private final PageReader.Limits pageLimits;
+  // Separate pools, so that scans cannot occupy every thread.
+  private final ReadPool rowPool;
+  private final ReadPool scanPool;
+  private final BackPressure backPressure;
+  private final long maxLeaseWaitBytes;
+  private final AtomicLong leaseWaitBytes = new AtomicLong();
+  private final Counter entryCounter;
+  private final Counter pageCounter;
+  private final Counter conditionalWriteCounter;
+
+  /** One attempt at a request, which is repeated on a pool if it would block. */
+  private interface Attempt {
+    CompletableFuture<RangeResponse> execute(ReadMode mode)
+        throws InvalidRequestException, RangeUnavailableException, IOException;
+  }
+
+  public LocalOwner(Environment environment, Settings settings, RangeHost host) {
+    this.environment = environment;
+    this.host = host;
+    pageLimits =
+        new PageReader.Limits(
+            settings.get(ApiSettings.PAGE_SIZE), settings.get(ApiSettings.PAGE_TIMEOUT).toNanos());
+    int threadCount = settings.get(ApiSettings.READ_THREADS);
+    int maxQueuedCount = settings.get(ApiSettings.MAX_QUEUED_READS);
+    rowPool = new ReadPool(environment, "row-read", threadCount, maxQueuedCount);
+    scanPool = new ReadPool(environment, "scan", (threadCount + 1) / 2, maxQueuedCount);
+    maxLeaseWaitBytes = ApiSettings.getBytes(settings, ApiSettings.BACK_PRESSURE_MEMORY_FRACTION);
+    backPressure =
+        new BackPressure(
+            environment, host, maxLeaseWaitBytes, settings.get(ApiSettings.BACK_PRESSURE_TIMEOUT));
+    entryCounter = createCounter(environment, "write");
+    pageCounter = createCounter(environment, "read");
+    conditionalWriteCounter = createCounter(environment, "conditional-write");
+  }
+
+  @Override
+  public CompletableFuture<WriteRowsResponse> writeRows(WriteRowsRequest request) {
+    entryCounter.increment(request.getEntriesCount());
+    BatchWriter writer = new BatchWriter(host, request, environment.getWallMicros());
+    if (!host.isOverloaded()) {
+      return writer.writeEntries();
+    }
+    return backPressure
+        .awaitCapacity(request.getSerializedSize())
+        .thenCompose(
+            hasCapacity ->
+                hasCapacity
+                    ? writer.writeEntries()
+                    : completedFuture(writer.rejectRemainingEntries(BackPressure.REJECTION)));
+  }
+
+  @Override
+  public CompletableFuture<RangeResponse> executeRequest(RangeRequest request) {
+    if (request.hasScan()) {
+      pageCounter.increment();
+      return readPage(request);
+    }
+    conditionalWriteCounter.increment();
+    if (!host.isOverloaded()) {
+      return writeConditionally(request);
+    }
+    return backPressure
+        .awaitCapacity(request.getSerializedSize())
+        .thenCompose(
+            hasCapacity ->
+                hasCapacity ? writeConditionally(request) : reject(BackPressure.REJECTION));
+  }
+
+  @Override
+  public CompletableFuture<AwaitRangeResponse> awaitRange(AwaitRangeRequest request) {
+    AwaitRangeResponse response = AwaitRangeResponse.getDefaultInstance();
+    Range range = host.findRange(request.getTableId(), request.getKey());
+    CompletableFuture<Void> readiness = range == null ? null : range.awaitReady();
+    if (range == null || readiness == null || readiness.isDone()) {
+      return completedFuture(response);
+    }
+    environment.reachProbe("api.await-recovering-range");
+    host.notifyWaiting(range);
+    long millis = Math.min(Integer.toUnsignedLong(request.getTimeoutMillis()), MAX_AWAIT_MILLIS);
+    return readiness.applyToEither(
+        environment.createDelay(Duration.ofMillis(millis)), unused -> response);
+  }
+
+  private CompletableFuture<RangeResponse> readPage(RangeRequest request) {
+    ScanRequest scan = request.getScan();
+    if (scan.getIntervalsCount() == 0) {
+      return reject(Rejections.createPermanent(Code.INVALID_ARGUMENT_VALUE, "intervals is empty"));
+    }
+    KeyInterval first = scan.getIntervals(0);
+    Range range =
+        findRange(request, scan.getIsReversed() ? request.getRangeKey() : first.getStartKey());
+    if (range == null
+        || (scan.getIsReversed()
+            && RowKeys.exceedsEnd(
+                KeyIntervals.getEndKey(first), range.getDescriptor().getEndKey()))) {
+      return reject(Rejections.WRONG_OWNER);
+    }
+    PageReader reader;
+    try {
+      reader = new PageReader(environment, pageLimits, range, scan);
+    } catch (RuntimeException e) {
+      return reject(Rejections.convertException(e, /* isWrite= */ false));
+    }
+    return runAttempt(
+        mode -> checkReadLease(RangeResponse.newBuilder().setPage(reader.readPage(mode)).build()),
+        ReadMode.CACHED_ONLY,
+        first.getIsSingleRow() && scan.getIntervalsCount() == 1 ? rowPool : scanPool,
+        /* isWrite= */ false);
+  }
+
+  private CompletableFuture<RangeResponse> writeConditionally(RangeRequest request) {
+    ByteString rowKey =
+        request.hasCheckAndMutate()
+            ? request.getCheckAndMutate().getRowKey()
+            : request.getReadModifyWrite().getRowKey();
+    Range range = findRange(request, rowKey);
+    if (range == null) {
+      return reject(Rejections.WRONG_OWNER);
+    }
+    WriteToken token = WriteTokens.findToken(request.getToken(), 0);
+    return runAttempt(
+        mode -> {
+          ApiLimits.checkRowKey(rowKey);
+          CompletableFuture<RangeResponse> response =
+              request.hasCheckAndMutate()
+                  ? checkAndMutate(range, request.getCheckAndMutate(), token, mode)
+                  : readModifyWrite(range, request.getReadModifyWrite(), token, mode);
+          return response.exceptionally(
+              failure -> Rejections.createResponse(Rejections.convertLateFailure(failure)));
+        },
+        ReadMode.CACHED_ONLY,
+        rowPool,
+        /* isWrite= */ true);
+  }
+
+  private CompletableFuture<RangeResponse> checkAndMutate(
+      Range range, CheckAndMutateRowRequest request, @Nullable WriteToken token, ReadMode mode)
+      throws InvalidRequestException, RangeUnavailableException, IOException {
+    CompiledFilter filter =
+        CompiledFilter.compile(
+            request.getPredicateFilter(), range.getSchema(), environment::nextRandomLong);
+    return range
+        .checkAndMutate(
+            request.getRowKey(),
+            filter.getHints(),
+            row -> !filter.apply(row).isEmpty(),
+            request.getTrueMutationsList(),
+            request.getFalseMutationsList(),
+            token,
+            mode)
+        .thenApply(
+            isMatched ->
+                RangeResponse.newBuilder()
+                    .setCheckAndMutate(
+                        CheckAndMutateRowResponse.newBuilder().setPredicateMatched(isMatched))
+                    .build());
+  }
+
+  private static CompletableFuture<RangeResponse> readModifyWrite(
+      Range range, ReadModifyWriteRowRequest request, @Nullable WriteToken token, ReadMode mode)
+      throws InvalidRequestException, RangeUnavailableException, IOException {
+    return range
+        .readModifyWrite(request.getRowKey(), request.getRulesList(), token, mode)
+        .thenApply(response -> RangeResponse.newBuilder().setReadModifyWrite(response).build());
+  }
+
+  private CompletableFuture<RangeResponse> runAttempt(
+      Attempt attempt, ReadMode mode, ReadPool pool, boolean isWrite) {
+    try {
+      return attempt.execute(mode);
+    } catch (InvalidRequestException
+        | RangeUnavailableException
+        | IOException
+        | RuntimeException e) {
+      if (e instanceof WouldBlockException && mode == ReadMode.CACHED_ONLY) {
+        return pool.submitTask(() -> runAttempt(attempt, ReadMode.BLOCKING, pool, isWrite));
+      }
+      Rejection rejection = Rejections.convertException(e, isWrite);
+      // A permanent error can depend on the row, as when it is too large.
+      return rejection.getReason() == Rejection.Reason.PERMANENT
+          ? checkReadLease(Rejections.createResponse(rejection))
+          : reject(rejection);
+    }
+  }
+
+  private CompletableFuture<RangeResponse> checkReadLease(RangeResponse response) {
+    LogWriter log = host.getRangeContext().getLog();
+    if (log.hasReadLease()) {
+      return completedFuture(response);
+    }
+    environment.reachProbe("api.await-read-lease");
+    if (leaseWaitBytes.get() > maxLeaseWaitBytes) {
+      return reject(Rejections.createUnavailable("too many reads wait for the server's log"));
+    }
+    long bytes = response.getSerializedSize() + RESPONSE_OVERHEAD_BYTES;
+    leaseWaitBytes.addAndGet(bytes);
+    return log.awaitReadLease()
+        .handle(
+            (unused, failure) -> {
+              leaseWaitBytes.addAndGet(-bytes);
+              return failure == null ? response : Rejections.createResponse(Rejections.WRONG_OWNER);
+            });
+  }
+
+  private @Nullable Range findRange(RangeRequest request, ByteString key) {
+    TableSchema table = host.findTable(request.getTableName());
+    return table == null ? null : host.findRange(table.getTableId(), key);
+  }
+
+  private static CompletableFuture<RangeResponse> reject(Rejection rejection) {
+    return completedFuture(Rejections.createResponse(rejection));
+  }
+
+  private static Counter createCounter(Environment environment, String type) {
+    return environment.getMeterRegistry().counter("froe.api.operations", "type", type);
+  }
+}

@@ -1,0 +1,190 @@
+package io.froe.server.api.direct;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.BaseEncoding;
+import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
+import io.froe.client.routing.RowKeys;
+import io.froe.client.scan.KeyIntervals;
+import io.froe.protocol.KeyInterval;
+import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.ScanPage;
+import io.froe.protocol.ScanRequest;
+import io.froe.runtime.Environment;
+import io.froe.server.filter.CompiledFilter;
+import io.froe.storage.cell.ReadMode;
+import io.froe.storage.cell.WouldBlockException;
+import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.range.Range;
+import io.froe.storage.range.RangeUnavailableException;
+import io.froe.storage.row.Cell;
+import io.froe.storage.row.Row;
+import io.froe.storage.row.RowCursor;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one page of a scan from one range.
+ *
+ * <p>A read in {@link ReadMode#CACHED_ONLY} gives up after a little work, and a blocking one then
+ * continues where it stopped. Not thread-safe.
+ */
+final class PageReader {
+  private static final long MAX_PAGE_BYTES = 256L << 20;
+
+  /** The work that a network thread may do, in bytes of rows and their overhead. */
+  private static final long MAX_INLINE_BYTES = 64 << 10;
+
+  private static final int ROW_OVERHEAD_BYTES = 100;
+  private static final int CLOCK_CHECK_BYTES = 16 << 10;
+
+  /** The size and the duration after which a page ends. */
+  record Limits(long pageBytes, long pageNanos) {}
+
+  private final Environment environment;
+  private final Limits limits;
+  private final Range range;
+  private final ScanRequest request;
+  private final CompiledFilter filter;
+  private final RowListWriter writer = new RowListWriter();
+
+  private int intervalIndex;
+  private @Nullable ByteString lastKey;
+  private boolean isLastRowRemoved;
+  private long examinedBytes;
+  private long nextClockCheckBytes;
+  private long deadlineNanos;
+
+  PageReader(Environment environment, Limits limits, Range range, ScanRequest request) {
+    this.environment = environment;
+    this.limits = limits;
+    this.range = range;
+    this.request = request;
+    filter =
+        CompiledFilter.compile(request.getFilter(), range.getSchema(), environment::nextRandomLong);
+  }
+
+  /** Reads the page. The caller must check the read lease afterwards. */
+  ScanPage readPage(ReadMode mode)
+      throws RangeUnavailableException, InvalidRequestException, IOException {
+    nextClockCheckBytes = examinedBytes + CLOCK_CHECK_BYTES;
+    deadlineNanos = environment.getMonotonicNanos() + limits.pageNanos;
+    RangeDescriptor bounds = range.getDescriptor();
+    for (; intervalIndex < request.getIntervalsCount(); intervalIndex++) {
+      KeyInterval interval = request.getIntervals(intervalIndex);
+      KeyInterval part = clipToRemainder(interval);
+      if (part != null && !readInterval(part, mode)) {
+        return createPage(getRemainderBound());
+      }
+      ByteString boundary = request.getIsReversed() ? bounds.getStartKey() : bounds.getEndKey();
+      if (!boundary.isEmpty() && clipBeyond(interval, boundary) != null) {
+        return createPage(boundary);
+      }
+    }
+    return createPage(ByteString.EMPTY);
+  }
+
+  /** Returns false if the page is full and the interval may have more rows. */
+  private boolean readInterval(KeyInterval interval, ReadMode mode)
+      throws RangeUnavailableException, InvalidRequestException, IOException {
+    if (interval.getIsSingleRow()) {
+      if (isPageFull(mode)) {
+        return false;
+      }
+      Row row = range.readRow(interval.getStartKey(), filter.getHints(), mode);
+      return addRow(row == null ? new Row(interval.getStartKey(), List.of()) : row);
+    }
+    try (RowCursor cursor =
+        range.scanRows(
+            interval.getStartKey(),
+            interval.getEndKey(),
+            request.getIsReversed(),
+            filter.getHints(),
+            mode)) {
+      while (!isPageFull(mode)) {
+        Row row = cursor.nextRow();
+        if (row == null) {
+          examinedBytes += ROW_OVERHEAD_BYTES;
+          return true;
+        }
+        if (!addRow(row)) {
+          return false;
+        }
+      }
+      return false;
+    }
+  }
+
+  /** Returns false if the row must start the next page. */
+  private boolean addRow(Row row) throws InvalidRequestException {
+    List<Cell> cells = row.cells().isEmpty() ? row.cells() : filter.apply(row);
+    if (!cells.isEmpty() && !writer.addRow(new Row(row.key(), cells), MAX_PAGE_BYTES)) {
+      if (writer.getRowCount() > 0) {
+        return false;
+      }
+      throw new InvalidRequestException(
+          Code.FAILED_PRECONDITION,
+          "row rowKeyHex="
+              + BaseEncoding.base16().lowerCase().encode(row.key().toByteArray())
+              + " exceeds the readable limit of maxRowBytes="
+              + MAX_PAGE_BYTES
+              + "; select fewer cells with a filter");
+    }
+    lastKey = row.key();
+    isLastRowRemoved = cells.isEmpty();
+    examinedBytes += ROW_OVERHEAD_BYTES + row.key().size();
+    for (Cell cell : row.cells()) {
+      examinedBytes += cell.qualifier().size() + cell.value().size() + Long.BYTES;
+    }
+    return true;
+  }
+
+  /** A page is never full before its first row, so that every page makes progress. */
+  private boolean isPageFull(ReadMode mode) throws WouldBlockException {
+    if (writer.getTotalBytes() >= Math.max(1, limits.pageBytes)
+        || (request.getRowLimit() > 0 && writer.getRowCount() >= request.getRowLimit())) {
+      return true;
+    }
+    if (mode == ReadMode.CACHED_ONLY) {
+      if (examinedBytes > MAX_INLINE_BYTES) {
+        throw new WouldBlockException();
+      }
+      return false;
+    }
+    if (lastKey == null || examinedBytes < nextClockCheckBytes) {
+      return false;
+    }
+    nextClockCheckBytes = examinedBytes + CLOCK_CHECK_BYTES;
+    return environment.getMonotonicNanos() - deadlineNanos > 0;
+  }
+
+  private @Nullable KeyInterval clipToRemainder(KeyInterval interval) {
+    RangeDescriptor bounds = range.getDescriptor();
+    KeyInterval part =
+        KeyIntervals.clipInterval(interval, bounds.getStartKey(), bounds.getEndKey());
+    return part == null || lastKey == null ? part : clipBeyond(part, getRemainderBound());
+  }
+
+  private @Nullable KeyInterval clipBeyond(KeyInterval interval, ByteString bound) {
+    return KeyIntervals.clipRemainder(interval, bound, request.getIsReversed());
+  }
+
+  private ByteString getRemainderBound() {
+    ByteString key = requireNonNull(lastKey);
+    return request.getIsReversed() ? key : RowKeys.getSuccessor(key);
+  }
+
+  private ScanPage createPage(ByteString resumeKey) {
+    ScanPage.Builder page =
+        ScanPage.newBuilder()
+            .setRows(writer.serializeRows())
+            .setRowCount(writer.getRowCount())
+            .setResumeKey(resumeKey);
+    if (!resumeKey.isEmpty() && isLastRowRemoved && lastKey != null) {
+      page.setLastScannedRowKey(lastKey);
+    }
+    return page.build();
+  }
+}

@@ -1,0 +1,85 @@
+package io.froe.server.api.direct;
+
+import com.google.rpc.Code;
+import io.froe.protocol.RangeResponse;
+import io.froe.protocol.Rejection;
+import io.froe.runtime.Failures;
+import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.range.RangeUnavailableException;
+import io.froe.storage.range.WriteOutcome;
+import io.froe.storage.row.RowTooLargeException;
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Converts the failures of storage to what a client needs in order to choose its next step. */
+final class Rejections {
+  static final Rejection WRONG_OWNER =
+      createRejection(Rejection.Reason.WRONG_OWNER, "the range is moving to another server");
+  static final Rejection AWAITING_REPLAY =
+      createRejection(Rejection.Reason.AWAITING_REPLAY, "the range is recovering");
+
+  private static final Logger logger = LoggerFactory.getLogger(Rejections.class);
+
+  private Rejections() {}
+
+  static Rejection createUnavailable(String message) {
+    return createRejection(Rejection.Reason.UNAVAILABLE, message);
+  }
+
+  static Rejection createPermanent(int code, String message) {
+    return createRejection(Rejection.Reason.PERMANENT, message).toBuilder().setCode(code).build();
+  }
+
+  static Rejection convertOutcome(WriteOutcome outcome) {
+    return outcome == WriteOutcome.NOT_READY ? AWAITING_REPLAY : WRONG_OWNER;
+  }
+
+  /** Converts an exception that a call to a range threw. */
+  static Rejection convertException(Exception exception, boolean isWrite) {
+    if (exception instanceof RangeUnavailableException unavailable) {
+      return convertOutcome(unavailable.getOutcome());
+    }
+    if (exception instanceof InvalidRequestException invalid) {
+      return invalid.getCode() == Code.UNAVAILABLE || invalid.getCode() == Code.RESOURCE_EXHAUSTED
+          ? createUnavailable(getMessage(invalid))
+          : createPermanent(invalid.getCode().getNumber(), getMessage(invalid));
+    }
+    if (exception instanceof StatusRuntimeException invalidFilter) {
+      return createPermanent(
+          invalidFilter.getStatus().getCode().value(),
+          String.valueOf(invalidFilter.getStatus().getDescription()));
+    }
+    if (exception instanceof RowTooLargeException) {
+      return createPermanent(Code.FAILED_PRECONDITION_VALUE, getMessage(exception));
+    }
+    if (exception instanceof IOException) {
+      return createUnavailable("cannot read the range's files: " + getMessage(exception));
+    }
+    logger.error("A request failed with an unexpected exception", exception);
+    return isWrite
+        ? createRejection(Rejection.Reason.OUTCOME_UNKNOWN, exception.toString())
+        : createPermanent(Code.INTERNAL_VALUE, exception.toString());
+  }
+
+  /** Converts the failure of a write that the range had accepted. */
+  static Rejection convertLateFailure(Throwable failure) {
+    Throwable cause = Failures.unwrapFailure(failure);
+    return cause instanceof InvalidRequestException invalid
+        ? convertException(invalid, /* isWrite= */ true)
+        : createRejection(Rejection.Reason.OUTCOME_UNKNOWN, getMessage(cause));
+  }
+
+  static RangeResponse createResponse(Rejection rejection) {
+    return RangeResponse.newBuilder().setRejection(rejection).build();
+  }
+
+  private static Rejection createRejection(Rejection.Reason reason, String message) {
+    return Rejection.newBuilder().setReason(reason).setMessage(message).build();
+  }
+
+  private static String getMessage(Throwable failure) {
+    return String.valueOf(failure.getMessage());
+  }
+}

@@ -1,0 +1,89 @@
+package io.froe.server.api.direct;
+
+import io.froe.client.routing.RoutingTable;
+import io.froe.protocol.CatalogVersion;
+import io.froe.protocol.GetRoutesRequest;
+import io.froe.protocol.GetRoutesResponse;
+import io.froe.protocol.RoutingServiceGrpc;
+import io.froe.protocol.RoutingUpdate;
+import io.froe.runtime.Environment;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Relays this server's routes to clients by long poll. Thread-safe. */
+public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplBase {
+  private static final long MAX_TIMEOUT_MILLIS = 10_000;
+
+  private final Environment environment;
+  private final RoutingTable routingTable;
+
+  // Guarded by this. Whoever removes a poll answers it.
+  private final Set<Poll> waitingPolls = new LinkedHashSet<>();
+
+  private record Poll(GetRoutesRequest request, StreamObserver<GetRoutesResponse> observer) {}
+
+  public RoutingService(Environment environment, RoutingTable routingTable) {
+    this.environment = environment;
+    this.routingTable = routingTable;
+  }
+
+  public void start() {
+    routingTable.addListener(this::answerOutdatedPolls);
+  }
+
+  @Override
+  public void getRoutes(GetRoutesRequest request, StreamObserver<GetRoutesResponse> observer) {
+    Poll poll = new Poll(request, observer);
+    long timeoutMillis =
+        Math.min(Integer.toUnsignedLong(request.getTimeoutMillis()), MAX_TIMEOUT_MILLIS);
+    if (timeoutMillis > 0 && addPoll(poll)) {
+      environment.schedule(Duration.ofMillis(timeoutMillis), () -> answerIfWaiting(poll));
+    } else {
+      answerPoll(poll);
+    }
+  }
+
+  private synchronized boolean addPoll(Poll poll) {
+    return !isOutdated(poll) && waitingPolls.add(poll);
+  }
+
+  private boolean isOutdated(Poll poll) {
+    CatalogVersion version = routingTable.getVersion();
+    return version != null
+        && (!poll.request.hasKnownVersion()
+            || RoutingTable.VERSION_ORDER.compare(version, poll.request.getKnownVersion()) > 0);
+  }
+
+  private void answerOutdatedPolls() {
+    List<Poll> outdatedPolls;
+    synchronized (this) {
+      outdatedPolls = waitingPolls.stream().filter(this::isOutdated).toList();
+    }
+    outdatedPolls.forEach(this::answerIfWaiting);
+  }
+
+  private void answerIfWaiting(Poll poll) {
+    synchronized (this) {
+      if (!waitingPolls.remove(poll)) {
+        return;
+      }
+    }
+    answerPoll(poll);
+  }
+
+  private void answerPoll(Poll poll) {
+    CatalogVersion version = routingTable.getVersion();
+    List<RoutingUpdate> updates =
+        routingTable.getUpdatesAfter(
+            poll.request.hasKnownVersion() ? poll.request.getKnownVersion() : null);
+    GetRoutesResponse.Builder response = GetRoutesResponse.newBuilder().addAllUpdates(updates);
+    if (version != null) {
+      response.setVersion(version);
+    }
+    poll.observer.onNext(response.build());
+    poll.observer.onCompleted();
+  }
+}
