@@ -119,8 +119,8 @@ class TransportSecurityTest {
             .setCheckAndMutate(CheckAndMutateRowRequest.getDefaultInstance())
             .build();
     try (GrpcTransport client = GrpcTransport.create(settings)) {
-      return callMethod(client, DirectServiceGrpc.getExecuteRequestMethod(), scan)
-          + callMethod(client, DirectServiceGrpc.getExecuteRequestMethod(), write)
+      return callMethod(client, DirectServiceGrpc.getReadPageMethod(), scan)
+          + callMethod(client, DirectServiceGrpc.getWriteConditionallyMethod(), write)
           + callMethod(
               client, BigtableGrpc.getMutateRowMethod(), MutateRowRequest.getDefaultInstance())
           + callMethod(

@@ -1,6 +1,5 @@
 package io.froe.transport.security;
 
-import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -28,24 +27,7 @@ final class AccessInterceptor implements ServerInterceptor {
     if (!checkRole(call, role, AccessPolicy.getRequiredRole(call.getMethodDescriptor()))) {
       return new ServerCall.Listener<>() {};
     }
-    return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
-      private boolean isRefused;
-
-      @Override
-      public void onMessage(Q request) {
-        isRefused = isRefused || !checkRole(call, role, AccessPolicy.getRequiredRole(request));
-        if (!isRefused) {
-          super.onMessage(request);
-        }
-      }
-
-      @Override
-      public void onHalfClose() {
-        if (!isRefused) {
-          super.onHalfClose();
-        }
-      }
-    };
+    return next.startCall(call, headers);
   }
 
   /** Closes the call, and returns false, unless {@code role} includes {@code requiredRole}. */

@@ -6,7 +6,6 @@ import static io.froe.transport.security.AccessRole.NODE;
 import static io.froe.transport.security.AccessRole.READ;
 import static io.froe.transport.security.AccessRole.WRITE;
 
-import io.froe.protocol.RangeRequest;
 import io.grpc.MethodDescriptor;
 import java.util.Objects;
 
@@ -28,7 +27,7 @@ final class AccessPolicy {
                 "SampleRowKeys",
                 "PingAndWarm",
                 "GetClientConfiguration",
-                "ExecuteRequest",
+                "ReadPage",
                 "AwaitRange" ->
                 READ;
             default -> WRITE;
@@ -39,18 +38,6 @@ final class AccessPolicy {
           "froe.AdminService" ->
           name.startsWith("Get") || name.startsWith("List") ? READ : ADMIN;
       default -> NODE;
-    };
-  }
-
-  /** Returns the role that a request needs in addition to that of its method. */
-  static AccessRole getRequiredRole(Object request) {
-    if (!(request instanceof RangeRequest rangeRequest)) {
-      return ANONYMOUS;
-    }
-    return switch (rangeRequest.getRequestCase()) {
-      case SCAN -> READ;
-      case CHECK_AND_MUTATE, READ_MODIFY_WRITE -> WRITE;
-      default -> ADMIN;
     };
   }
 }

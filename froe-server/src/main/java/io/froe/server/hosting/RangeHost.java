@@ -2,8 +2,8 @@ package io.froe.server.hosting;
 
 import com.google.protobuf.ByteString;
 import io.froe.storage.range.Range;
+import io.froe.storage.range.RangeContext;
 import io.froe.storage.row.TableSchema;
-import io.froe.storage.wal.LogWriter;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public interface RangeHost {
   long getIncarnation();
 
-  LogWriter getLog();
+  RangeContext getRangeContext();
 
   @Nullable TableSchema findTable(String tableName);
 

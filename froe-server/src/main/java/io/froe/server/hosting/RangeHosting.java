@@ -11,7 +11,6 @@ import io.froe.runtime.Settings;
 import io.froe.storage.range.Range;
 import io.froe.storage.range.RangeContext;
 import io.froe.storage.row.TableSchema;
-import io.froe.storage.wal.LogWriter;
 import io.grpc.ServerServiceDefinition;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
@@ -103,8 +102,8 @@ public final class RangeHosting implements RangeHost {
   }
 
   @Override
-  public LogWriter getLog() {
-    return context.getLog();
+  public RangeContext getRangeContext() {
+    return context;
   }
 
   @Override

@@ -247,7 +247,7 @@ public final class LocalOwner implements OwnerConnection {
     if (leaseWaitBytes.get() > maxLeaseWaitBytes) {
       return reject(Rejections.createUnavailable("too many reads wait for the server's log"));
     }
-    long bytes = response.getSerializedSize() + RESPONSE_OVERHEAD_BYTES;
+    long bytes = (long) response.getSerializedSize() + RESPONSE_OVERHEAD_BYTES;
     leaseWaitBytes.addAndGet(bytes);
     return log.awaitReadLease()
         .handle(

@@ -44,13 +44,13 @@ final class RowListWriter {
   boolean addRow(io.froe.storage.row.Row row, long limitBytes) {
     List<Cell> cells = row.cells();
     int rowIndex = reserveSize();
-    long rowBytes = 1 + computeBytesSizeNoTag(row.key());
+    long rowBytes = 1L + computeBytesSizeNoTag(row.key());
     for (int index = 0; index < cells.size(); ) {
       int familyIndex = reserveSize();
-      long familyBytes = 1 + computeStringSizeNoTag(cells.get(index).family());
+      long familyBytes = 1L + computeStringSizeNoTag(cells.get(index).family());
       do {
         int columnIndex = reserveSize();
-        long columnBytes = 1 + computeBytesSizeNoTag(cells.get(index).qualifier());
+        long columnBytes = 1L + computeBytesSizeNoTag(cells.get(index).qualifier());
         do {
           columnBytes += recordSize(reserveSize(), computeCellSize(cells.get(index++)));
         } while (continuesColumn(cells, index));
