@@ -91,6 +91,9 @@ final class SimulatedFileStore implements FileStore {
         () -> {
           StoredFile file = namespace.getFile(path);
           if (!file.isClosed) {
+            if (file.reportedLength > 0 && file.getResponsiveReplicas().isEmpty()) {
+              throw new IOException("lease recovery of path=" + path + " is postponed");
+            }
             hdfs.startLeaseRecovery(file, calls.getProcess() == null);
           }
           return file.isClosed;

@@ -20,12 +20,12 @@ final class FencedFile {
   record Preamble(@Nullable FileHeader header, @Nullable FileLink link) {}
 
   /**
-   * The end of the last file.
+   * The content of the last file.
    *
-   * @param acknowledged the longest prefix that the file itself records as synced
-   * @param completeLength the end of the last complete batch
+   * @param kept the prefix that is read from the file itself
+   * @param copy the new file that replaces the rest
    */
-  record Tail(FilePrefix acknowledged, long completeLength) {}
+  record Tail(FilePrefix kept, Optional<LogExtent> copy) {}
 
   private final Environment environment;
   private final FileStore fileStore;
@@ -69,20 +69,33 @@ final class FencedFile {
     }
   }
 
-  /** Finds the end of a file that has a link. Only an incomplete last batch is left out. */
-  Tail findTail() throws IOException {
+  /**
+   * Copies the batches that the file does not itself record as synced, or all of them. Only an
+   * incomplete last batch is left out. The file is opened once, because the unacknowledged length of
+   * an open file differs between replicas.
+   */
+  Tail copyTail(boolean isCopiedWhole) throws IOException {
     try (ReadableFile file = fileStore.openFile(path)) {
-      // Rejects a file that has become shorter than the preamble that was read from it.
-      BatchReader reader =
-          new BatchReader(file, path, Math.max(file.getLength(), 2 * Chunks.LENGTH));
+      BatchReader reader = new BatchReader(file, path, file.getLength());
+      if (reader.getLength() == 0) {
+        throw new CorruptLogException(path, 0, "its synced header has disappeared");
+      }
       long lastStart = reader.findBatchStart(reader.getLength() - Chunks.LENGTH);
       BatchHeader last = reader.readHeader(lastStart);
-      long lastEnd = lastStart + last.getStoredLength();
-      if (lastEnd > reader.getLength()) {
+      long end = lastStart + last.getStoredLength();
+      if (end > reader.getLength()) {
         environment.reachProbe("wal.seal-torn-tail");
-        return new Tail(last.acknowledged(), lastStart);
+        end = lastStart;
       }
-      return new Tail(last.acknowledged(), lastEnd);
+      FilePrefix kept = isCopiedWhole ? FilePrefix.EMPTY : last.acknowledged();
+      return new Tail(kept, copyRecords(reader, kept.length(), end));
+    }
+  }
+
+  /** Copies the first {@code length} bytes, which the writer has acknowledged. */
+  Optional<LogExtent> copyPrefix(long length) throws IOException {
+    try (ReadableFile file = fileStore.openFile(path)) {
+      return copyRecords(new BatchReader(file, path, length), 0, length);
     }
   }
 
@@ -101,10 +114,9 @@ final class FencedFile {
    *
    * @return the extent of the new file, or empty if there is no record to copy
    */
-  Optional<LogExtent> copyRecords(long start, long end) throws IOException {
+  private Optional<LogExtent> copyRecords(BatchReader reader, long start, long end) throws IOException {
     LogFile copy = null;
-    try (ReadableFile file = fileStore.openFile(path)) {
-      BatchReader reader = new BatchReader(file, path, end);
+    try {
       reader.setReadAheadEnd(end);
       for (long offset = start; offset < end; ) {
         BatchHeader header = reader.readHeader(offset);

@@ -20,7 +20,7 @@ final class LeaseRecovery {
   private static final Logger logger = LoggerFactory.getLogger(LeaseRecovery.class);
   private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(5);
   private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(200);
-  private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(1);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(32);
 
   private final Environment environment;
   private final FileStore fileStore;

@@ -1,5 +1,7 @@
 package io.froe.storage.wal;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Comparators;
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.SealedLog;
@@ -12,12 +14,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * never waited for.
  *
  * <p>Confined to the calling task, except for the reads of closed files, which run on {@code
- * executor} and touch no mutable state.
+ * executor} and share only the announced prefixes.
  */
 final class SealAttempt {
   private static final Logger logger = LoggerFactory.getLogger(SealAttempt.class);
@@ -48,9 +52,6 @@ final class SealAttempt {
     T runStep() throws IOException;
   }
 
-  /** A closed file's preamble, with its predecessor's extent if that file was closed too. */
-  private record ClosedFile(FencedFile.Preamble preamble, Optional<LogExtent> predecessorExtent) {}
-
   private final Environment environment;
   private final FileStore fileStore;
   private final Settings settings;
@@ -60,7 +61,8 @@ final class SealAttempt {
   private final long startNanos;
 
   private final NavigableMap<Long, LeaseRecovery> recoveriesByFileNumber = new TreeMap<>();
-  private final NavigableMap<Long, CompletableFuture<ClosedFile>> closedFiles = new TreeMap<>();
+  private final NavigableMap<Long, CompletableFuture<FencedFile.Preamble>> closedFiles = new TreeMap<>();
+  private final Map<Long, Optional<LogExtent>> prefixExtentsByFileNumber = new ConcurrentHashMap<>();
   private final Deque<LogExtent> extents = new ArrayDeque<>();
   private Duration fallbackDelay;
   private Duration writerReadLease = Duration.ZERO;
@@ -97,12 +99,12 @@ final class SealAttempt {
         FileLink link = awaitPreamble(number).link();
         if (link != null) {
           addLastFile(number);
-          addLinkedFiles(number, link, firstFileNumber);
+          addLinkedFiles(link, firstFileNumber);
           break;
         }
       }
     } finally {
-      for (CompletableFuture<ClosedFile> closedFile : closedFiles.values()) {
+      for (CompletableFuture<FencedFile.Preamble> closedFile : closedFiles.values()) {
         environment.await(closedFile.handle((unused, failure) -> true));
       }
     }
@@ -152,23 +154,21 @@ final class SealAttempt {
   }
 
   /** Announces the predecessor's extent, so that its split can start during lease recovery. */
-  private ClosedFile readClosedFile(long number, NavigableSet<Long> closedNumbers)
+  private FencedFile.Preamble readClosedFile(long number, NavigableSet<Long> closedNumbers)
       throws IOException {
     FencedFile.Preamble preamble = retryStep(getFile(number)::readPreamble);
     FileLink link = preamble.link();
-    Optional<LogExtent> extent = Optional.empty();
     if (link != null && closedNumbers.contains(link.fileNumber())) {
-      extent = retryStep(() -> getFile(link.fileNumber()).createExtent(link.acknowledged()));
+      announcePrefix(link.fileNumber(), link.acknowledged());
     }
-    extent.ifPresent(onExtent);
-    return new ClosedFile(preamble, extent);
+    return preamble;
   }
 
   /** Waits until the file is fenced, then reads its first batches. */
   private FencedFile.Preamble awaitPreamble(long number) throws IOException {
-    CompletableFuture<ClosedFile> closedFile = closedFiles.get(number);
+    CompletableFuture<FencedFile.Preamble> closedFile = closedFiles.get(number);
     FencedFile.Preamble preamble =
-        closedFile == null ? awaitOpenFile(number) : environment.await(closedFile).preamble();
+        closedFile == null ? awaitOpenFile(number) : environment.await(closedFile);
     if (preamble.header() != null) {
       writerReadLease = Comparators.max(writerReadLease, preamble.header().readLease());
     }
@@ -224,16 +224,12 @@ final class SealAttempt {
   private void addLastFile(long number) throws IOException {
     FencedFile file = getFile(number);
     boolean isCopiedWhole = needsWholeCopy(number);
-    FencedFile.Tail tail = retryStep(file::findTail);
-    FilePrefix kept = isCopiedWhole ? FilePrefix.EMPTY : tail.acknowledged();
-    announceExtent(retryStep(() -> file.createExtent(kept)), extents::addLast);
-    announceExtent(
-        retryStep(() -> file.copyRecords(kept.length(), tail.completeLength())), extents::addLast);
+    FencedFile.Tail tail = retryStep(() -> file.copyTail(isCopiedWhole));
+    announcePrefix(number, tail.kept()).ifPresent(extents::addLast);
+    tail.copy().ifPresent(onExtent.andThen(extents::addLast));
   }
 
-  private void addLinkedFiles(long lastNumber, FileLink lastLink, long firstFileNumber)
-      throws IOException {
-    long successorNumber = lastNumber;
+  private void addLinkedFiles(FileLink lastLink, long firstFileNumber) throws IOException {
     FileLink link = lastLink;
     while (link.fileNumber() >= firstFileNumber) {
       long number = link.fileNumber();
@@ -244,15 +240,11 @@ final class SealAttempt {
         throw new CorruptLogException(
             file.getPath(), Chunks.LENGTH, "it ends before acknowledgedLength=" + prefix.length());
       }
-      CompletableFuture<ClosedFile> closedSuccessor = closedFiles.get(successorNumber);
-      if (closedSuccessor != null && closedFiles.containsKey(number)) {
-        environment.await(closedSuccessor).predecessorExtent().ifPresent(extents::addFirst);
-      } else if (!closedFiles.containsKey(number) && needsWholeCopy(number)) {
-        announceExtent(retryStep(() -> file.copyRecords(0, prefix.length())), extents::addFirst);
+      if (!closedFiles.containsKey(number) && needsWholeCopy(number)) {
+        retryStep(() -> file.copyPrefix(prefix.length())).ifPresent(onExtent.andThen(extents::addFirst));
       } else {
-        announceExtent(retryStep(() -> file.createExtent(prefix)), extents::addFirst);
+        announcePrefix(number, prefix).ifPresent(extents::addFirst);
       }
-      successorNumber = number;
     }
   }
 
@@ -273,8 +265,15 @@ final class SealAttempt {
     return recovery == null || recovery.isClosed();
   }
 
-  private void announceExtent(Optional<LogExtent> extent, Consumer<LogExtent> destination) {
-    extent.ifPresent(destination.andThen(onExtent));
+  /** Several links may name one file, always with the same prefix. It is announced once. */
+  private Optional<LogExtent> announcePrefix(long number, FilePrefix prefix) throws IOException {
+    if (!prefixExtentsByFileNumber.containsKey(number)) {
+      Optional<LogExtent> extent = retryStep(() -> getFile(number).createExtent(prefix));
+      if (prefixExtentsByFileNumber.putIfAbsent(number, extent) == null) {
+        extent.ifPresent(onExtent);
+      }
+    }
+    return requireNonNull(prefixExtentsByFileNumber.get(number));
   }
 
   /** Retries a few times, because a new attempt would start its wait for the fallback again. */
