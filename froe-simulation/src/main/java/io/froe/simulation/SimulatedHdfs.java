@@ -244,7 +244,9 @@ public final class SimulatedHdfs {
   /** Starts an attempt, which invalidates the running one. */
   void startLeaseRecovery(StoredFile file, boolean isImmediate) {
     if (!file.isLeaseRevoked && file.hasBlock) {
-      file.isRecoveryStuck = simulation.drawBoolean(stuckRecoveryProbability);
+      file.isRecoveryStuck =
+          simulation.drawBoolean(stuckRecoveryProbability)
+              && file.replicas.stream().allMatch(replica -> replica.state == ReplicaState.WRITING);
     }
     file.isLeaseRevoked = true;
     long attempt = ++file.recoveryAttempt;

@@ -45,6 +45,20 @@ final class SimulatedReadableFile implements ReadableFile {
   }
 
   @Override
+  public long findLongestReplicaLength() throws IOException {
+    return calls.call(
+        FileOperation.READ,
+        path,
+        () -> {
+          if (file.replicas.isEmpty()
+              || file.getResponsiveReplicas().size() < file.replicas.size()) {
+            throw new IOException("a replica of path=" + path + " does not answer");
+          }
+          return file.replicas.stream().mapToLong(replica -> replica.length).max().orElseThrow();
+        });
+  }
+
+  @Override
   public void close() {
     isClosed = true;
   }

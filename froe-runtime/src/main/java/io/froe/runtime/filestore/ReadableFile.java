@@ -20,6 +20,14 @@ public interface ReadableFile extends Closeable {
   void readFullyFromReplica(int replicaIndex, long position, byte[] buffer, int offset, int length)
       throws IOException;
 
+  /**
+   * Returns the length of the longest replica, or throws unless all replicas answer. It is below
+   * {@link #getLength} if a power loss dropped unsynced bytes that lease recovery had kept.
+   */
+  default long findLongestReplicaLength() throws IOException {
+    return getLength();
+  }
+
   @Override
   void close();
 }

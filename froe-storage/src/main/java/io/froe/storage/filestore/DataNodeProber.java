@@ -6,6 +6,7 @@ import io.froe.runtime.Environment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +99,18 @@ final class DataNodeProber {
     CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
         .whenComplete((unused, failure) -> result.complete(OptionalLong.empty()));
     return result.join();
+  }
+
+  /** Returns the greatest length of {@code block}, or throws unless every replica reports one. */
+  long findLongestLength(LocatedBlock block) throws IOException {
+    LongSummaryStatistics lengths = new LongSummaryStatistics();
+    for (DatanodeInfo node : block.getLocations()) {
+      lengths.accept(requestVisibleLength(node, block));
+    }
+    if (lengths.getCount() == 0 || lengths.getMin() < 0) {
+      throw new IOException("a replica of block=" + block.getBlock() + " has no known length");
+    }
+    return lengths.getMax();
   }
 
   private Object sendPing(DatanodeInfo node) throws IOException {

@@ -84,6 +84,12 @@ final class HdfsReadableFile implements ReadableFile {
   }
 
   @Override
+  public long findLongestReplicaLength() throws IOException {
+    LocatedBlock last = locations.getLastLocatedBlock();
+    return last == null ? 0 : last.getStartOffset() + context.prober().findLongestLength(last);
+  }
+
+  @Override
   public void close() {}
 
   /** Each running replica shows at least the bytes of every sync that has returned. */

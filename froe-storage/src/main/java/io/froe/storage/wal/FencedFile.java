@@ -14,7 +14,7 @@ final class FencedFile {
   /**
    * The first two batches of a file.
    *
-   * @param header null if the writer died before it had written the header
+   * @param header null if there is none, or if the file is closed and has no link
    * @param link null if the file never became current, and so acknowledged nothing
    */
   record Preamble(@Nullable FileHeader header, @Nullable FileLink link) {}
@@ -26,6 +26,10 @@ final class FencedFile {
    * @param copy the new file that replaces the rest
    */
   record Tail(FilePrefix kept, Optional<LogExtent> copy) {}
+
+  private interface FileRead<T> {
+    T readFrom(BatchReader reader) throws IOException;
+  }
 
   private final Environment environment;
   private final FileStore fileStore;
@@ -43,53 +47,55 @@ final class FencedFile {
     return path;
   }
 
-  Preamble readPreamble() throws IOException {
-    try (ReadableFile file = fileStore.openFile(path)) {
-      BatchReader reader = new BatchReader(file, path, file.getLength());
-      reader.setReadAheadEnd(2 * Chunks.LENGTH);
-      if (reader.getLength() == 0) {
-        return new Preamble(null, null);
-      }
-      FileHeader header =
-          FileHeader.decodePayload(
-              reader.readControlPayload(0, BatchHeader.Type.FILE_HEADER, FileHeader.LENGTH));
-      if (header.fileNumber() != number) {
-        throw new CorruptLogException(path, 0, "the header has fileNumber=" + header.fileNumber());
-      }
-      if (reader.getLength() == Chunks.LENGTH) {
-        return new Preamble(header, null);
-      }
-      FileLink link =
-          FileLink.decodePayload(
-              reader.readControlPayload(Chunks.LENGTH, BatchHeader.Type.LINK, FileLink.LENGTH));
-      if (link.fileNumber() >= number) {
-        throw new CorruptLogException(path, Chunks.LENGTH, "no earlier file is named in " + link);
-      }
-      return new Preamble(header, link);
+  /** A closed file without room for a link is not read: it may never have had three replicas. */
+  Preamble readPreamble(boolean isClosed) throws IOException {
+    long minLength = isClosed ? 2 * Chunks.LENGTH : Chunks.LENGTH;
+    return readFile(
+        reader -> reader.getLength() < minLength ? new Preamble(null, null) : readPreamble(reader));
+  }
+
+  private Preamble readPreamble(BatchReader reader) throws IOException {
+    reader.setReadAheadEnd(2 * Chunks.LENGTH);
+    FileHeader header =
+        FileHeader.decodePayload(
+            reader.readControlPayload(0, BatchHeader.Type.FILE_HEADER, FileHeader.LENGTH));
+    if (header.fileNumber() != number) {
+      throw new CorruptLogException(path, 0, "the header has fileNumber=" + header.fileNumber());
     }
+    if (reader.getLength() == Chunks.LENGTH) {
+      return new Preamble(header, null);
+    }
+    FileLink link =
+        FileLink.decodePayload(
+            reader.readControlPayload(Chunks.LENGTH, BatchHeader.Type.LINK, FileLink.LENGTH));
+    if (link.fileNumber() >= number) {
+      throw new CorruptLogException(path, Chunks.LENGTH, "no earlier file is named in " + link);
+    }
+    return new Preamble(header, link);
   }
 
   /**
    * Copies the batches that the file does not itself record as synced, or all of them. Only an
-   * incomplete last batch is left out. The file is opened once, because the unacknowledged length of
-   * an open file differs between replicas.
+   * incomplete last batch is left out. The file is opened once, because the unacknowledged length
+   * of an open file differs between replicas.
    */
   Tail copyTail(boolean isCopiedWhole) throws IOException {
-    try (ReadableFile file = fileStore.openFile(path)) {
-      BatchReader reader = new BatchReader(file, path, file.getLength());
-      if (reader.getLength() == 0) {
-        throw new CorruptLogException(path, 0, "its synced header has disappeared");
-      }
-      long lastStart = reader.findBatchStart(reader.getLength() - Chunks.LENGTH);
-      BatchHeader last = reader.readHeader(lastStart);
-      long end = lastStart + last.getStoredLength();
-      if (end > reader.getLength()) {
-        environment.reachProbe("wal.seal-torn-tail");
-        end = lastStart;
-      }
-      FilePrefix kept = isCopiedWhole ? FilePrefix.EMPTY : last.acknowledged();
-      return new Tail(kept, copyRecords(reader, kept.length(), end));
+    return readFile(reader -> copyTail(reader, isCopiedWhole));
+  }
+
+  private Tail copyTail(BatchReader reader, boolean isCopiedWhole) throws IOException {
+    if (reader.getLength() == 0) {
+      throw new CorruptLogException(path, 0, "its synced header has disappeared");
     }
+    long lastStart = reader.findBatchStart(reader.getLength() - Chunks.LENGTH);
+    BatchHeader last = reader.readHeader(lastStart);
+    long end = lastStart + last.getStoredLength();
+    if (end > reader.getLength()) {
+      environment.reachProbe("wal.seal-torn-tail");
+      end = lastStart;
+    }
+    FilePrefix kept = isCopiedWhole ? FilePrefix.EMPTY : last.acknowledged();
+    return new Tail(kept, copyRecords(reader, kept.length(), end));
   }
 
   /** Copies the first {@code length} bytes, which the writer has acknowledged. */
@@ -114,7 +120,8 @@ final class FencedFile {
    *
    * @return the extent of the new file, or empty if there is no record to copy
    */
-  private Optional<LogExtent> copyRecords(BatchReader reader, long start, long end) throws IOException {
+  private Optional<LogExtent> copyRecords(BatchReader reader, long start, long end)
+      throws IOException {
     LogFile copy = null;
     try {
       reader.setReadAheadEnd(end);
@@ -140,6 +147,37 @@ final class FencedFile {
       throw e;
     }
     return createExtent(copy.getPath(), copy.getWrittenPrefix());
+  }
+
+  /**
+   * Reads a file whose length no successor records. Lease recovery may keep unsynced bytes without
+   * syncing them. If every replica has lost them since, they were never acknowledged.
+   */
+  private <T> T readFile(FileRead<T> read) throws IOException {
+    try (ReadableFile file = fileStore.openFile(path)) {
+      try {
+        return read.readFrom(new BatchReader(file, path, file.getLength()));
+      } catch (CorruptLogException e) {
+        throw e;
+      } catch (IOException e) {
+        long storedLength = findLongestReplicaLength(file, e);
+        if (storedLength < Chunks.LENGTH || storedLength >= file.getLength()) {
+          throw e;
+        }
+        environment.reachProbe("wal.seal-lost-unsynced-tail");
+        return read.readFrom(new BatchReader(file, path, storedLength));
+      }
+    }
+  }
+
+  private static long findLongestReplicaLength(ReadableFile file, IOException readFailure)
+      throws IOException {
+    try {
+      return file.findLongestReplicaLength();
+    } catch (IOException e) {
+      readFailure.addSuppressed(e);
+      throw readFailure;
+    }
   }
 
   private LogFile createCopy(long maxLength) throws IOException {

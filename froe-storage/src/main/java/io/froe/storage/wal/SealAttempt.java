@@ -61,8 +61,10 @@ final class SealAttempt {
   private final long startNanos;
 
   private final NavigableMap<Long, LeaseRecovery> recoveriesByFileNumber = new TreeMap<>();
-  private final NavigableMap<Long, CompletableFuture<FencedFile.Preamble>> closedFiles = new TreeMap<>();
-  private final Map<Long, Optional<LogExtent>> prefixExtentsByFileNumber = new ConcurrentHashMap<>();
+  private final NavigableMap<Long, CompletableFuture<FencedFile.Preamble>> closedFiles =
+      new TreeMap<>();
+  private final Map<Long, Optional<LogExtent>> prefixExtentsByFileNumber =
+      new ConcurrentHashMap<>();
   private final Deque<LogExtent> extents = new ArrayDeque<>();
   private Duration fallbackDelay;
   private Duration writerReadLease = Duration.ZERO;
@@ -156,7 +158,8 @@ final class SealAttempt {
   /** Announces the predecessor's extent, so that its split can start during lease recovery. */
   private FencedFile.Preamble readClosedFile(long number, NavigableSet<Long> closedNumbers)
       throws IOException {
-    FencedFile.Preamble preamble = retryStep(getFile(number)::readPreamble);
+    FencedFile.Preamble preamble =
+        retryStep(() -> getFile(number).readPreamble(/* isClosed= */ true));
     FileLink link = preamble.link();
     if (link != null && closedNumbers.contains(link.fileNumber())) {
       announcePrefix(link.fileNumber(), link.acknowledged());
@@ -182,7 +185,7 @@ final class SealAttempt {
         recovery.pollClosed();
       }
       if (isClosed(number)) {
-        return retryStep(getFile(number)::readPreamble);
+        return retryStep(() -> getFile(number).readPreamble(/* isClosed= */ true));
       }
       Duration elapsed = Duration.ofNanos(environment.getMonotonicNanos() - startNanos);
       if (elapsed.compareTo(Comparators.max(fallbackDelay, nextFallback)) >= 0) {
@@ -201,7 +204,7 @@ final class SealAttempt {
       throws IOException {
     FencedFile file = getFile(number);
     try {
-      FencedFile.Preamble preamble = file.readPreamble();
+      FencedFile.Preamble preamble = file.readPreamble(/* isClosed= */ false);
       if (preamble.header() != null) {
         Duration writerDelay = addClockMargin(preamble.header().directoryCheckValidity());
         fallbackDelay = Comparators.max(fallbackDelay, writerDelay);
@@ -241,7 +244,8 @@ final class SealAttempt {
             file.getPath(), Chunks.LENGTH, "it ends before acknowledgedLength=" + prefix.length());
       }
       if (!closedFiles.containsKey(number) && needsWholeCopy(number)) {
-        retryStep(() -> file.copyPrefix(prefix.length())).ifPresent(onExtent.andThen(extents::addFirst));
+        retryStep(() -> file.copyPrefix(prefix.length()))
+            .ifPresent(onExtent.andThen(extents::addFirst));
       } else {
         announcePrefix(number, prefix).ifPresent(extents::addFirst);
       }

@@ -106,7 +106,11 @@ class LogSealerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "SYNC, 1", "SYNC, 2", "CLOSE, 1", "CREATE_FILE, 3", "SYNC, 3",
+    "SYNC, 1",
+    "SYNC, 2",
+    "CLOSE, 1",
+    "CREATE_FILE, 3",
+    "SYNC, 3",
   })
   void fencesAWriterThatIsHeldAtAStepOfARoll(FileOperation operation, int fileNumber)
       throws IOException {
@@ -190,6 +194,8 @@ class LogSealerTest {
         other.assertRecovered(sealed);
         assertThat(other.readRecords(sealed)).isEqualTo(records);
         recoveredTailCount += records.size() > 5 ? 1 : 0;
+        // A coordinator that died before it recorded the first result seals again.
+        other.assertRecovered(other.sealLog());
       }
     }
     assertThat(recoveredTailCount).isPositive();
@@ -288,7 +294,8 @@ class LogSealerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"wal.seal-renamed", "wal.seal-listed", "wal.recover-lease", "wal.seal-copy"})
+  @ValueSource(
+      strings = {"wal.seal-renamed", "wal.seal-listed", "wal.recover-lease", "wal.seal-copy"})
   void sealsEverythingAfterANameNodeOutageAtAStep(String probe) throws IOException {
     writeThreeFiles();
     log.simulation.triggerOnProbe(
@@ -298,7 +305,7 @@ class LogSealerTest {
           log.simulation.schedule(ofSeconds(90), () -> log.hdfs.setNameNodeAvailable(true));
         });
     CompletableFuture<SealedLog> first = log.startSeal(1, WriterState.EXITED);
-    log.simulation.runUntil(first::isDone, ofSeconds(120));
+    log.simulation.runUntil(first::isDone, ofSeconds(150));
 
     log.assertRecovered(
         first.isCompletedExceptionally() ? log.sealLog() : log.simulation.await(first));

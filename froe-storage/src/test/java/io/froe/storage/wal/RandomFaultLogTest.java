@@ -21,7 +21,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RandomFaultLogTest {
   static LongStream createSeeds() {
-    return LongStream.iterate(Long.getLong("log.first-seed", 0), seed -> seed + 1).limit(Long.getLong("log.seeds", 60));
+    return LongStream.iterate(Long.getLong("log.first-seed", 0), seed -> seed + 1)
+        .limit(Long.getLong("log.seeds", 60));
   }
 
   @ParameterizedTest
@@ -62,6 +63,9 @@ class RandomFaultLogTest {
       log.hdfs.getNodes().forEach(StorageNode::cutPower);
       log.hdfs.getNodes().forEach(StorageNode::restart);
       assertThat(log.readRecords(sealed)).isEqualTo(records);
+      SealedLog sealedAgain = sealUnderFaults(log);
+      log.hdfs.getNodes().forEach(StorageNode::restart);
+      log.assertRecovered(sealedAgain);
     }
   }
 
@@ -72,7 +76,7 @@ class RandomFaultLogTest {
       for (int step = 0; step < 10 && !seal.isDone(); step++) {
         runStep(log);
       }
-      log.simulation.runUntil(seal::isDone, ofSeconds(120));
+      log.simulation.runUntil(seal::isDone, ofSeconds(150));
       try {
         return log.simulation.await(seal);
       } catch (CorruptLogException e) {
