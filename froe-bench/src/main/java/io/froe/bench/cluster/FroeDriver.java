@@ -58,8 +58,16 @@ final class FroeDriver implements TableDriver {
 
   @Override
   public CompletableFuture<BitSet> writeRows(byte[][] keys, byte[][] values) {
+    return mutateRows(keys, values, getTimestampMicros());
+  }
+
+  @Override
+  public CompletableFuture<BitSet> replaceRows(byte[][] keys, byte[][] values) {
+    return mutateRows(keys, values, /* timestamp= */ 0);
+  }
+
+  private CompletableFuture<BitSet> mutateRows(byte[][] keys, byte[][] values, long timestamp) {
     MutateRowsRequest.Builder request = MutateRowsRequest.newBuilder().setTableName(TABLE_NAME);
-    long timestamp = getTimestampMicros();
     for (int index = 0; index < keys.length; index++) {
       request.addEntries(
           MutateRowsRequest.Entry.newBuilder()
@@ -174,6 +182,11 @@ final class FroeDriver implements TableDriver {
   }
 
   private static Mutation createMutation(byte[] value, long timestampMicros) {
+    if (value.length == 0) {
+      return Mutation.newBuilder()
+          .setDeleteFromRow(Mutation.DeleteFromRow.getDefaultInstance())
+          .build();
+    }
     return Mutation.newBuilder()
         .setSetCell(
             Mutation.SetCell.newBuilder()

@@ -21,6 +21,12 @@ public interface TableDriver extends AutoCloseable {
   /** Writes one batch. Completes with the indexes of the rows that were not acknowledged. */
   CompletableFuture<BitSet> writeRows(byte[][] keys, byte[][] values);
 
+  /**
+   * Like {@link #writeRows}, with one constant timestamp, so that a cell replaces the previous one.
+   * An empty value deletes its row.
+   */
+  CompletableFuture<BitSet> replaceRows(byte[][] keys, byte[][] values);
+
   /** Writes one row in one RPC. */
   CompletableFuture<?> writeRow(byte[] key, byte[] value);
 

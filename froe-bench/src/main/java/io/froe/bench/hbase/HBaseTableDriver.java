@@ -23,7 +23,9 @@ import org.apache.hadoop.hbase.client.AsyncConnection;
 import org.apache.hadoop.hbase.client.AsyncTable;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.ConnectionFactory;
+import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.Scan;
@@ -76,12 +78,27 @@ public final class HBaseTableDriver implements TableDriver {
     for (int index = 0; index < keys.length; index++) {
       puts.add(createPut(keys[index], values[index]));
     }
-    List<CompletableFuture<Void>> results = table.put(puts);
+    return collectFailures(table.put(puts));
+  }
+
+  @Override
+  public CompletableFuture<BitSet> replaceRows(byte[][] keys, byte[][] values) {
+    List<Mutation> mutations = new ArrayList<>(keys.length);
+    for (int index = 0; index < keys.length; index++) {
+      mutations.add(
+          values[index].length == 0
+              ? new Delete(keys[index])
+              : new Put(keys[index]).addColumn(FAMILY_BYTES, QUALIFIER_BYTES, 0, values[index]));
+    }
+    return collectFailures(table.batch(mutations));
+  }
+
+  private static <T> CompletableFuture<BitSet> collectFailures(List<CompletableFuture<T>> results) {
     return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
         .handle(
             (result, failure) -> {
               BitSet failedIndexes = new BitSet();
-              for (int index = 0; failure != null && index < keys.length; index++) {
+              for (int index = 0; failure != null && index < results.size(); index++) {
                 failedIndexes.set(index, results.get(index).isCompletedExceptionally());
               }
               return failedIndexes;

@@ -12,6 +12,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
 
 /**
  * Sends writes, remembers which were acknowledged, and checks the table against that record.
@@ -68,19 +69,33 @@ public final class WriteLedger {
 
   /** Writes rows at consecutive times that the caller has reserved. */
   public CompletableFuture<Integer> writeRows(int[] devices, int firstTime) {
+    return writeRows(
+        devices,
+        firstTime,
+        (keys, values) ->
+            keys.length == 1
+                ? driver.writeRow(keys[0], values[0]).thenApply(response -> new BitSet())
+                : driver.writeRows(keys, values));
+  }
+
+  /** Writes rows at reserved times with {@code writer}, which returns the failed indexes. */
+  public CompletableFuture<Integer> writeRows(
+      int[] devices,
+      int firstTime,
+      BiFunction<byte[][], byte[][], CompletableFuture<BitSet>> writer) {
     byte[][] keys = new byte[devices.length][];
     byte[][] values = new byte[devices.length][];
     for (int index = 0; index < devices.length; index++) {
       keys[index] = format.createKey(devices[index], (long) firstTime + index);
       values[index] = format.createValue(keys[index]);
     }
-    CompletableFuture<BitSet> failures =
-        devices.length == 1
-            ? driver.writeRow(keys[0], values[0]).thenApply(response -> new BitSet())
-            : driver.writeRows(keys, values);
-    return failures.handle(
-        (failedIndexes, failure) ->
-            failure == null ? recordAcknowledgments(firstTime, devices.length, failedIndexes) : 0);
+    return writer
+        .apply(keys, values)
+        .handle(
+            (failedIndexes, failure) ->
+                failure == null
+                    ? recordAcknowledgments(firstTime, devices.length, failedIndexes)
+                    : 0);
   }
 
   /** Reads an acknowledged row. Completes with 1 after an answer, and 0 after an error. */

@@ -1,13 +1,19 @@
 package io.froe.bench.recovery;
 
+import static com.google.common.base.Preconditions.checkState;
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import io.froe.bench.driver.TableDriver;
 import io.froe.bench.load.LoadRunner;
 import io.froe.bench.load.RowFormat;
 import io.froe.bench.load.WriteLedger;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -19,28 +25,34 @@ import java.util.stream.IntStream;
 final class Backlog {
   private static final int BATCH_BYTES = 116_000;
 
+  private final TableDriver driver;
   private final RowFormat format;
   private final WriteLedger ledger;
   private final int[] owners;
   private final int[] positionsByDevice;
   private final List<ServerRows> rowsByServer = new ArrayList<>();
 
-  private record ServerRows(int[] devices, int firstTime, int writeCount) {}
+  private record ServerRows(int[] devices, int firstTime, int writeCount, BacklogShape shape) {}
 
   Backlog(
+      TableDriver driver,
+      BacklogShape victimShape,
       RowFormat format,
       WriteLedger ledger,
       List<Integer> rangeOwners,
       int deviceCount,
       int serverCount,
       IntUnaryOperator getWriteCount) {
+    this.driver = driver;
     this.format = format;
     this.ledger = ledger;
     owners = rangeOwners.stream().mapToInt(Integer::intValue).toArray();
     positionsByDevice = new int[deviceCount];
     for (int server = 0; server < serverCount; server++) {
       int owner = server;
-      int writeCount = getWriteCount.applyAsInt(server);
+      BacklogShape shape =
+          server == FaultInjector.VICTIM_INDEX ? victimShape : BacklogShape.NEW_ROWS;
+      int writeCount = Math.max(1, getWriteCount.applyAsInt(server) / shape.editsPerRow);
       int[] devices =
           IntStream.range(0, deviceCount)
               .filter(device -> getOwner(device) == owner)
@@ -50,7 +62,7 @@ final class Backlog {
         positionsByDevice[devices[position]] = position;
       }
       int count = devices.length == 0 ? 0 : writeCount;
-      rowsByServer.add(new ServerRows(devices, ledger.reserveTimes(count), count));
+      rowsByServer.add(new ServerRows(devices, ledger.reserveTimes(count), count, shape));
     }
   }
 
@@ -60,7 +72,7 @@ final class Backlog {
 
   /** Starts to write the rows. Each server's batches are spread evenly over the load. */
   LoadRunner startLoad(int threadCount) {
-    int batchSize = Math.max(1, BATCH_BYTES / (RowFormat.KEY_BYTES + format.valueBytes()));
+    int batchSize = getBatchSize();
     record Batch(ServerRows rows, int offset) {}
     List<Batch> batches = new ArrayList<>();
     for (ServerRows rows : rowsByServer) {
@@ -81,6 +93,37 @@ final class Backlog {
         });
   }
 
+  /** For {@link BacklogShape#ONE_CELL}: overwrites the first row, and then restores its value. */
+  void overwriteFirstRow(int threadCount) {
+    ServerRows rows = rowsByServer.get(FaultInjector.VICTIM_INDEX);
+    byte[] key = format.createKey(rows.devices()[0], rows.firstTime());
+    int batchSize = getBatchSize();
+    long batchCount = (long) rows.writeCount() * (rows.shape().editsPerRow - 1) / batchSize;
+    LongAdder overwriteCount = new LongAdder();
+    LoadRunner load =
+        LoadRunner.start(
+            new LoadRunner.Plan(batchSize, 0, 96, threadCount, batchCount),
+            index -> {
+              byte[][] keys = new byte[batchSize][];
+              byte[][] values = new byte[batchSize][];
+              Arrays.fill(keys, key);
+              Arrays.setAll(
+                  values, row -> format.createValue(format.createKey(-1, index * batchSize + row)));
+              return driver
+                  .replaceRows(keys, values)
+                  .thenAccept(BacklogShape::checkAcknowledged)
+                  .thenRun(overwriteCount::increment)
+                  .thenApply(done -> batchSize);
+            });
+    while (load.isSending()) {
+      sleepUninterruptibly(Duration.ofMillis(100));
+    }
+    load.stop();
+    checkState(overwriteCount.sum() == batchCount, "some overwrites were not acknowledged");
+    BacklogShape.checkAcknowledged(
+        driver.replaceRows(new byte[][] {key}, new byte[][] {format.createValue(key)}).join());
+  }
+
   /** Returns the devices that have rows, on the servers that {@code isIncluded} accepts. */
   int[] getDevices(IntPredicate isIncluded) {
     return IntStream.range(0, rowsByServer.size())
@@ -96,7 +139,10 @@ final class Backlog {
     int[] devicesByRange = new int[owners.length];
     Arrays.fill(devicesByRange, -1);
     for (int device : getDevices(isIncluded)) {
-      devicesByRange[format.getRangeIndex(device, owners.length)] = device;
+      int rangeIndex = format.getRangeIndex(device, owners.length);
+      if (devicesByRange[rangeIndex] < 0) {
+        devicesByRange[rangeIndex] = device;
+      }
     }
     return Arrays.stream(devicesByRange).filter(device -> device >= 0).toArray();
   }
@@ -114,7 +160,14 @@ final class Backlog {
   private CompletableFuture<Integer> writeBatch(ServerRows rows, int offset, int batchSize) {
     int[] devices = new int[Math.min(batchSize, rows.writeCount() - offset)];
     Arrays.setAll(devices, index -> rows.devices()[(offset + index) % rows.devices().length]);
-    return ledger.writeRows(devices, rows.firstTime() + offset);
+    return ledger.writeRows(
+        devices,
+        rows.firstTime() + offset,
+        (keys, values) -> rows.shape().writeRows(driver, keys, values));
+  }
+
+  private int getBatchSize() {
+    return Math.max(1, BATCH_BYTES / (RowFormat.KEY_BYTES + format.valueBytes()));
   }
 
   private int getOwner(int device) {

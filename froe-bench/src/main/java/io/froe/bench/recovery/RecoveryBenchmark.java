@@ -134,6 +134,8 @@ public final class RecoveryBenchmark {
       throws IOException {
     Backlog backlog =
         new Backlog(
+            driver,
+            options.backlogShape,
             format,
             ledger,
             driver.getRangeOwners(),
@@ -151,6 +153,10 @@ public final class RecoveryBenchmark {
       throw new IOException(
           "only %d of the backlog's %d writes were acknowledged"
               .formatted(ledger.getAcknowledgedCount(), backlog.getWriteCount()));
+    }
+    if (options.backlogShape == BacklogShape.ONE_CELL) {
+      progress.printStep("Overwriting one cell");
+      backlog.overwriteFirstRow(Math.min(4, Runtime.getRuntime().availableProcessors()));
     }
     return backlog;
   }

@@ -22,6 +22,11 @@ public final class RecoveryOptions {
   @Option(names = "--backlog-writes", description = "Unflushed writes on the failing server.")
   int backlogWriteCount = 42_000_000;
 
+  @Option(
+      names = "--backlog-shape",
+      description = "new_rows, mixed (half overwrites and deletes) or one_cell.")
+  BacklogShape backlogShape = BacklogShape.NEW_ROWS;
+
   @Option(names = "--survivor-writes", description = "Unflushed writes on each other server.")
   int survivorWriteCount = 7_000_000;
 
