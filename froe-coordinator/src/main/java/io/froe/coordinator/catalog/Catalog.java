@@ -1,0 +1,250 @@
+package io.froe.coordinator.catalog;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.froe.protocol.CatalogRecord;
+import io.froe.protocol.CatalogVersion;
+import io.froe.protocol.DataFile;
+import io.froe.protocol.PendingLog;
+import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.ServerSnapshot;
+import io.froe.protocol.SnapshotHeader;
+import io.froe.protocol.TableDescriptor;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of the catalog, with the indexes that keep the cost of a record proportional to what it
+ * changes.
+ *
+ * <p>Invariants: the state is a function of the applied records; ids and epochs only grow; a range
+ * has at most one owner, which is not dead; a file or log that has lost its last reference never
+ * gets another.
+ *
+ * <p>Not thread-safe: confined to its loader, then to the event thread.
+ */
+public final class Catalog {
+  final NavigableMap<Long, CatalogTable> tablesById = new TreeMap<>();
+  final Map<String, CatalogTable> tablesByName = new HashMap<>();
+  final Map<Long, RangeDescriptor> rangesById = new HashMap<>();
+  final NavigableSet<Long> unassignedRangeIds = new TreeSet<>();
+  final NavigableSet<Long> allocatedIncarnations = new TreeSet<>();
+  final NavigableMap<Long, CatalogServer> serversByIncarnation = new TreeMap<>();
+  final NavigableSet<CatalogServer> retiredServers =
+      new TreeSet<>(
+          Comparator.<CatalogServer>comparingLong(server -> server.getDeath().getTimeMicros())
+              .thenComparingLong(CatalogServer::getIncarnation));
+  final FileReferences fileReferences = new FileReferences();
+  final List<CatalogListener> listeners = new ArrayList<>();
+  private final RoutingHistory routingHistory;
+  private final RecordApplier applier = new RecordApplier(this);
+  private long index;
+  long term;
+  long nextIncarnation;
+  long nextTableId;
+  long nextRangeId;
+  long nextEpoch;
+
+  public Catalog(CatalogSnapshot snapshot) {
+    SnapshotHeader header = snapshot.header();
+    term = header.getVersion().getTerm();
+    index = header.getVersion().getIndex();
+    nextIncarnation = header.getNextIncarnation();
+    nextTableId = header.getNextTableId();
+    nextRangeId = header.getNextRangeId();
+    nextEpoch = header.getNextEpoch();
+    routingHistory = new RoutingHistory(this, header.getRoutingIndex());
+    allocatedIncarnations.addAll(header.getAllocatedIncarnationsList());
+    for (ServerSnapshot server : snapshot.servers()) {
+      serversByIncarnation.put(server.getAddress().getIncarnation(), new CatalogServer(server));
+      server.getHeldFilesList().forEach(fileReferences::addReference);
+    }
+    snapshot.tables().forEach(this::addTable);
+    snapshot.ranges().forEach(this::addRange);
+    getServers().stream().filter(CatalogServer::isRetired).forEach(retiredServers::add);
+  }
+
+  /** Applies the next record. A record that does not fit the state is a defect, and throws. */
+  public void applyRecord(CatalogRecord record) {
+    checkState(
+        record.getIndex() == index + 1,
+        "catalog record index=%s does not follow index=%s",
+        record.getIndex(),
+        index);
+    index++;
+    applier.applyRecord(record);
+  }
+
+  /** Copies one reference for each range, and no file reference. */
+  public CatalogSnapshot createSnapshot() {
+    SnapshotHeader header =
+        SnapshotHeader.newBuilder()
+            .setVersion(getVersion())
+            .setNextIncarnation(nextIncarnation)
+            .setNextTableId(nextTableId)
+            .setNextRangeId(nextRangeId)
+            .setNextEpoch(nextEpoch)
+            .setRoutingIndex(routingHistory.getLastChangeIndex())
+            .addAllAllocatedIncarnations(allocatedIncarnations)
+            .build();
+    List<RangeDescriptor> ranges = new ArrayList<>(rangesById.size());
+    getTables().forEach(table -> ranges.addAll(table.getRanges()));
+    return new CatalogSnapshot(
+        header,
+        getServers().stream().map(CatalogServer::createSnapshot).toList(),
+        getTables().stream().map(CatalogTable::getDescriptor).toList(),
+        Collections.unmodifiableList(ranges));
+  }
+
+  public void addListener(CatalogListener listener) {
+    listeners.add(listener);
+  }
+
+  public long getIndex() {
+    return index;
+  }
+
+  public CatalogVersion getVersion() {
+    return CatalogVersion.newBuilder().setTerm(term).setIndex(index).build();
+  }
+
+  public RoutingHistory getRoutingHistory() {
+    return routingHistory;
+  }
+
+  public long getNextIncarnation() {
+    return nextIncarnation;
+  }
+
+  /** Returns the id that the next new range gets. */
+  public long getNextRangeId() {
+    return nextRangeId;
+  }
+
+  /** Returns a view of the tables in id order. */
+  public Collection<CatalogTable> getTables() {
+    return Collections.unmodifiableCollection(tablesById.values());
+  }
+
+  public @Nullable CatalogTable findTable(long id) {
+    return tablesById.get(id);
+  }
+
+  public @Nullable CatalogTable findTable(String name) {
+    return tablesByName.get(name);
+  }
+
+  public CatalogTable getTable(long id) {
+    return checkPresent(tablesById.get(id), "table", id);
+  }
+
+  public int getRangeCount() {
+    return rangesById.size();
+  }
+
+  public @Nullable RangeDescriptor findRange(long id) {
+    return rangesById.get(id);
+  }
+
+  public RangeDescriptor getRange(long id) {
+    return checkPresent(rangesById.get(id), "range", id);
+  }
+
+  public Set<Long> getUnassignedRangeIds() {
+    return Collections.unmodifiableSet(unassignedRangeIds);
+  }
+
+  /** Returns a view of the incarnations that may still register. */
+  public Set<Long> getAllocatedIncarnations() {
+    return Collections.unmodifiableSet(allocatedIncarnations);
+  }
+
+  /** Returns a view of the servers in incarnation order, with the most recently retired ones. */
+  public Collection<CatalogServer> getServers() {
+    return Collections.unmodifiableCollection(serversByIncarnation.values());
+  }
+
+  public @Nullable CatalogServer findServer(long incarnation) {
+    return serversByIncarnation.get(incarnation);
+  }
+
+  public CatalogServer getServer(long incarnation) {
+    return checkPresent(serversByIncarnation.get(incarnation), "incarnation", incarnation);
+  }
+
+  public boolean isFileReferenced(long incarnation, long number) {
+    return fileReferences.isReferenced(incarnation, number);
+  }
+
+  /** Returns whether nothing refers to the data file and no commit of it can be accepted (I9). */
+  public boolean isFileGarbage(long incarnation, long number) {
+    CatalogServer writer = findServer(incarnation);
+    return !isFileReferenced(incarnation, number)
+        && (isEnded(incarnation) || (writer != null && number < writer.fileWatermark));
+  }
+
+  /** Returns whether all present and future data files of {@code incarnation} are garbage. */
+  public boolean isDataDirectoryGarbage(long incarnation) {
+    return isEnded(incarnation) && !fileReferences.hasReferencedFile(incarnation);
+  }
+
+  /** Returns whether no range needs the log of {@code incarnation}, now or later (F31). */
+  public boolean isLogGarbage(long incarnation) {
+    CatalogServer server = findServer(incarnation);
+    return server == null ? isEnded(incarnation) : server.isRetired();
+  }
+
+  void addTable(TableDescriptor descriptor) {
+    CatalogTable table = new CatalogTable(descriptor);
+    tablesById.put(descriptor.getId(), table);
+    checkState(
+        tablesByName.put(descriptor.getName(), table) == null,
+        "table=%s already exists",
+        descriptor.getName());
+  }
+
+  /** Adds a range that is not in the catalog, with its references. */
+  void addRange(RangeDescriptor range) {
+    putRange(range);
+    (range.getOwner() == 0 ? unassignedRangeIds : getServer(range.getOwner()).rangeIds)
+        .add(range.getId());
+    for (DataFile file : range.getFilesList()) {
+      fileReferences.addReference(file.getId());
+    }
+    for (PendingLog log : range.getPendingLogsList()) {
+      getServer(log.getIncarnation()).pendingRangeIds.add(range.getId());
+    }
+  }
+
+  /** Stores a descriptor. The caller maintains the other indexes. */
+  void putRange(RangeDescriptor range) {
+    rangesById.put(range.getId(), range);
+    getTable(range.getTableId()).rangesByStartKey.put(range.getStartKey(), range);
+  }
+
+  /** Returns whether {@code incarnation} was allocated, and can no longer register or commit. */
+  private boolean isEnded(long incarnation) {
+    CatalogServer server = findServer(incarnation);
+    return server == null
+        ? incarnation < nextIncarnation && !allocatedIncarnations.contains(incarnation)
+        : server.isDead();
+  }
+
+  private static <T> T checkPresent(@Nullable T value, String kind, long id) {
+    if (value == null) {
+      throw new IllegalStateException(kind + "=" + id + " is not in the catalog");
+    }
+    return value;
+  }
+}

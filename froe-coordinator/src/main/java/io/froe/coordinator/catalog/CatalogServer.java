@@ -1,0 +1,139 @@
+package io.froe.coordinator.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import io.froe.protocol.FileId;
+import io.froe.protocol.ServerAddress;
+import io.froe.protocol.ServerDead;
+import io.froe.protocol.ServerFencing;
+import io.froe.protocol.ServerSnapshot;
+import io.froe.protocol.ServerState;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable state of one registered incarnation. Its state only advances, from LIVE through
+ * FENCING to DEAD. Only the catalog changes it.
+ */
+public final class CatalogServer {
+  private final ServerAddress address;
+  final NavigableSet<Long> rangeIds = new TreeSet<>();
+  final NavigableSet<Long> pendingRangeIds = new TreeSet<>();
+  final NavigableSet<Long> committedFileNumbers = new TreeSet<>();
+  final NavigableSet<FileId> heldFiles =
+      new TreeSet<>(
+          Comparator.comparingLong(FileId::getIncarnation).thenComparingLong(FileId::getNumber));
+  @Nullable ServerFencing fencing;
+  @Nullable ServerDead death;
+  boolean isDraining;
+  long firstLogFileNumber;
+  long fileWatermark;
+  int lostRangeCount;
+
+  /** Restores everything except the range ids, which follow from the ranges. */
+  CatalogServer(ServerSnapshot snapshot) {
+    address = snapshot.getAddress();
+    committedFileNumbers.addAll(snapshot.getCommittedFileNumbersList());
+    heldFiles.addAll(snapshot.getHeldFilesList());
+    fencing = snapshot.hasFencing() ? snapshot.getFencing() : null;
+    death = snapshot.hasDeath() ? snapshot.getDeath() : null;
+    isDraining = snapshot.getIsDraining();
+    firstLogFileNumber = snapshot.getFirstLogFileNumber();
+    fileWatermark = snapshot.getFileWatermark();
+    lostRangeCount = snapshot.getLostRangeCount();
+  }
+
+  public ServerAddress getAddress() {
+    return address;
+  }
+
+  public long getIncarnation() {
+    return address.getIncarnation();
+  }
+
+  public ServerState getState() {
+    if (death != null) {
+      return ServerState.DEAD;
+    }
+    return fencing != null ? ServerState.FENCING : ServerState.LIVE;
+  }
+
+  public boolean isLive() {
+    return fencing == null;
+  }
+
+  public boolean isDead() {
+    return death != null;
+  }
+
+  /** Returns whether the server is dead and no range needs its log. */
+  public boolean isRetired() {
+    return death != null && pendingRangeIds.isEmpty();
+  }
+
+  public boolean isDraining() {
+    return isDraining;
+  }
+
+  /** Returns a view of the ids of the ranges that the server owns. */
+  public Set<Long> getRangeIds() {
+    return Collections.unmodifiableSet(rangeIds);
+  }
+
+  /** Returns a view of the ids of the ranges that have the server's log as a pending log. */
+  public Set<Long> getPendingRangeIds() {
+    return Collections.unmodifiableSet(pendingRangeIds);
+  }
+
+  /** Requires a server that is not live. */
+  public ServerFencing getFencing() {
+    return requireNonNull(fencing);
+  }
+
+  /** Requires a dead server. The record of a retired server has no log. */
+  public ServerDead getDeath() {
+    return requireNonNull(death);
+  }
+
+  /** Returns the lowest log file number that is not trimmed; 0 before the first trim. */
+  public long getFirstLogFileNumber() {
+    return firstLogFileNumber;
+  }
+
+  public long getFileWatermark() {
+    return fileWatermark;
+  }
+
+  /** Returns the number of ranges that the server owned at its death. */
+  public int getLostRangeCount() {
+    return lostRangeCount;
+  }
+
+  ServerSnapshot createSnapshot() {
+    ServerSnapshot.Builder snapshot =
+        ServerSnapshot.newBuilder()
+            .setAddress(address)
+            .addAllCommittedFileNumbers(committedFileNumbers)
+            .addAllHeldFiles(heldFiles)
+            .setIsDraining(isDraining)
+            .setFirstLogFileNumber(firstLogFileNumber)
+            .setFileWatermark(fileWatermark)
+            .setLostRangeCount(lostRangeCount);
+    if (fencing != null) {
+      snapshot.setFencing(fencing);
+    }
+    if (death != null) {
+      snapshot.setDeath(death);
+    }
+    return snapshot.build();
+  }
+
+  @Override
+  public String toString() {
+    return "server=" + address.getName() + " incarnation=" + address.getIncarnation();
+  }
+}

@@ -1,0 +1,35 @@
+package io.froe.coordinator.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.TableDescriptor;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** A table and its ranges, which cover every key exactly once. Only the catalog changes it. */
+public final class CatalogTable {
+  final NavigableMap<ByteString, RangeDescriptor> rangesByStartKey =
+      new TreeMap<>(RangeChanges.KEY_ORDER);
+  TableDescriptor descriptor;
+
+  CatalogTable(TableDescriptor descriptor) {
+    this.descriptor = descriptor;
+  }
+
+  public TableDescriptor getDescriptor() {
+    return descriptor;
+  }
+
+  /** Returns a view of the ranges in key order. */
+  public Collection<RangeDescriptor> getRanges() {
+    return Collections.unmodifiableCollection(rangesByStartKey.values());
+  }
+
+  public RangeDescriptor getRangeForKey(ByteString key) {
+    return requireNonNull(rangesByStartKey.floorEntry(key)).getValue();
+  }
+}

@@ -1,0 +1,321 @@
+package io.froe.coordinator.catalog;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import io.froe.coordinator.catalog.RoutingHistory.Kind;
+import io.froe.protocol.CatalogRecord;
+import io.froe.protocol.CommitRequest;
+import io.froe.protocol.DataFile;
+import io.froe.protocol.FileId;
+import io.froe.protocol.LossAccepted;
+import io.froe.protocol.PendingLog;
+import io.froe.protocol.RangeCompacted;
+import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.RangeFlushed;
+import io.froe.protocol.RangeSplit;
+import io.froe.protocol.RangesAssigned;
+import io.froe.protocol.RangesMerged;
+import io.froe.protocol.ServerAddress;
+import io.froe.protocol.ServerDead;
+import io.froe.protocol.ServerFencing;
+import io.froe.protocol.ServerSnapshot;
+import io.froe.protocol.TableCreated;
+import io.froe.protocol.TableDescriptor;
+import io.froe.protocol.WatermarkAdvanced;
+import java.util.List;
+
+/** The effect of each kind of record on the catalog. Confined to the catalog's thread. */
+final class RecordApplier {
+  /** The number of retired servers that the catalog keeps for status output. */
+  private static final int MAX_RETIRED_SERVER_COUNT = 200;
+
+  private final Catalog catalog;
+
+  RecordApplier(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  void applyRecord(CatalogRecord record) {
+    switch (record.getChangeCase()) {
+      case TERM_STARTED -> catalog.term = record.getTermStarted().getTerm();
+      case BARRIER -> {}
+      case TABLE_CREATED -> createTable(record.getTableCreated());
+      case TABLE_CHANGED -> changeTable(record.getTableChanged());
+      case TABLE_DELETED -> deleteTable(catalog.getTable(record.getTableDeleted()));
+      case INCARNATION_ALLOCATED -> allocateIncarnation(record.getIncarnationAllocated());
+      case INCARNATION_EXPIRED -> removeAllocation(record.getIncarnationExpired());
+      case SERVER_REGISTERED -> registerServer(record.getServerRegistered());
+      case DRAIN_CHANGED ->
+          getLiveServer(record.getDrainChanged().getIncarnation()).isDraining =
+              record.getDrainChanged().getIsDraining();
+      case SERVER_FENCING -> fenceServer(record.getServerFencing());
+      case SERVER_DEAD -> declareDead(record.getServerDead());
+      case LOSS_ACCEPTED -> acceptLoss(record.getLossAccepted());
+      case WATERMARK_ADVANCED -> advanceWatermark(record.getWatermarkAdvanced());
+      case COMMITTED -> applyCommit(record.getCommitted());
+      case RANGES_ASSIGNED -> assignRanges(record.getRangesAssigned());
+      case RANGE_SPLIT -> splitRange(record.getRangeSplit());
+      case RANGES_MERGED -> mergeRanges(record.getRangesMerged());
+      case CHANGE_NOT_SET ->
+          throw new IllegalStateException(
+              "catalog record index=" + record.getIndex() + " has a type from a newer release");
+    }
+  }
+
+  private void createTable(TableCreated creation) {
+    TableDescriptor table = creation.getTable();
+    checkState(table.getId() == catalog.nextTableId, "tableId=%s is not the next", table.getId());
+    catalog.nextTableId++;
+    catalog.addTable(table);
+    addRoutingChange(Kind.TABLE, table.getId());
+    int keyCount = creation.getSplitKeysCount();
+    for (int i = 0; i <= keyCount; i++) {
+      addRange(
+          RangeDescriptor.newBuilder()
+              .setId(catalog.nextRangeId++)
+              .setTableId(table.getId())
+              .setStartKey(i == 0 ? ByteString.EMPTY : creation.getSplitKeys(i - 1))
+              .setEndKey(i == keyCount ? ByteString.EMPTY : creation.getSplitKeys(i))
+              .build());
+    }
+  }
+
+  private void changeTable(TableDescriptor descriptor) {
+    catalog.getTable(descriptor.getId()).descriptor = descriptor;
+    addRoutingChange(Kind.TABLE, descriptor.getId());
+  }
+
+  private void deleteTable(CatalogTable table) {
+    for (RangeDescriptor range : table.getRanges()) {
+      if (range.getOwner() != 0) {
+        releaseRange(range);
+      }
+      removeRange(range);
+    }
+    catalog.tablesById.remove(table.descriptor.getId());
+    catalog.tablesByName.remove(table.descriptor.getName());
+    addRoutingChange(Kind.TABLE, table.descriptor.getId());
+  }
+
+  private void allocateIncarnation(long incarnation) {
+    checkState(incarnation == catalog.nextIncarnation, "incarnation=%s is not next", incarnation);
+    catalog.allocatedIncarnations.add(catalog.nextIncarnation++);
+  }
+
+  private void removeAllocation(long incarnation) {
+    checkState(
+        catalog.allocatedIncarnations.remove(incarnation),
+        "incarnation=%s is not allocated",
+        incarnation);
+  }
+
+  private void registerServer(ServerAddress address) {
+    removeAllocation(address.getIncarnation());
+    catalog.serversByIncarnation.put(
+        address.getIncarnation(),
+        new CatalogServer(ServerSnapshot.newBuilder().setAddress(address).build()));
+    addRoutingChange(Kind.SERVER, address.getIncarnation());
+  }
+
+  private void fenceServer(ServerFencing fencing) {
+    CatalogServer server = getLiveServer(fencing.getIncarnation());
+    server.fencing = fencing;
+    server.rangeIds.forEach(rangeId -> addRoutingChange(Kind.RANGE, rangeId));
+    catalog.listeners.forEach(listener -> listener.onServerFencing(server));
+  }
+
+  private void declareDead(ServerDead death) {
+    CatalogServer server = catalog.getServer(death.getIncarnation());
+    checkState(!server.isLive() && !server.isDead(), "%s is not being fenced", server);
+    server.death = death;
+    server.lostRangeCount = server.rangeIds.size();
+    for (long rangeId : List.copyOf(server.rangeIds)) {
+      RangeDescriptor range = catalog.getRange(rangeId);
+      PendingLog log =
+          PendingLog.newBuilder()
+              .setIncarnation(server.getIncarnation())
+              .setEpoch(range.getEpoch())
+              .build();
+      server.pendingRangeIds.add(rangeId);
+      unassignRange(range.toBuilder().addPendingLogs(log).build());
+    }
+    server.heldFiles.forEach(this::removeFileReference);
+    server.heldFiles.clear();
+    server.committedFileNumbers.clear();
+    addRoutingChange(Kind.SERVER, server.getIncarnation());
+    retireIfUnused(server);
+  }
+
+  private void acceptLoss(LossAccepted loss) {
+    CatalogServer server = catalog.getServer(loss.getIncarnation());
+    checkState(server.isDead() && !server.isRetired(), "%s has no pending log", server);
+    server.death = server.getDeath().toBuilder().setLog(loss.getLog()).build();
+  }
+
+  private void advanceWatermark(WatermarkAdvanced advance) {
+    CatalogServer server = getLiveServer(advance.getIncarnation());
+    server.fileWatermark = Math.max(server.fileWatermark, advance.getFileWatermark());
+    server.committedFileNumbers.headSet(server.fileWatermark).clear();
+  }
+
+  private void applyCommit(CommitRequest commit) {
+    CatalogServer server = getLiveServer(commit.getIncarnation());
+    switch (commit.getChangeCase()) {
+      case RANGE_FLUSHED -> applyFlush(server, commit.getRangeFlushed());
+      case RANGE_COMPACTED -> applyCompaction(server, commit.getRangeCompacted());
+      case RANGE_CLOSED -> {
+        RangeDescriptor range = catalog.getRange(commit.getRangeClosed().getRangeId());
+        unassignRange(range);
+        addRoutingChange(Kind.RANGE, range.getId());
+      }
+      case LOG_TRIMMED -> {
+        server.firstLogFileNumber = commit.getLogTrimmed().getFirstFileNumber();
+        catalog.listeners.forEach(listener -> listener.onLogTrimmed(server));
+      }
+      case FILES_RELEASED -> {
+        for (FileId file : commit.getFilesReleased().getFilesList()) {
+          if (server.heldFiles.remove(file)) {
+            removeFileReference(file);
+          }
+        }
+      }
+      case CHANGE_NOT_SET ->
+          throw new IllegalStateException("a commit of " + server + " has an unknown type");
+    }
+  }
+
+  private void applyFlush(CatalogServer server, RangeFlushed flush) {
+    RangeDescriptor range = catalog.getRange(flush.getRangeId());
+    addCommittedFiles(server, flush.getFilesList());
+    catalog.putRange(RangeChanges.applyFlush(range, flush));
+    releasePendingLogs(range);
+  }
+
+  private void applyCompaction(CatalogServer server, RangeCompacted compaction) {
+    addCommittedFiles(server, compaction.getOutputsList());
+    catalog.putRange(
+        RangeChanges.applyCompaction(catalog.getRange(compaction.getRangeId()), compaction));
+    for (FileId input : compaction.getInputsList()) {
+      // The reference passes from the range to the server, which holds at most one for each file.
+      if (!server.heldFiles.add(input)) {
+        removeFileReference(input);
+      }
+    }
+  }
+
+  private void addCommittedFiles(CatalogServer server, List<DataFile> files) {
+    for (DataFile file : files) {
+      server.committedFileNumbers.add(file.getId().getNumber());
+      catalog.fileReferences.addReference(file.getId());
+    }
+  }
+
+  private void assignRanges(RangesAssigned assignment) {
+    CatalogServer owner = getLiveServer(assignment.getOwner());
+    for (long rangeId : assignment.getRangeIdsList()) {
+      RangeDescriptor range =
+          getUnassignedRange(rangeId).toBuilder()
+              .setOwner(owner.getIncarnation())
+              .setEpoch(catalog.nextEpoch++)
+              .build();
+      catalog.putRange(range);
+      catalog.unassignedRangeIds.remove(rangeId);
+      owner.rangeIds.add(rangeId);
+      addRoutingChange(Kind.RANGE, rangeId);
+      catalog.listeners.forEach(listener -> listener.onRangeAssigned(range));
+    }
+  }
+
+  private void splitRange(RangeSplit split) {
+    RangeDescriptor parent = getUnassignedRange(split.getRangeId());
+    ByteString key = split.getSplitKey();
+    checkState(RangeChanges.canSplit(parent, key), "range=%s cannot be split", parent.getId());
+    addRange(RangeChanges.createChild(parent, catalog.nextRangeId++, parent.getStartKey(), key));
+    addRange(RangeChanges.createChild(parent, catalog.nextRangeId++, key, parent.getEndKey()));
+    removeRange(parent);
+  }
+
+  private void mergeRanges(RangesMerged merge) {
+    RangeDescriptor left = getUnassignedRange(merge.getLeftRangeId());
+    RangeDescriptor right = getUnassignedRange(merge.getRightRangeId());
+    checkState(
+        RangeChanges.canMerge(left, right),
+        "range=%s and range=%s cannot be merged",
+        left.getId(),
+        right.getId());
+    addRange(RangeChanges.mergeRanges(left, right, catalog.nextRangeId++));
+    catalog.getTable(right.getTableId()).rangesByStartKey.remove(right.getStartKey());
+    removeRange(left);
+    removeRange(right);
+  }
+
+  private void addRange(RangeDescriptor range) {
+    catalog.addRange(range);
+    addRoutingChange(Kind.RANGE, range.getId());
+  }
+
+  /** Removes a range from everything except the key index of its table. */
+  private void removeRange(RangeDescriptor range) {
+    catalog.rangesById.remove(range.getId());
+    catalog.unassignedRangeIds.remove(range.getId());
+    range.getFilesList().forEach(file -> removeFileReference(file.getId()));
+    releasePendingLogs(range);
+    catalog.listeners.forEach(listener -> listener.onRangeRemoved(range));
+  }
+
+  private void unassignRange(RangeDescriptor range) {
+    catalog.putRange(range.toBuilder().clearOwner().build());
+    catalog.unassignedRangeIds.add(range.getId());
+    releaseRange(range);
+  }
+
+  private void releaseRange(RangeDescriptor range) {
+    catalog.getServer(range.getOwner()).rangeIds.remove(range.getId());
+    catalog.listeners.forEach(listener -> listener.onRangeReleased(range));
+  }
+
+  private void releasePendingLogs(RangeDescriptor range) {
+    for (PendingLog log : range.getPendingLogsList()) {
+      CatalogServer server = catalog.getServer(log.getIncarnation());
+      server.pendingRangeIds.remove(range.getId());
+      retireIfUnused(server);
+    }
+  }
+
+  private void retireIfUnused(CatalogServer server) {
+    if (!server.isRetired()) {
+      return;
+    }
+    server.death = server.getDeath().toBuilder().clearLog().build();
+    catalog.retiredServers.add(server);
+    catalog.listeners.forEach(listener -> listener.onLogRetired(server));
+    if (catalog.retiredServers.size() > MAX_RETIRED_SERVER_COUNT) {
+      CatalogServer oldest = catalog.retiredServers.first();
+      catalog.retiredServers.remove(oldest);
+      catalog.serversByIncarnation.remove(oldest.getIncarnation());
+    }
+  }
+
+  private void removeFileReference(FileId file) {
+    if (catalog.fileReferences.removeReference(file)) {
+      catalog.listeners.forEach(listener -> listener.onFileUnreferenced(file));
+    }
+  }
+
+  private void addRoutingChange(Kind kind, long id) {
+    catalog.getRoutingHistory().addChange(kind, id);
+  }
+
+  private CatalogServer getLiveServer(long incarnation) {
+    CatalogServer server = catalog.getServer(incarnation);
+    checkState(server.isLive(), "%s is not live", server);
+    return server;
+  }
+
+  private RangeDescriptor getUnassignedRange(long rangeId) {
+    RangeDescriptor range = catalog.getRange(rangeId);
+    checkState(range.getOwner() == 0, "range=%s has owner=%s", rangeId, range.getOwner());
+    return range;
+  }
+}

@@ -1,0 +1,190 @@
+package io.froe.coordinator.catalog;
+
+import static io.froe.coordinator.catalog.RequestErrors.checkRequest;
+import static io.froe.coordinator.catalog.RequestErrors.createError;
+import static io.grpc.Status.ALREADY_EXISTS;
+import static io.grpc.Status.FAILED_PRECONDITION;
+import static io.grpc.Status.INVALID_ARGUMENT;
+import static io.grpc.Status.NOT_FOUND;
+import static io.grpc.Status.UNIMPLEMENTED;
+
+import com.google.bigtable.admin.v2.CreateTableRequest;
+import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest.Modification;
+import com.google.bigtable.admin.v2.Table;
+import com.google.bigtable.admin.v2.Table.TimestampGranularity;
+import com.google.bigtable.admin.v2.UpdateTableRequest;
+import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
+import io.froe.protocol.TableCreated;
+import io.froe.protocol.TableDescriptor;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+
+/**
+ * Validates requests about tables against the catalog, and returns what to record. An invalid
+ * request throws a status exception and changes nothing.
+ */
+public final class TableDecisions {
+  private static final Pattern PARENT =
+      Pattern.compile("projects/[^/\\p{Cntrl}]{1,100}/instances/[^/\\p{Cntrl}]{1,100}");
+  private static final Pattern TABLE_ID = Pattern.compile("[_a-zA-Z0-9][-_.a-zA-Z0-9]{0,49}");
+  private static final int MAX_TABLE_COUNT = 10_000;
+  private static final int MAX_SPLIT_COUNT = 1_000_000;
+  private static final int MAX_SPLIT_BYTES = 64 << 20;
+  private static final int MAX_KEY_BYTES = 4096;
+
+  private TableDecisions() {}
+
+  /** Returns the table with the full name, or the only table whose last name part is given. */
+  public static CatalogTable resolveTable(Catalog catalog, String name) {
+    CatalogTable table = catalog.findTable(name);
+    if (table != null) {
+      return table;
+    }
+    List<CatalogTable> matches =
+        catalog.getTables().stream()
+            .filter(candidate -> candidate.getDescriptor().getName().endsWith("/tables/" + name))
+            .toList();
+    checkRequest(!matches.isEmpty(), NOT_FOUND, "table=%s does not exist", shortenName(name));
+    checkRequest(
+        matches.size() == 1,
+        INVALID_ARGUMENT,
+        "table=%s is ambiguous: use one of %s",
+        name,
+        matches.stream().map(match -> match.getDescriptor().getName()).limit(5).toList());
+    return matches.get(0);
+  }
+
+  public static TableCreated decideCreation(Catalog catalog, CreateTableRequest request) {
+    checkRequest(
+        PARENT.matcher(request.getParent()).matches(),
+        INVALID_ARGUMENT,
+        "parent='%s' does not have the form projects/P/instances/I",
+        shortenName(request.getParent()));
+    checkRequest(
+        TABLE_ID.matcher(request.getTableId()).matches(),
+        INVALID_ARGUMENT,
+        "table_id='%s' does not match %s",
+        shortenName(request.getTableId()),
+        TABLE_ID);
+    String name = request.getParent() + "/tables/" + request.getTableId();
+    checkRequest(catalog.findTable(name) == null, ALREADY_EXISTS, "table=%s already exists", name);
+    checkRequest(
+        catalog.getTables().size() < MAX_TABLE_COUNT,
+        FAILED_PRECONDITION,
+        "the cluster has reached the limit of %s tables",
+        MAX_TABLE_COUNT);
+    Table table = request.getTable();
+    checkRequest(
+        table.getGranularity() != TimestampGranularity.UNRECOGNIZED,
+        INVALID_ARGUMENT,
+        "granularity=%s is unknown",
+        table.getGranularityValue());
+    checkRequest(
+        !table.hasChangeStreamConfig() && !table.hasAutomatedBackupPolicy(),
+        UNIMPLEMENTED,
+        "Froe has no change streams and no automated backups");
+    FamilyEditor editor =
+        new FamilyEditor(
+            TableDescriptor.newBuilder()
+                .setId(catalog.nextTableId)
+                .setName(name)
+                .setGranularity(
+                    table.getGranularityValue() == 0
+                        ? TimestampGranularity.MILLIS
+                        : table.getGranularity())
+                .setDeletionProtection(table.getDeletionProtection())
+                .build());
+    new TreeMap<>(table.getColumnFamiliesMap()).forEach(editor::createFamily);
+    return TableCreated.newBuilder()
+        .setTable(editor.buildDescriptor(catalog.nextEpoch, 0))
+        .addAllSplitKeys(sortSplitKeys(request))
+        .build();
+  }
+
+  /** Applies all modifications in order, or none. */
+  public static TableDescriptor decideModification(
+      Catalog catalog, CatalogTable table, List<Modification> modifications, long timeMicros) {
+    checkRequest(!modifications.isEmpty(), INVALID_ARGUMENT, "modifications is empty");
+    FamilyEditor editor = new FamilyEditor(table.getDescriptor());
+    for (Modification modification : modifications) {
+      String name = modification.getId();
+      if (modification.hasCreate()) {
+        editor.createFamily(name, modification.getCreate());
+      } else if (modification.hasUpdate()) {
+        editor.updateFamily(name, modification.getUpdate(), modification.getUpdateMask());
+      } else if (modification.getDrop()) {
+        checkDeletable(table);
+        editor.dropFamily(name);
+      } else {
+        throw createError(
+            INVALID_ARGUMENT,
+            "the modification of family=%s has none of create, update and drop",
+            shortenName(name));
+      }
+    }
+    return editor.buildDescriptor(catalog.nextEpoch, timeMicros);
+  }
+
+  public static TableDescriptor decideUpdate(CatalogTable table, UpdateTableRequest request) {
+    List<String> paths = request.getUpdateMask().getPathsList();
+    checkRequest(!paths.isEmpty(), INVALID_ARGUMENT, "update_mask is empty");
+    for (String path : paths) {
+      checkRequest(
+          path.equals("deletion_protection"),
+          UNIMPLEMENTED,
+          "update_mask has path=%s, but only deletion_protection can be updated",
+          shortenName(path));
+    }
+    return table.getDescriptor().toBuilder()
+        .setSchemaVersion(table.getDescriptor().getSchemaVersion() + 1)
+        .setDeletionProtection(request.getTable().getDeletionProtection())
+        .build();
+  }
+
+  public static void checkDeletable(CatalogTable table) {
+    checkRequest(
+        !table.getDescriptor().getDeletionProtection(),
+        FAILED_PRECONDITION,
+        "table=%s has deletion protection",
+        table.getDescriptor().getName());
+  }
+
+  public static void checkSplitKey(ByteString key) {
+    checkRequest(
+        !key.isEmpty() && key.size() <= MAX_KEY_BYTES,
+        INVALID_ARGUMENT,
+        "a split key has %s bytes, but a row key has from 1 to %s",
+        key.size(),
+        MAX_KEY_BYTES);
+  }
+
+  /** Bounds a name from a request, so that the error fits in the trailers of the call. */
+  public static String shortenName(String name) {
+    return Ascii.truncate(name, 300, "...");
+  }
+
+  private static NavigableSet<ByteString> sortSplitKeys(CreateTableRequest request) {
+    checkRequest(
+        request.getInitialSplitsCount() <= MAX_SPLIT_COUNT
+            && request.getSerializedSize() <= MAX_SPLIT_BYTES,
+        INVALID_ARGUMENT,
+        "%s initial splits in %s bytes exceed the limit of %s splits in %s bytes",
+        request.getInitialSplitsCount(),
+        request.getSerializedSize(),
+        MAX_SPLIT_COUNT,
+        MAX_SPLIT_BYTES);
+    NavigableSet<ByteString> keys = new TreeSet<>(RangeChanges.KEY_ORDER);
+    for (CreateTableRequest.Split split : request.getInitialSplitsList()) {
+      // The first range starts at the empty key in any case.
+      if (!split.getKey().isEmpty()) {
+        checkSplitKey(split.getKey());
+        keys.add(split.getKey());
+      }
+    }
+    return keys;
+  }
+}
