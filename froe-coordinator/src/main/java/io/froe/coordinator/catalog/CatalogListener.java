@@ -18,6 +18,8 @@ public interface CatalogListener {
 
   default void onServerFencing(CatalogServer server) {}
 
+  default void onServerDead(CatalogServer server) {}
+
   /** Reports that no range names the file and no server reads it, which is final. */
   default void onFileUnreferenced(FileId file) {}
 

@@ -144,6 +144,7 @@ final class RecordApplier {
     server.heldFiles.clear();
     server.committedFileNumbers.clear();
     addRoutingChange(Kind.SERVER, server.getIncarnation());
+    catalog.listeners.forEach(listener -> listener.onServerDead(server));
     retireIfUnused(server);
   }
 

@@ -1,0 +1,137 @@
+package io.froe.coordinator.session;
+
+import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.catalog.CatalogListener;
+import io.froe.coordinator.catalog.RoutingHistory;
+import io.froe.coordinator.store.CatalogLog;
+import io.froe.protocol.CoordinatorMessage;
+import io.froe.protocol.PendingLog;
+import io.froe.protocol.RangeAssignment;
+import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.RoutingUpdate;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Sends each server its desired state: at most one message for each batch of records, built from
+ * the catalog at the end of the batch and sent when that is durable.
+ *
+ * <p>Confined to the event loop.
+ */
+public final class Publisher implements CatalogListener, SessionListener {
+  /** What the coordinator asks of a range's owner. A new coordinator starts with none. */
+  public enum Directive {
+    NONE,
+    FIND_SPLIT_KEY,
+    CLOSE
+  }
+
+  private final CatalogLog log;
+  private final Catalog catalog;
+  private final SessionManager sessions;
+  private final Map<Long, Directive> directivesByRangeId = new HashMap<>();
+  private final Set<ServerSession> changedSessions = new LinkedHashSet<>();
+  private long publishedRoutingIndex;
+
+  public Publisher(CatalogLog log, SessionManager sessions) {
+    this.log = log;
+    this.sessions = sessions;
+    catalog = log.getCatalog();
+  }
+
+  /** Sets the directive of an assigned range, until its epoch ends. */
+  public void setDirective(RangeDescriptor range, Directive directive) {
+    if (directive == Directive.NONE) {
+      directivesByRangeId.remove(range.getId());
+    } else {
+      directivesByRangeId.put(range.getId(), directive);
+    }
+    resendAssignment(range);
+  }
+
+  /** Includes {@code range}, with its sealed logs, in the next message to its owner. */
+  public void resendAssignment(RangeDescriptor range) {
+    ServerSession session = sessions.findSession(range.getOwner());
+    if (session != null) {
+      session.changedRangeIds.add(range.getId());
+      markChanged(session);
+    }
+  }
+
+  @Override
+  public void onRangeAssigned(RangeDescriptor range) {
+    resendAssignment(range);
+  }
+
+  @Override
+  public void onRangeReleased(RangeDescriptor range) {
+    directivesByRangeId.remove(range.getId());
+    ServerSession session = sessions.findSession(range.getOwner());
+    if (session != null) {
+      session.changedRangeIds.remove(range.getId());
+      session.revokedEpochs.add(range.getEpoch());
+      markChanged(session);
+    }
+  }
+
+  @Override
+  public void onSessionOpened(ServerSession session, boolean isFirst) {
+    markChanged(session);
+  }
+
+  /** Runs at the end of each batch. Servers with new assignments get their messages first. */
+  public void publishChanges() {
+    RoutingHistory history = catalog.getRoutingHistory();
+    if (history.getLastChangeIndex() > publishedRoutingIndex) {
+      publishedRoutingIndex = history.getLastChangeIndex();
+      changedSessions.addAll(sessions.getSessions());
+    }
+    Map<Long, RoutingUpdate> updatesByBaseIndex = new HashMap<>();
+    for (ServerSession session : changedSessions) {
+      if (sessions.findSession(session.getIncarnation()) == session) {
+        CoordinatorMessage.Builder builder = createMessage(session);
+        if (session.needsSnapshot || session.routingIndex < publishedRoutingIndex) {
+          builder.setRouting(
+              updatesByBaseIndex.computeIfAbsent(session.routingIndex, history::createUpdate));
+        }
+        session.routingIndex = publishedRoutingIndex;
+        session.needsSnapshot = false;
+        session.changedRangeIds.clear();
+        session.revokedEpochs.clear();
+        CoordinatorMessage message = builder.build();
+        log.runWhenDurable(() -> session.stream.sendMessage(message));
+      }
+    }
+    changedSessions.clear();
+  }
+
+  private void markChanged(ServerSession session) {
+    changedSessions.add(session);
+    log.openBatch();
+  }
+
+  private CoordinatorMessage.Builder createMessage(ServerSession session) {
+    CoordinatorMessage.Builder message =
+        CoordinatorMessage.newBuilder()
+            .setVersion(catalog.getVersion())
+            .setIsSnapshot(session.needsSnapshot)
+            .addAllRevokedEpochs(session.revokedEpochs);
+    for (long rangeId :
+        session.needsSnapshot ? session.getServer().getRangeIds() : session.changedRangeIds) {
+      RangeDescriptor range = catalog.getRange(rangeId);
+      Directive directive = directivesByRangeId.get(rangeId);
+      message.addAssignments(
+          RangeAssignment.newBuilder()
+              .setRange(range)
+              .setShouldClose(directive == Directive.CLOSE)
+              .setNeedsSplitKey(directive == Directive.FIND_SPLIT_KEY));
+      for (PendingLog pendingLog : range.getPendingLogsList()) {
+        long incarnation = pendingLog.getIncarnation();
+        message.putSealedLogs(incarnation, catalog.getServer(incarnation).getDeath().getLog());
+      }
+    }
+    return message;
+  }
+}

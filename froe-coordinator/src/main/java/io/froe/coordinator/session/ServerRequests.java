@@ -1,0 +1,94 @@
+package io.froe.coordinator.session;
+
+import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.catalog.CommitDecision;
+import io.froe.coordinator.catalog.CommitDecision.Outcome;
+import io.froe.coordinator.store.CatalogLog;
+import io.froe.protocol.AllocateIncarnationResponse;
+import io.froe.protocol.CatalogRecord;
+import io.froe.protocol.CommitRequest;
+import io.froe.protocol.CommitResponse;
+import io.froe.protocol.CoordinatorMessage;
+import io.froe.protocol.ServerMessage;
+import io.froe.runtime.Environment;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The calls of table servers within one term. Thread-safe: each passes to the event loop. */
+public final class ServerRequests {
+  private static final Logger logger = LoggerFactory.getLogger(ServerRequests.class);
+  private static final Duration REGISTRATION_TIMEOUT = Duration.ofHours(1);
+
+  private final Environment environment;
+  private final CatalogLog log;
+  private final Catalog catalog;
+  private final SessionManager sessions;
+
+  public ServerRequests(Environment environment, CatalogLog log, SessionManager sessions) {
+    this.environment = environment;
+    this.log = log;
+    this.sessions = sessions;
+    catalog = log.getCatalog();
+    catalog.getAllocatedIncarnations().forEach(this::scheduleExpiry);
+  }
+
+  CompletableFuture<AllocateIncarnationResponse> allocateIncarnation() {
+    return log.submitRequest(
+        () -> {
+          long incarnation = catalog.getNextIncarnation();
+          log.appendRecord(CatalogRecord.newBuilder().setIncarnationAllocated(incarnation));
+          scheduleExpiry(incarnation);
+          return AllocateIncarnationResponse.newBuilder().setIncarnation(incarnation).build();
+        });
+  }
+
+  StreamObserver<ServerMessage> openSession(
+      ServerCallStreamObserver<CoordinatorMessage> call, Executor sender) {
+    return sessions.openStream(call, sender);
+  }
+
+  CompletableFuture<CommitResponse> commitChange(CommitRequest request) {
+    return log.submitRequest(
+        () -> {
+          CommitDecision decision = CommitDecision.decideCommit(catalog, request);
+          if (decision.outcome() == Outcome.APPLY) {
+            log.appendRecord(CatalogRecord.newBuilder().setCommitted(request));
+          } else {
+            // A superseded coordinator would answer from a stale catalog, but it cannot sync.
+            log.appendBarrier();
+          }
+          environment.reachProbe(
+              switch (decision.outcome()) {
+                case APPLY -> "coordinator.commit-applied";
+                case REPEATED -> "coordinator.commit-repeated";
+                case REJECTED -> "coordinator.commit-rejected";
+                case FENCED -> "coordinator.commit-fenced";
+              });
+          if (!decision.isAccepted()) {
+            logger.info("Rejected {}: {}", request.getChangeCase(), decision.reason());
+          }
+          return CommitResponse.newBuilder()
+              .setVersion(catalog.getVersion())
+              .setIsAccepted(decision.isAccepted())
+              .setRejectionReason(decision.reason())
+              .setIsFenced(decision.outcome() == Outcome.FENCED)
+              .build();
+        });
+  }
+
+  private void scheduleExpiry(long incarnation) {
+    log.getLoop()
+        .schedule(
+            REGISTRATION_TIMEOUT,
+            () -> {
+              if (catalog.getAllocatedIncarnations().contains(incarnation)) {
+                log.appendRecord(CatalogRecord.newBuilder().setIncarnationExpired(incarnation));
+              }
+            });
+  }
+}

@@ -1,0 +1,46 @@
+package io.froe.coordinator.session;
+
+import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.protocol.Heartbeat;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The soft state of one server's current stream. Confined to the event loop. */
+public final class ServerSession {
+  private final CatalogServer server;
+  final SessionStream stream;
+  // What the next message has to carry.
+  final Set<Long> changedRangeIds = new LinkedHashSet<>();
+  final List<Long> revokedEpochs = new ArrayList<>();
+  boolean needsSnapshot = true;
+  // The server has, or will receive, the routing at this catalog index.
+  long routingIndex;
+  Heartbeat heartbeat = Heartbeat.getDefaultInstance();
+  long lastMessageNanos;
+
+  ServerSession(CatalogServer server, SessionStream stream, long routingIndex, long nowNanos) {
+    this.server = server;
+    this.stream = stream;
+    this.routingIndex = routingIndex;
+    lastMessageNanos = nowNanos;
+  }
+
+  public CatalogServer getServer() {
+    return server;
+  }
+
+  public long getIncarnation() {
+    return server.getIncarnation();
+  }
+
+  /** Returns the last heartbeat, without its range reports. */
+  public Heartbeat getHeartbeat() {
+    return heartbeat;
+  }
+
+  public long getLastMessageNanos() {
+    return lastMessageNanos;
+  }
+}

@@ -1,0 +1,66 @@
+package io.froe.coordinator.session;
+
+import io.froe.protocol.CoordinatorMessage;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import java.util.concurrent.Executor;
+
+/**
+ * The sending side of one server's stream. Messages are serialized on a single-threaded executor,
+ * which keeps their order and keeps that work off the event thread.
+ *
+ * <p>A server that stops reading loses its stream instead of filling the coordinator's heap.
+ */
+final class SessionStream {
+  private static final long MAX_BACKLOG_BYTES = 4 << 20;
+
+  private final ServerCallStreamObserver<CoordinatorMessage> call;
+  private final Executor sender;
+  private final Runnable onOverflow;
+  // Both are confined to `sender`.
+  private long backlogBytes;
+  private boolean isClosed;
+
+  SessionStream(
+      ServerCallStreamObserver<CoordinatorMessage> call, Executor sender, Runnable onOverflow) {
+    this.call = call;
+    this.sender = sender;
+    this.onOverflow = onOverflow;
+  }
+
+  void sendMessage(CoordinatorMessage message) {
+    sender.execute(
+        () -> {
+          if (isClosed || call.isCancelled()) {
+            return;
+          }
+          if (backlogBytes > MAX_BACKLOG_BYTES && !call.isReady()) {
+            isClosed = true;
+            call.onError(
+                Status.UNAVAILABLE
+                    .withDescription("the server has not read backlogBytes=" + backlogBytes)
+                    .asRuntimeException());
+            onOverflow.run();
+            return;
+          }
+          backlogBytes = call.isReady() ? 0 : backlogBytes + message.getSerializedSize();
+          call.onNext(message);
+        });
+  }
+
+  /** Ends the stream after the messages that were sent before. May be repeated. */
+  void closeStream(String reason) {
+    sender.execute(
+        () -> {
+          if (!isClosed && !call.isCancelled()) {
+            call.onError(Status.UNAVAILABLE.withDescription(reason).asRuntimeException());
+          }
+          isClosed = true;
+        });
+  }
+
+  /** Lets the server's next message in. Thread-safe. */
+  void requestMessage() {
+    call.request(1);
+  }
+}

@@ -1,0 +1,149 @@
+package io.froe.coordinator.store;
+
+import io.froe.coordinator.catalog.Catalog;
+import io.froe.protocol.Barrier;
+import io.froe.protocol.CatalogRecord;
+import io.froe.runtime.Failures;
+import io.froe.storage.wal.LogWriter;
+import io.grpc.StatusRuntimeException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The writable catalog of one term.
+ *
+ * <p>A record is applied at once, so that later decisions see it, and is synced with its batch: all
+ * records of the events that were queued together. The catalog is therefore ahead of the log, and
+ * every reply, message and file operation that depends on it must pass through {@link
+ * #runWhenDurable} (I2). A term that ends discards its catalog.
+ *
+ * <p>Confined to the event loop, except for the {@code submit} methods.
+ */
+public final class CatalogLog {
+  private record Waiter(long index, Runnable action) {}
+
+  private final Catalog catalog;
+  private final LogWriter writer;
+  private final EventLoop loop;
+  private final SnapshotWriter snapshots;
+  private final List<Runnable> batchListeners = new ArrayList<>();
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private long durableIndex;
+  private boolean isBatchOpen;
+
+  /** Takes over a catalog whose records are all durable. */
+  CatalogLog(Catalog catalog, LogWriter writer, EventLoop loop, SnapshotWriter snapshots) {
+    this.catalog = catalog;
+    this.writer = writer;
+    this.loop = loop;
+    this.snapshots = snapshots;
+    durableIndex = catalog.getIndex();
+    loop.addStopListener(writer::close);
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  public void appendRecord(CatalogRecord.Builder record) {
+    writeRecord(catalog, writer, record);
+    openBatch();
+  }
+
+  /** Makes the next reply wait for a sync, which proves that no successor was active before it. */
+  public void appendBarrier() {
+    appendRecord(CatalogRecord.newBuilder().setBarrier(Barrier.getDefaultInstance()));
+  }
+
+  /** Runs {@code action} once the current state is durable, and after all earlier actions. */
+  public void runWhenDurable(Runnable action) {
+    if (waiters.isEmpty() && catalog.getIndex() == durableIndex) {
+      action.run();
+    } else {
+      waiters.add(new Waiter(catalog.getIndex(), action));
+    }
+  }
+
+  /** Adds a step to the end of each batch. Its own records are part of that batch. */
+  public void addBatchListener(Runnable listener) {
+    batchListeners.add(listener);
+  }
+
+  /** Has the batch listeners run after the events that are queued now. */
+  public void openBatch() {
+    if (!isBatchOpen) {
+      isBatchOpen = true;
+      loop.execute(this::closeBatch);
+    }
+  }
+
+  /** Like {@link #submitOperation}, for a request that has its answer within one event. */
+  public <T> CompletableFuture<T> submitRequest(Supplier<T> request) {
+    return submitOperation(() -> CompletableFuture.completedFuture(request.get()));
+  }
+
+  /**
+   * Starts {@code operation} on the event loop, and returns its outcome once the state behind that
+   * is durable. The operation may throw a status exception; its future completes on the event loop.
+   */
+  public <T> CompletableFuture<T> submitOperation(Supplier<CompletableFuture<T>> operation) {
+    CompletableFuture<T> call = loop.openCall();
+    if (!call.isDone()) {
+      loop.execute(() -> startOperation(operation, call));
+    }
+    return call;
+  }
+
+  /** Applies and appends {@code record} with the next index, and returns its log position. */
+  static long writeRecord(Catalog catalog, LogWriter writer, CatalogRecord.Builder record) {
+    CatalogRecord indexedRecord = record.setIndex(catalog.getIndex() + 1).build();
+    catalog.applyRecord(indexedRecord);
+    byte[] bytes = indexedRecord.toByteArray();
+    return writer.append(bytes, 0, bytes.length);
+  }
+
+  private <T> void startOperation(
+      Supplier<CompletableFuture<T>> operation, CompletableFuture<T> call) {
+    try {
+      operation
+          .get()
+          .whenComplete(
+              (response, failure) ->
+                  runWhenDurable(
+                      failure == null
+                          ? () -> call.complete(response)
+                          : () -> call.completeExceptionally(Failures.unwrapFailure(failure))));
+    } catch (StatusRuntimeException rejection) {
+      appendBarrier();
+      runWhenDurable(() -> call.completeExceptionally(rejection));
+    }
+  }
+
+  private void closeBatch() {
+    batchListeners.forEach(Runnable::run);
+    isBatchOpen = false;
+    snapshots.startSnapshotIfDue(this);
+    long index = catalog.getIndex();
+    if (index > durableIndex) {
+      // A failure means that the log is fenced, which ends the term.
+      writer
+          .awaitDurable(writer.getAppendPosition())
+          .thenRunAsync(() -> markDurable(index), loop);
+    }
+  }
+
+  private void markDurable(long index) {
+    durableIndex = Math.max(durableIndex, index);
+    while (!waiters.isEmpty() && waiters.element().index <= durableIndex) {
+      waiters.remove().action.run();
+    }
+  }
+}

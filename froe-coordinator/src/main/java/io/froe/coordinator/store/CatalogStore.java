@@ -1,0 +1,260 @@
+package io.froe.coordinator.store;
+
+import static io.froe.coordinator.store.CatalogDirectory.LOG_PREFIX;
+import static io.froe.coordinator.store.CatalogDirectory.ROOT;
+import static io.froe.coordinator.store.CatalogDirectory.SNAPSHOT_PREFIX;
+import static io.froe.coordinator.store.CatalogDirectory.STAGING_ROOT;
+
+import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.catalog.CatalogSnapshot;
+import io.froe.protocol.CatalogRecord;
+import io.froe.protocol.LogExtent;
+import io.froe.protocol.SealedLog;
+import io.froe.protocol.SnapshotHeader;
+import io.froe.protocol.TermStarted;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileEntry;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.StorePaths;
+import io.froe.storage.wal.LogReader;
+import io.froe.storage.wal.LogSealer;
+import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.WriterState;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Formats, loads and takes over the catalog. The protocol is that of model/catalog_takeover.pml.
+ *
+ * <p>Any number of processes may take over at once: the rename of the directory admits one for each
+ * term, and fences all earlier terms. A failed takeover can be repeated from its start.
+ *
+ * <p>Not thread-safe; every method blocks.
+ */
+public final class CatalogStore {
+  private static final Logger logger = LoggerFactory.getLogger(CatalogStore.class);
+  private static final int FORMAT_VERSION = 1;
+
+  /** A catalog that has the state of a snapshot and no later record. */
+  private record LoadedSnapshot(SnapshotHeader header, Catalog catalog) {}
+
+  private final Environment environment;
+  private final Settings settings;
+  private final FileStore fileStore;
+  private final LogSealer sealer;
+  private final Executor executor;
+  private @Nullable LoadedSnapshot preloaded;
+
+  public CatalogStore(
+      Environment environment, Settings settings, FileStore fileStore, LogSealer sealer) {
+    this.environment = environment;
+    this.settings = settings;
+    this.fileStore = fileStore;
+    this.sealer = sealer;
+    executor = environment.createExecutor("catalog-files", 4);
+  }
+
+  /** Loads the newest snapshot, so that a takeover only has to replay the log. */
+  public void preloadSnapshot() throws IOException {
+    if (fileStore.exists(ROOT)) {
+      CatalogDirectory directory = CatalogDirectory.findCurrent(fileStore);
+      preloaded = loadSnapshot(directory, fileStore.listDirectory(directory.path()));
+    }
+  }
+
+  /**
+   * Starts the next term, and returns once its first record is durable. {@code loop} is stopped
+   * when a successor fences the term; if this method throws, the caller stops it.
+   */
+  public CatalogLog takeOver(EventLoop loop, WriterState predecessorState) throws IOException {
+    formatIfMissing();
+    CatalogDirectory previous = CatalogDirectory.findCurrent(fileStore);
+    long term = previous.term() + 1;
+    CatalogDirectory directory =
+        new CatalogDirectory(
+            term, ROOT + "/" + CatalogDirectory.createName(term, environment.nextRandomLong()));
+    sealer.renameDirectory(previous.path(), directory.path());
+    environment.reachProbe("catalog.takeover-renamed");
+
+    List<FileEntry> entries = fileStore.listDirectory(directory.path());
+    CompletableFuture<LogWriter> newWriter =
+        Environment.submitTask(executor, () -> createWriter(directory, loop));
+    loop.addStopListener(() -> newWriter.thenAccept(LogWriter::close));
+    LoadedSnapshot snapshot = loadSnapshot(directory, entries);
+    preloaded = null;
+    List<LogExtent> extents = replayLogs(directory, entries, snapshot, predecessorState);
+    environment.reachProbe("catalog.takeover-loaded");
+
+    TermStarted start =
+        TermStarted.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setTerm(term)
+            .setSnapshotIndex(snapshot.header.getVersion().getIndex())
+            .addAllExtents(extents)
+            .build();
+    LogWriter writer = environment.await(newWriter);
+    long position =
+        CatalogLog.writeRecord(
+            snapshot.catalog, writer, CatalogRecord.newBuilder().setTermStarted(start));
+    environment.await(writer.awaitDurable(position));
+    environment.reachProbe("catalog.takeover-adopted");
+    long inheritedBytes =
+        extents.stream()
+            .mapToLong(extent -> extent.getUncompressedLength() + SnapshotWriter.BYTES_PER_LOG_FILE)
+            .sum();
+    return new CatalogLog(
+        snapshot.catalog,
+        writer,
+        loop,
+        new SnapshotWriter(
+            environment, settings, fileStore, executor, directory, writer, inheritedBytes));
+  }
+
+  private void formatIfMissing() throws IOException {
+    if (fileStore.exists(ROOT)) {
+      return;
+    }
+    for (String root : List.of(StorePaths.LOG_ROOT, StorePaths.DATA_ROOT)) {
+      fileStore.createDirectories(root);
+      if (!fileStore.listDirectory(root).isEmpty()) {
+        throw new IOException(
+            String.format(
+                "directory=%s is missing, but %s is not empty: a new catalog would delete its files",
+                ROOT, root));
+      }
+    }
+    String stagedRoot = createStagingPath();
+    fileStore.createDirectories(stagedRoot + "/" + CatalogDirectory.createName(0, 0));
+    fileStore.rename(stagedRoot, ROOT);
+    environment.reachProbe("catalog.formatted");
+    logger.info("Formatted a new catalog");
+  }
+
+  private LogWriter createWriter(CatalogDirectory directory, EventLoop loop) throws IOException {
+    String logDirectory = directory.getLogDirectory(directory.term());
+    // Creating it in place would recreate the parent after a successor has renamed that (F38).
+    String stagedDirectory = createStagingPath();
+    fileStore.createDirectories(stagedDirectory);
+    sealer.renameDirectory(stagedDirectory, logDirectory);
+    return LogWriter.create(environment, fileStore, settings, logDirectory, e -> loop.stopTerm());
+  }
+
+  private String createStagingPath() {
+    return STAGING_ROOT + "/" + Long.toHexString(environment.nextRandomLong());
+  }
+
+  private LoadedSnapshot loadSnapshot(CatalogDirectory directory, List<FileEntry> entries)
+      throws IOException {
+    NavigableSet<Long> indexes = CatalogDirectory.parseNumbers(entries, SNAPSHOT_PREFIX);
+    long index = indexes.isEmpty() ? 0 : indexes.last();
+    if (preloaded != null && preloaded.catalog.getIndex() == index) {
+      return preloaded;
+    }
+    preloaded = null;
+    CatalogSnapshot snapshot = CatalogSnapshot.EMPTY;
+    if (index > 0) {
+      snapshot = SnapshotFile.readSnapshot(fileStore, directory.getSnapshotFile(index));
+      environment.reachProbe("catalog.snapshot-loaded");
+    }
+    return new LoadedSnapshot(snapshot.header(), new Catalog(snapshot));
+  }
+
+  /**
+   * Finds the newest term that has a record, and applies what that term adopted, then the rest of
+   * it. Returns all those extents, with relative paths.
+   */
+  private List<LogExtent> replayLogs(
+      CatalogDirectory directory,
+      List<FileEntry> entries,
+      LoadedSnapshot snapshot,
+      WriterState predecessorState)
+      throws IOException {
+    long snapshotTerm = snapshot.header.getVersion().getTerm();
+    NavigableSet<Long> terms = CatalogDirectory.parseNumbers(entries, LOG_PREFIX);
+    if (snapshotTerm > 0) {
+      // The seal fails if this log is missing.
+      terms.add(snapshotTerm);
+    }
+    for (long term : terms.tailSet(snapshotTerm, true).descendingSet()) {
+      long firstFileNumber = term == snapshotTerm ? snapshot.header.getFirstLogFileNumber() : 0;
+      SealedLog log =
+          sealer.sealRenamed(
+              directory.getLogDirectory(term), firstFileNumber, predecessorState, extent -> {});
+      List<LogExtent> ownExtents =
+          log.getExtentsList().stream()
+              .map(
+                  extent ->
+                      extent.toBuilder()
+                          .setPath(directory.relativizePath(extent.getPath()))
+                          .clearReplicaHosts()
+                          .build())
+              .toList();
+      List<CatalogRecord> records = readRecords(directory, ownExtents);
+      List<LogExtent> extents = new ArrayList<>();
+      if (term > snapshotTerm) {
+        if (records.isEmpty()) {
+          environment.reachProbe("catalog.takeover-skipped-term");
+          continue;
+        }
+        extents.addAll(getAdoptedExtents(records.get(0).getTermStarted(), term, snapshot));
+        applyRecords(snapshot.catalog, readRecords(directory, extents));
+      }
+      applyRecords(snapshot.catalog, records);
+      extents.addAll(ownExtents);
+      return extents;
+    }
+    return List.of();
+  }
+
+  private static List<LogExtent> getAdoptedExtents(
+      TermStarted start, long term, LoadedSnapshot snapshot) throws IOException {
+    long snapshotIndex = snapshot.header.getVersion().getIndex();
+    if (start.getFormatVersion() != FORMAT_VERSION
+        || start.getTerm() != term
+        || start.getSnapshotIndex() != snapshotIndex) {
+      throw new IOException(
+          String.format(
+              "the catalog log starts with formatVersion=%d, term=%d and snapshotIndex=%d, expected"
+                  + " %d, %d and %d",
+              start.getFormatVersion(),
+              start.getTerm(),
+              start.getSnapshotIndex(),
+              FORMAT_VERSION,
+              term,
+              snapshotIndex));
+    }
+    return start.getExtentsList();
+  }
+
+  private List<CatalogRecord> readRecords(CatalogDirectory directory, List<LogExtent> extents)
+      throws IOException {
+    List<CatalogRecord> records = new ArrayList<>();
+    for (LogExtent extent : extents) {
+      LogReader.read(
+          fileStore,
+          extent.toBuilder().setPath(directory.resolvePath(extent.getPath())).build(),
+          0,
+          extent.getLength(),
+          (bytes, offset, length) ->
+              records.add(CatalogRecord.parser().parseFrom(bytes, offset, length)));
+    }
+    return records;
+  }
+
+  /** Skips the records that the snapshot covers, and those that a file switch repeated. */
+  private static void applyRecords(Catalog catalog, List<CatalogRecord> records) {
+    for (CatalogRecord record : records) {
+      if (record.getIndex() > catalog.getIndex()) {
+        catalog.applyRecord(record);
+      }
+    }
+  }
+}
