@@ -29,6 +29,14 @@ public final class CatalogTable {
     return Collections.unmodifiableCollection(rangesByStartKey.values());
   }
 
+  /** Returns a view of the ranges that overlap the keys of {@code span}, which may be outdated. */
+  public Collection<RangeDescriptor> getOverlappingRanges(RangeDescriptor span) {
+    NavigableMap<ByteString, RangeDescriptor> tail =
+        rangesByStartKey.tailMap(getRangeForKey(span.getStartKey()).getStartKey(), true);
+    return Collections.unmodifiableCollection(
+        (span.getEndKey().isEmpty() ? tail : tail.headMap(span.getEndKey())).values());
+  }
+
   public RangeDescriptor getRangeForKey(ByteString key) {
     return requireNonNull(rangesByStartKey.floorEntry(key)).getValue();
   }

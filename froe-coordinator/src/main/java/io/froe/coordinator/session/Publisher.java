@@ -24,7 +24,8 @@ public final class Publisher implements CatalogListener, SessionListener {
   /** What the coordinator asks of a range's owner. A new coordinator starts with none. */
   public enum Directive {
     NONE,
-    FIND_SPLIT_KEY,
+    FIND_SIZE_SPLIT_KEY,
+    FIND_LOAD_SPLIT_KEY,
     CLOSE
   }
 
@@ -126,7 +127,9 @@ public final class Publisher implements CatalogListener, SessionListener {
           RangeAssignment.newBuilder()
               .setRange(range)
               .setShouldClose(directive == Directive.CLOSE)
-              .setNeedsSplitKey(directive == Directive.FIND_SPLIT_KEY));
+              .setNeedsSplitKey(
+ directive == Directive.FIND_SIZE_SPLIT_KEY || directive == Directive.FIND_LOAD_SPLIT_KEY)
+ .setSplitsByLoad(directive == Directive.FIND_LOAD_SPLIT_KEY));
       for (PendingLog pendingLog : range.getPendingLogsList()) {
         long incarnation = pendingLog.getIncarnation();
         message.putSealedLogs(incarnation, catalog.getServer(incarnation).getDeath().getLog());

@@ -16,51 +16,46 @@ final class SessionStream {
 
   private final ServerCallStreamObserver<CoordinatorMessage> call;
   private final Executor sender;
-  private final Runnable onOverflow;
+  private final Runnable onClosed;
   // Both are confined to `sender`.
   private long backlogBytes;
   private boolean isClosed;
 
   SessionStream(
-      ServerCallStreamObserver<CoordinatorMessage> call, Executor sender, Runnable onOverflow) {
+      ServerCallStreamObserver<CoordinatorMessage> call, Executor sender, Runnable onClosed) {
     this.call = call;
     this.sender = sender;
-    this.onOverflow = onOverflow;
+    this.onClosed = onClosed;
   }
 
   void sendMessage(CoordinatorMessage message) {
     sender.execute(
         () -> {
-          if (isClosed || call.isCancelled()) {
-            return;
+          if (call.isCancelled() || (backlogBytes > MAX_BACKLOG_BYTES && !call.isReady())) {
+            closeCall("the server has not read backlogBytes=" + backlogBytes);
           }
-          if (backlogBytes > MAX_BACKLOG_BYTES && !call.isReady()) {
-            isClosed = true;
-            call.onError(
-                Status.UNAVAILABLE
-                    .withDescription("the server has not read backlogBytes=" + backlogBytes)
-                    .asRuntimeException());
-            onOverflow.run();
-            return;
+          if (!isClosed) {
+            backlogBytes = call.isReady() ? 0 : backlogBytes + message.getSerializedSize();
+            call.onNext(message);
           }
-          backlogBytes = call.isReady() ? 0 : backlogBytes + message.getSerializedSize();
-          call.onNext(message);
         });
   }
 
   /** Ends the stream after the messages that were sent before. May be repeated. */
   void closeStream(String reason) {
-    sender.execute(
-        () -> {
-          if (!isClosed && !call.isCancelled()) {
-            call.onError(Status.UNAVAILABLE.withDescription(reason).asRuntimeException());
-          }
-          isClosed = true;
-        });
+    sender.execute(() -> closeCall(reason));
   }
 
   /** Lets the server's next message in. Thread-safe. */
   void requestMessage() {
     call.request(1);
+  }
+
+  private void closeCall(String reason) {
+    if (!isClosed) {
+      isClosed = true;
+      call.onError(Status.UNAVAILABLE.withDescription(reason).asRuntimeException());
+      onClosed.run();
+    }
   }
 }

@@ -1,9 +1,15 @@
 package io.froe.runtime.filestore;
 
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /** The layout of servers' files under the cluster's root directory. */
 public final class StorePaths {
   public static final String LOG_ROOT = "/logs";
   public static final String DATA_ROOT = "/data";
+
+  private static final Pattern DATA_FILE_NAME = Pattern.compile("([0-9]{1,18})\\.sst");
 
   private StorePaths() {}
 
@@ -21,5 +27,13 @@ public final class StorePaths {
 
   public static String getDataFile(long incarnation, long fileNumber) {
     return getDataDirectory(incarnation) + "/" + fileNumber + ".sst";
+  }
+
+  /** Returns the number of the data file called {@code name}; empty for any other name. */
+  public static OptionalLong parseDataFileNumber(String name) {
+    Matcher matcher = DATA_FILE_NAME.matcher(name);
+    return matcher.matches()
+        ? OptionalLong.of(Long.parseLong(matcher.group(1)))
+        : OptionalLong.empty();
   }
 }

@@ -1,0 +1,122 @@
+package io.froe.coordinator;
+
+import io.froe.coordinator.admin.AdminHandlers;
+import io.froe.coordinator.admin.OperatorCommands;
+import io.froe.coordinator.admin.RangeMaintenance;
+import io.froe.coordinator.admin.StatusQueries;
+import io.froe.coordinator.admin.StoreCommands;
+import io.froe.coordinator.admin.TableAdmin;
+import io.froe.coordinator.assignment.Assigner;
+import io.froe.coordinator.assignment.Balancer;
+import io.froe.coordinator.assignment.LoadTracker;
+import io.froe.coordinator.assignment.RangeOperations;
+import io.froe.coordinator.assignment.RangeResizer;
+import io.froe.coordinator.assignment.ServerPool;
+import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.gc.FileCollector;
+import io.froe.coordinator.recovery.LivenessMonitor;
+import io.froe.coordinator.recovery.LockView;
+import io.froe.coordinator.recovery.RecoveryManager;
+import io.froe.coordinator.recovery.RecoveryTimelines;
+import io.froe.coordinator.session.Publisher;
+import io.froe.coordinator.session.ServerRequests;
+import io.froe.coordinator.session.SessionManager;
+import io.froe.coordinator.store.CatalogLog;
+import io.froe.runtime.Environment;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** The entry points of one term. Everything behind them is built from the catalog alone. */
+record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMonitor liveness) {
+  /** Connects and starts the parts of a term. Runs on its event loop. */
+  static ActiveTerm startTerm(
+      ProcessResources process,
+      CatalogLog log,
+      Supplier<LockView> lockView,
+      BooleanSupplier isElected) {
+    Environment environment = process.environment();
+    Settings settings = process.settings();
+    Catalog catalog = log.getCatalog();
+
+    SessionManager sessions = new SessionManager(environment, log);
+    Publisher publisher = new Publisher(log, sessions);
+    LoadTracker loads = new LoadTracker(environment, settings, catalog);
+    ServerPool pool = new ServerPool(environment, settings, catalog, sessions);
+    RangeOperations operations = new RangeOperations(environment, log, sessions, publisher, loads);
+    Assigner assigner =
+        new Assigner(environment, settings, log, pool, loads, operations::hasOperation);
+    Balancer balancer = new Balancer(environment, settings, log, pool, loads, operations);
+    RangeResizer resizer =
+        new RangeResizer(environment, settings, log, sessions, publisher, pool, loads, operations);
+    RecoveryTimelines timelines =
+        new RecoveryTimelines(environment, log, process.splitQueue(), loads);
+    RecoveryManager recoveries =
+        new RecoveryManager(
+            environment,
+            settings,
+            log,
+            process.sealer(),
+            process.sealExecutor(),
+            process.splitQueue(),
+            timelines);
+    LivenessMonitor liveness =
+        new LivenessMonitor(
+            environment,
+            settings,
+            process.transport(),
+            log,
+            sessions,
+            recoveries,
+            lockView,
+            isElected);
+    FileCollector collector =
+        new FileCollector(environment, settings, process.fileStore(), log, process.gcExecutor());
+    TableAdmin tables = new TableAdmin(environment, log, sessions);
+
+    List.of(
+            sessions,
+            publisher,
+            loads,
+            operations,
+            timelines,
+            recoveries,
+            liveness,
+            collector,
+            tables)
+        .forEach(catalog::addListener);
+    List.of(publisher, loads, pool, tables, liveness).forEach(sessions::addListener);
+    loads.addReportListener(timelines::examineRange);
+    loads.addReportListener(resizer::examineRange);
+    log.addBatchListener(operations::completeOperations);
+    log.addBatchListener(assigner::assignRanges);
+    log.addBatchListener(publisher::publishChanges);
+
+    recoveries.resumeRecoveries();
+    timelines.restoreTimelines();
+    liveness.startChecks();
+    balancer.startRounds();
+    collector.startScans();
+    log.openBatch();
+
+    String name = RuntimeSettings.getNodeName(settings);
+    return new ActiveTerm(
+        new ServerRequests(environment, log, sessions),
+        new AdminHandlers(
+            log,
+            tables,
+            new StatusQueries(name, catalog, sessions, loads, timelines),
+            new OperatorCommands(log, pool, operations, balancer, recoveries),
+            new RangeMaintenance(process.transport(), log),
+            new StoreCommands(
+                environment,
+                process.fileStore(),
+                log,
+                recoveries,
+                publisher,
+                process.adminExecutor())),
+        liveness);
+  }
+}

@@ -1,0 +1,177 @@
+package io.froe.coordinator;
+
+import io.froe.coordinator.admin.AdminService;
+import io.froe.coordinator.recovery.LockView;
+import io.froe.coordinator.session.CoordinatorService;
+import io.froe.coordinator.store.CatalogLog;
+import io.froe.coordinator.store.CatalogSettings;
+import io.froe.coordinator.store.CatalogStore;
+import io.froe.coordinator.store.EventLoop;
+import io.froe.runtime.Environment;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.lock.LockService;
+import io.froe.storage.wal.WriterState;
+import io.froe.transport.Transport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A coordinator process: a standby, or the active coordinator of one term.
+ *
+ * <p>The election says only who should take over (I1). A term ends when a successor fences its log,
+ * not when the election is lost, so an outage of the lock service leaves the coordinator active. A
+ * fenced coordinator becomes a standby, and takes over again if it is the elected one.
+ *
+ * <p>Its state is confined to the event thread, except for the volatile fields.
+ */
+public final class Coordinator {
+  private static final Logger logger = LoggerFactory.getLogger(Coordinator.class);
+  private static final Duration TAKEOVER_RETRY_DELAY = Duration.ofMillis(500);
+
+  private final ProcessResources process;
+  private final Environment environment;
+  private final CatalogStore store;
+  private final Executor eventThread;
+  // The only thread that uses `store`.
+  private final Executor storeThread;
+  private LockView lockView = LockView.UNREACHABLE;
+  private volatile boolean isElected;
+  // From the start of a takeover to the end of its term.
+  private volatile boolean hasTerm;
+  private volatile Optional<ActiveTerm> activeTerm = Optional.empty();
+
+  private Coordinator(ProcessResources process) {
+    this.process = process;
+    environment = process.environment();
+    store =
+        new CatalogStore(environment, process.settings(), process.fileStore(), process.sealer());
+    eventThread = environment.createExecutor("coordinator", 1);
+    storeThread = environment.createExecutor("catalog-load", 1);
+  }
+
+  /**
+   * Starts a standby that joins the election, and returns at once.
+   *
+   * @throws IOException if the port is taken
+   */
+  public static Coordinator start(
+      Environment environment,
+      Settings settings,
+      FileStore fileStore,
+      LockService lockService,
+      Transport transport)
+      throws IOException {
+    Coordinator coordinator =
+        new Coordinator(
+            ProcessResources.createResources(environment, settings, fileStore, transport));
+    coordinator.startServices(settings, lockService, transport);
+    return coordinator;
+  }
+
+  /** Returns whether this process has taken over, and has not yet noticed a successor. */
+  public boolean isActive() {
+    return activeTerm.isPresent();
+  }
+
+  private void startServices(Settings settings, LockService lockService, Transport transport)
+      throws IOException {
+    String endpoint = RuntimeSettings.getEndpoint(settings);
+    transport.listen(
+        endpoint,
+        List.of(
+            new CoordinatorService(environment, () -> activeTerm.map(ActiveTerm::serverRequests))
+                .bindService(),
+            new AdminService(
+                    RuntimeSettings.getNodeName(settings), () -> activeTerm.map(ActiveTerm::admin))
+                .bindService(),
+            process.splitQueue().getService()));
+    lockService.watchServerLocks(holders -> eventThread.execute(() -> updateLocks(holders)));
+    lockService.joinElection(
+        endpoint,
+        hasLeadership ->
+            eventThread.execute(
+                () -> {
+                  isElected = hasLeadership;
+                  startTakeoverIfElected();
+                }));
+    schedulePreload(settings.get(CatalogSettings.PRELOAD_INTERVAL).dividedBy(5));
+  }
+
+  private void updateLocks(Optional<Set<Long>> holders) {
+    lockView = lockView.withHolders(holders, environment.getMonotonicNanos());
+    activeTerm.ifPresent(term -> term.admin().log().getLoop().execute(term.liveness()::checkServers));
+  }
+
+  private void startTakeoverIfElected() {
+    if (isElected && !hasTerm) {
+      hasTerm = true;
+      EventLoop loop = new EventLoop(environment, eventThread);
+      loop.addStopListener(this::endTerm);
+      storeThread.execute(() -> takeOver(loop));
+    }
+  }
+
+  private void takeOver(EventLoop loop) {
+    long startNanos = environment.getMonotonicNanos();
+    try {
+      CatalogLog log = store.takeOver(loop, WriterState.POSSIBLY_ALIVE);
+      loop.execute(() -> activateTerm(log, startNanos));
+    } catch (IOException e) {
+      environment.reachProbe("coordinator.takeover-failed");
+      logger.warn("Cannot take over the catalog: {}", e.toString());
+      loop.stopTerm();
+    }
+  }
+
+  private void activateTerm(CatalogLog log, long startNanos) {
+    activeTerm = Optional.of(ActiveTerm.startTerm(process, log, () -> lockView, () -> isElected));
+    environment.reachProbe("coordinator.activated");
+    logger.info(
+        "Active in term={} at index={} with rangeCount={}, takeoverMillis={}",
+        log.getCatalog().getVersion().getTerm(),
+        log.getCatalog().getIndex(),
+        log.getCatalog().getRangeCount(),
+        Duration.ofNanos(environment.getMonotonicNanos() - startNanos).toMillis());
+  }
+
+  private void endTerm() {
+    if (activeTerm.isPresent()) {
+      activeTerm = Optional.empty();
+      process.splitQueue().deactivate();
+      environment.reachProbe("coordinator.superseded");
+      logger.warn("Another coordinator has taken over; continuing as a standby");
+    }
+    // The delay lets a late notice of a lost election arrive before a takeover that it would undo.
+    environment.schedule(
+        TAKEOVER_RETRY_DELAY,
+        () ->
+            eventThread.execute(
+                () -> {
+                  hasTerm = false;
+                  startTakeoverIfElected();
+                }));
+  }
+
+  private void schedulePreload(Duration delay) {
+    environment.schedule(delay, () -> storeThread.execute(this::preloadSnapshot));
+  }
+
+  private void preloadSnapshot() {
+    try {
+      if (!hasTerm) {
+        store.preloadSnapshot();
+      }
+    } catch (IOException e) {
+      logger.info("Cannot preload the catalog snapshot: {}", e.toString());
+    }
+    schedulePreload(process.settings().get(CatalogSettings.PRELOAD_INTERVAL));
+  }
+}

@@ -1,0 +1,40 @@
+package io.froe.coordinator;
+
+import io.froe.coordinator.split.SplitTaskQueue;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.storage.wal.LogSealer;
+import io.froe.transport.Transport;
+import java.util.concurrent.Executor;
+
+/** What the terms of one coordinator process share. */
+record ProcessResources(
+    Environment environment,
+    Settings settings,
+    FileStore fileStore,
+    Transport transport,
+    LogSealer sealer,
+    SplitTaskQueue splitQueue,
+    Executor sealExecutor,
+    Executor gcExecutor,
+    Executor adminExecutor) {
+  /** A seal mostly waits, and a rack loss or a cold start needs many at once. */
+  private static final int SEAL_THREAD_COUNT = 128;
+
+  private static final int GC_THREAD_COUNT = 4;
+
+  static ProcessResources createResources(
+      Environment environment, Settings settings, FileStore fileStore, Transport transport) {
+    return new ProcessResources(
+        environment,
+        settings,
+        fileStore,
+        transport,
+        new LogSealer(environment, fileStore, settings),
+        new SplitTaskQueue(environment, settings),
+        environment.createExecutor("recovery", SEAL_THREAD_COUNT),
+        environment.createExecutor("gc", GC_THREAD_COUNT),
+        environment.createExecutor("admin", 1));
+  }
+}

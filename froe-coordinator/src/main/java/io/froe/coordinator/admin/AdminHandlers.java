@@ -1,0 +1,12 @@
+package io.froe.coordinator.admin;
+
+import io.froe.coordinator.store.CatalogLog;
+
+/** The objects that answer administrative calls in one term. */
+public record AdminHandlers(
+    CatalogLog log,
+    TableAdmin tables,
+    StatusQueries queries,
+    OperatorCommands commands,
+    RangeMaintenance maintenance,
+    StoreCommands storeCommands) {}

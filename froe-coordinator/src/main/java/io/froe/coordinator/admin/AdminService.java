@@ -1,0 +1,164 @@
+package io.froe.coordinator.admin;
+
+import io.froe.protocol.AcceptLossRequest;
+import io.froe.protocol.AdminResponse;
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.CheckReport;
+import io.froe.protocol.CheckRequest;
+import io.froe.protocol.CoordinatorQuery;
+import io.froe.protocol.CoordinatorStatus;
+import com.google.bigtable.admin.v2.CreateTableRequest;
+import com.google.bigtable.admin.v2.DeleteTableRequest;
+import io.froe.protocol.DrainServerRequest;
+import io.froe.protocol.FenceServerRequest;
+import io.froe.protocol.LossReport;
+import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
+import io.froe.protocol.MoveRangeRequest;
+import io.froe.protocol.RangeList;
+import io.froe.protocol.RangeQuery;
+import io.froe.protocol.RangeSelection;
+import io.froe.protocol.RecoveryList;
+import io.froe.protocol.RecoveryQuery;
+import io.froe.protocol.ServerList;
+import io.froe.protocol.ServerQuery;
+import io.froe.protocol.SplitRangeRequest;
+import io.froe.protocol.TableChange;
+import io.froe.protocol.TableList;
+import io.froe.protocol.TableQuery;
+import com.google.bigtable.admin.v2.UpdateTableRequest;
+import io.froe.coordinator.store.EventLoop;
+import io.froe.transport.UnaryCalls;
+import io.grpc.stub.StreamObserver;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The gRPC service for administration. It outlives terms; a standby answers UNAVAILABLE. */
+public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
+  private final String coordinatorName;
+  private final Supplier<Optional<AdminHandlers>> activeHandlers;
+
+  public AdminService(String coordinatorName, Supplier<Optional<AdminHandlers>> activeHandlers) {
+    this.coordinatorName = coordinatorName;
+    this.activeHandlers = activeHandlers;
+  }
+
+  @Override
+  public void getCoordinatorStatus(
+      CoordinatorQuery request, StreamObserver<CoordinatorStatus> observer) {
+    if (activeHandlers.get().isPresent()) {
+      runQuery(observer, term -> term.queries().getCoordinatorStatus());
+    } else {
+      observer.onNext(CoordinatorStatus.newBuilder().setName(coordinatorName).build());
+      observer.onCompleted();
+    }
+  }
+
+  @Override
+  public void createTable(CreateTableRequest request, StreamObserver<TableChange> observer) {
+    runOperation(observer, term -> term.tables().createTable(request));
+  }
+
+  @Override
+  public void deleteTable(DeleteTableRequest request, StreamObserver<TableChange> observer) {
+    runOperation(observer, term -> term.tables().deleteTable(request));
+  }
+
+  @Override
+  public void modifyColumnFamilies(ModifyColumnFamiliesRequest request, StreamObserver<TableChange> observer) {
+    runOperation(observer, term -> term.tables().modifyFamilies(request));
+  }
+
+  @Override
+  public void updateTable(UpdateTableRequest request, StreamObserver<TableChange> observer) {
+    runOperation(observer, term -> term.tables().updateTable(request));
+  }
+
+  @Override
+  public void listTables(TableQuery request, StreamObserver<TableList> observer) {
+    runQuery(observer, term -> term.tables().listTables());
+  }
+
+  @Override
+  public void listRanges(RangeQuery request, StreamObserver<RangeList> observer) {
+    runQuery(observer, term -> term.queries().listRanges(request));
+  }
+
+  @Override
+  public void listServers(ServerQuery request, StreamObserver<ServerList> observer) {
+    runQuery(observer, term -> term.queries().listServers());
+  }
+
+  @Override
+  public void listRecoveries(RecoveryQuery request, StreamObserver<RecoveryList> observer) {
+    runQuery(observer, term -> term.queries().listRecoveries());
+  }
+
+  @Override
+  public void moveRange(MoveRangeRequest request, StreamObserver<AdminResponse> observer) {
+    runCommand(observer, term -> term.commands().moveRange(request));
+  }
+
+  @Override
+  public void fenceServer(FenceServerRequest request, StreamObserver<AdminResponse> observer) {
+    runCommand(observer, term -> term.commands().fenceServer(request));
+  }
+
+  @Override
+  public void drainServer(DrainServerRequest request, StreamObserver<AdminResponse> observer) {
+    runCommand(observer, term -> term.commands().drainServer(request));
+  }
+
+  @Override
+  public void splitRange(SplitRangeRequest request, StreamObserver<AdminResponse> observer) {
+    runCommand(observer, term -> term.commands().splitRange(request));
+  }
+
+  @Override
+  public void flushRanges(RangeSelection request, StreamObserver<AdminResponse> observer) {
+    runCommand(observer, term -> term.maintenance().maintainRanges(request, false));
+  }
+
+  @Override
+  public void compactRanges(RangeSelection request, StreamObserver<AdminResponse> observer) {
+    runCommand(observer, term -> term.maintenance().maintainRanges(request, true));
+  }
+
+  @Override
+  public void checkCatalog(CheckRequest request, StreamObserver<CheckReport> observer) {
+    answerCall(observer, term -> term.storeCommands().checkCatalog());
+  }
+
+  @Override
+  public void acceptLoss(AcceptLossRequest request, StreamObserver<LossReport> observer) {
+    answerCall(observer, term -> term.storeCommands().acceptLoss(request));
+  }
+
+  private void runCommand(
+      StreamObserver<AdminResponse> observer,
+      Function<AdminHandlers, CompletableFuture<Void>> command) {
+    runOperation(
+        observer,
+        term -> command.apply(term).thenApply(unused -> AdminResponse.getDefaultInstance()));
+  }
+
+  private <R> void runQuery(StreamObserver<R> observer, Function<AdminHandlers, R> query) {
+    answerCall(observer, term -> term.log().submitRequest(() -> query.apply(term)));
+  }
+
+  private <R> void runOperation(
+      StreamObserver<R> observer, Function<AdminHandlers, CompletableFuture<R>> operation) {
+    answerCall(observer, term -> term.log().submitOperation(() -> operation.apply(term)));
+  }
+
+  private <R> void answerCall(
+      StreamObserver<R> observer, Function<AdminHandlers, CompletableFuture<R>> call) {
+    UnaryCalls.sendResponse(
+        activeHandlers
+            .get()
+            .map(call)
+            .orElseGet(() -> CompletableFuture.failedFuture(EventLoop.createInactiveError())),
+        observer);
+  }
+}

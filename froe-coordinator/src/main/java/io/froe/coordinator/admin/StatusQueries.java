@@ -1,0 +1,122 @@
+package io.froe.coordinator.admin;
+
+import io.froe.coordinator.assignment.LoadTracker;
+import io.froe.coordinator.assignment.RangeLoad;
+import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.coordinator.catalog.CatalogTable;
+import io.froe.coordinator.catalog.TableDecisions;
+import io.froe.coordinator.recovery.RecoveryTimelines;
+import io.froe.coordinator.session.ServerSession;
+import io.froe.coordinator.session.SessionManager;
+import io.froe.protocol.CoordinatorStatus;
+import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.RangeList;
+import io.froe.protocol.RangeQuery;
+import io.froe.protocol.RangeState;
+import io.froe.protocol.RangeStatus;
+import io.froe.protocol.RecoveryList;
+import io.froe.protocol.ServerList;
+import io.froe.protocol.ServerStatus;
+import java.util.Collection;
+import java.util.List;
+
+/** Builds status output from the catalog and the soft state. Confined to the event loop. */
+public final class StatusQueries {
+  private final String coordinatorName;
+  private final Catalog catalog;
+  private final SessionManager sessions;
+  private final LoadTracker loads;
+  private final RecoveryTimelines timelines;
+
+  public StatusQueries(
+      String coordinatorName,
+      Catalog catalog,
+      SessionManager sessions,
+      LoadTracker loads,
+      RecoveryTimelines timelines) {
+    this.coordinatorName = coordinatorName;
+    this.catalog = catalog;
+    this.sessions = sessions;
+    this.loads = loads;
+    this.timelines = timelines;
+  }
+
+  public CoordinatorStatus getCoordinatorStatus() {
+    return CoordinatorStatus.newBuilder()
+        .setName(coordinatorName)
+        .setIsActive(true)
+        .setVersion(catalog.getVersion())
+        .setTableCount(catalog.getTables().size())
+        .setLiveServerCount(
+            (int) catalog.getServers().stream().filter(CatalogServer::isLive).count())
+        .setConnectedServerCount(sessions.getSessions().size())
+        .setRangeCount(catalog.getRangeCount())
+        .setServingRangeCount(loads.getServingRangeCount())
+        .setActiveRecoveryCount(timelines.countActiveRecoveries())
+        .build();
+  }
+
+  RangeList listRanges(RangeQuery query) {
+    Collection<CatalogTable> tables =
+        query.getTable().isEmpty()
+            ? catalog.getTables()
+            : List.of(TableDecisions.resolveTable(catalog, query.getTable()));
+    RangeList.Builder list = RangeList.newBuilder();
+    for (CatalogTable table : tables) {
+      for (RangeDescriptor range : table.getRanges()) {
+        CatalogServer owner = catalog.findServer(range.getOwner());
+        String ownerName = owner != null && owner.isLive() ? owner.getAddress().getName() : "";
+        if (query.getServer().isEmpty() || query.getServer().equals(ownerName)) {
+          list.addRanges(createRangeStatus(range, ownerName));
+        }
+      }
+    }
+    return list.build();
+  }
+
+  ServerList listServers() {
+    return ServerList.newBuilder()
+        .setCoordinatorName(coordinatorName)
+        .setVersion(catalog.getVersion())
+        .addAllServers(catalog.getServers().stream().map(this::createServerStatus).toList())
+        .build();
+  }
+
+  RecoveryList listRecoveries() {
+    return RecoveryList.newBuilder().addAllRecoveries(timelines.createStatuses()).build();
+  }
+
+  private RangeStatus createRangeStatus(RangeDescriptor range, String ownerName) {
+    RangeLoad load = loads.getLoad(range.getId());
+    RangeState state = load.getReport().getState();
+    if (state == RangeState.RANGE_STATE_UNSPECIFIED) {
+      state = ownerName.isEmpty() ? RangeState.UNASSIGNED : RangeState.OPENING;
+    }
+    return RangeStatus.newBuilder()
+        .setRoute(catalog.getRoutingHistory().createRoute(range))
+        .setServer(ownerName)
+        .setState(state)
+        .setReport(load.getReport())
+        .setFileCount(range.getFilesCount())
+        .addAllPendingLogs(range.getPendingLogsList())
+        .setOperationsPerSecond(load.getOperationsPerSecond())
+        .build();
+  }
+
+  private ServerStatus createServerStatus(CatalogServer server) {
+    ServerStatus.Builder status =
+        ServerStatus.newBuilder()
+            .setAddress(server.getAddress())
+            .setState(server.getState())
+            .setDeclaredDeadAtMicros(server.isDead() ? server.getDeath().getTimeMicros() : 0)
+            .setRangeCount(server.getRangeIds().size())
+            .setIsDraining(server.isDraining())
+            .setOperationsPerSecond(loads.getServerRate(server.getIncarnation()));
+    ServerSession session = sessions.findSession(server.getIncarnation());
+    if (session != null) {
+      status.setIsConnected(true).setHeartbeat(session.getHeartbeat());
+    }
+    return status.build();
+  }
+}

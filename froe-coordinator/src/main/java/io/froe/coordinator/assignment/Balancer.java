@@ -1,0 +1,215 @@
+package io.froe.coordinator.assignment;
+
+import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.coordinator.store.CatalogLog;
+import io.froe.coordinator.store.EventLoop;
+import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.ServerState;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves ranges off draining servers, and from heavy servers to light ones (see {@link LoadScale}).
+ *
+ * <p>Each move narrows the gap between its two servers, so a steady load ends in no moves. A round
+ * reads the totals of every server, and the ranges of only those that shed one. Confined to the
+ * event loop.
+ */
+public final class Balancer {
+  /** With a load factor of 4, a server within this bound has at most 1.44 times the mean load. */
+  private static final double START_TOLERANCE = 0.15;
+
+  private static final double STOP_TOLERANCE = 0.05;
+  private static final double MAX_GAP_FRACTION = 0.75;
+  private static final int ROUNDS_PER_DELAY = 10;
+  private static final int DELAYS_BETWEEN_MOVES = 4;
+  private static final int MAX_MOVES_PER_ROUND = 200;
+  private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(50);
+
+  private record Move(long source, long destination, RangeLoad load) {}
+
+  private record WeighedServer(CatalogServer server, double weight) {}
+
+  private final Environment environment;
+  private final Catalog catalog;
+  private final EventLoop loop;
+  private final ServerPool pool;
+  private final LoadTracker loads;
+  private final RangeOperations operations;
+  private final boolean isEnabled;
+  private final Duration delay;
+  private final int minLoad;
+  private final int maxOperationCount;
+  private final Map<Long, Move> movesByRangeId = new HashMap<>();
+  private int imbalancedRoundCount;
+
+  public Balancer(
+      Environment environment,
+      Settings settings,
+      CatalogLog log,
+      ServerPool pool,
+      LoadTracker loads,
+      RangeOperations operations) {
+    this.environment = environment;
+    this.pool = pool;
+    this.loads = loads;
+    this.operations = operations;
+    catalog = log.getCatalog();
+    loop = log.getLoop();
+    isEnabled = settings.get(AssignmentSettings.BALANCER_ENABLED);
+    delay = settings.get(AssignmentSettings.BALANCER_DELAY);
+    minLoad = settings.get(AssignmentSettings.MIN_LOAD);
+    maxOperationCount = settings.get(AssignmentSettings.MAX_OPERATIONS_PER_SERVER);
+  }
+
+  public void startRounds() {
+    loop.scheduleRepeatedly(delay.dividedBy(ROUNDS_PER_DELAY).plus(MIN_ROUND_INTERVAL), this::runRound);
+  }
+
+  /** Starts moving the ranges of a draining server; each finished move starts the next. */
+  public void drainServer(CatalogServer server) {
+    if (!server.isDraining() || pool.getHealthyServers().isEmpty()) {
+      return;
+    }
+    for (long rangeId : server.getRangeIds()) {
+      if (operations.getOperationCount(server.getIncarnation()) >= maxOperationCount) {
+        return;
+      }
+      RangeDescriptor range = catalog.getRange(rangeId);
+      if (operations.canStartOperation(range)) {
+        operations.moveRange(range, 0).thenRunAsync(() -> drainServer(server), loop);
+      }
+    }
+  }
+
+  /** Keeps the balancer from undoing an operator's move at once. */
+  public void deferMove(long rangeId) {
+    loads.getLoad(rangeId).nextMoveNanos =
+        environment.getMonotonicNanos() + delay.toNanos() * DELAYS_BETWEEN_MOVES;
+  }
+
+  private void runRound() {
+    boolean isFencing = false;
+    for (CatalogServer server : catalog.getServers()) {
+      isFencing |= server.getState() == ServerState.FENCING && !isStuck(server);
+      if (server.isLive()) {
+        drainServer(server);
+      }
+    }
+    List<CatalogServer> servers = pool.getHealthyServers();
+    if (isEnabled && !isFencing && servers.size() > 1) {
+      balanceServers(servers);
+    } else {
+      imbalancedRoundCount = 0;
+    }
+  }
+
+  /** A log that cannot be sealed must not stop balancing for good. */
+  private boolean isStuck(CatalogServer server) {
+    return environment.getWallMicros() - server.getFencing().getTimeMicros()
+        > Duration.ofMinutes(1).toNanos() / 1000;
+  }
+
+  private void balanceServers(List<CatalogServer> servers) {
+    LoadScale scale = LoadScale.createScale(servers, loads, minLoad);
+    NavigableSet<WeighedServer> ranking = rankServers(servers, scale);
+    double mean = ranking.stream().mapToDouble(WeighedServer::weight).average().orElseThrow();
+    double tolerance = imbalancedRoundCount >= ROUNDS_PER_DELAY ? STOP_TOLERANCE : START_TOLERANCE;
+    if (isBalanced(ranking.first(), ranking.last(), mean, tolerance)) {
+      imbalancedRoundCount = 0;
+      return;
+    }
+    if (++imbalancedRoundCount < ROUNDS_PER_DELAY) {
+      return;
+    }
+    for (int moveCount = 0; moveCount < MAX_MOVES_PER_ROUND && ranking.size() > 1; ) {
+      WeighedServer lightest = ranking.first();
+      WeighedServer heaviest = ranking.last();
+      if (heaviest.weight <= mean || isBalanced(lightest, heaviest, mean, STOP_TOLERANCE)) {
+        break;
+      }
+      ranking.remove(heaviest);
+      RangeDescriptor range = chooseRange(heaviest.server, heaviest.weight - lightest.weight, scale);
+      if (range != null) {
+        double weight = scale.weighRange(loads.getLoad(range.getId()));
+        ranking.remove(lightest);
+        ranking.add(new WeighedServer(lightest.server, lightest.weight + weight));
+        ranking.add(new WeighedServer(heaviest.server, heaviest.weight - weight));
+        startMove(range, lightest.server);
+        moveCount++;
+      }
+    }
+    if (movesByRangeId.isEmpty()) {
+      imbalancedRoundCount = 0;
+    }
+  }
+
+  /** Returns the servers from the lightest, as they will be after the moves in progress. */
+  private NavigableSet<WeighedServer> rankServers(List<CatalogServer> servers, LoadScale scale) {
+    Map<Long, Double> weightChanges = new HashMap<>();
+    for (Move move : movesByRangeId.values()) {
+      weightChanges.merge(move.source, -scale.weighRange(move.load), Double::sum);
+      weightChanges.merge(move.destination, scale.weighRange(move.load), Double::sum);
+    }
+    NavigableSet<WeighedServer> ranking =
+        new TreeSet<>(
+            Comparator.comparingDouble(WeighedServer::weight)
+                .thenComparingLong(entry -> entry.server.getIncarnation()));
+    for (CatalogServer server : servers) {
+      double change = weightChanges.getOrDefault(server.getIncarnation(), 0.0);
+      ranking.add(new WeighedServer(server, scale.weighServer(server, loads) + change));
+    }
+    return ranking;
+  }
+
+  private static boolean isBalanced(
+      WeighedServer lightest, WeighedServer heaviest, double mean, double tolerance) {
+    return heaviest.weight <= mean * (1 + tolerance) && lightest.weight >= mean * (1 - tolerance);
+  }
+
+  /** Returns the movable range that comes closest to closing {@code gap}. */
+  private @Nullable RangeDescriptor chooseRange(CatalogServer source, double gap, LoadScale scale) {
+    if (operations.getOperationCount(source.getIncarnation()) >= maxOperationCount) {
+      return null;
+    }
+    long now = environment.getMonotonicNanos();
+    RangeDescriptor best = null;
+    double bestDistance = Double.MAX_VALUE;
+    for (long rangeId : source.getRangeIds()) {
+      RangeLoad load = loads.getLoad(rangeId);
+      double weight = scale.weighRange(load);
+      double distance = Math.abs(weight - gap / 2);
+      if (distance < bestDistance
+          && weight <= gap * MAX_GAP_FRACTION
+          && load.isServing()
+          && now - load.nextMoveNanos >= 0) {
+        RangeDescriptor range = catalog.getRange(rangeId);
+        if (range.getPendingLogsCount() == 0 && operations.canStartOperation(range)) {
+          best = range;
+          bestDistance = distance;
+        }
+      }
+    }
+    return best;
+  }
+
+  private void startMove(RangeDescriptor range, CatalogServer destination) {
+    environment.reachProbe("assignment.balancer-move");
+    long rangeId = range.getId();
+    deferMove(rangeId);
+    movesByRangeId.put(
+        rangeId, new Move(range.getOwner(), destination.getIncarnation(), loads.getLoad(rangeId)));
+    operations
+        .moveRange(range, destination.getIncarnation())
+        .whenComplete((unused, failure) -> movesByRangeId.remove(rangeId));
+  }
+}

@@ -1,0 +1,150 @@
+package io.froe.coordinator.assignment;
+
+import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.catalog.CatalogListener;
+import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.coordinator.session.ServerSession;
+import io.froe.coordinator.session.SessionListener;
+import io.froe.protocol.Heartbeat;
+import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.RangeReport;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/**
+ * Keeps the reported state and the operation rate of each range, and their totals, at a constant
+ * cost for each report. Reports of an ended epoch are ignored. Confined to the event loop.
+ */
+public final class LoadTracker implements CatalogListener, SessionListener {
+  private static final int SAMPLES_PER_WINDOW = 6;
+
+  private final Environment environment;
+  private final Catalog catalog;
+  private final long windowNanos;
+  private final Map<Long, RangeLoad> loadsByRangeId = new HashMap<>();
+  private final Map<Long, Double> ratesByIncarnation = new HashMap<>();
+  private final List<BiConsumer<RangeDescriptor, RangeLoad>> reportListeners = new ArrayList<>();
+  private double totalRate;
+  private int servingRangeCount;
+
+  public LoadTracker(Environment environment, Settings settings, Catalog catalog) {
+    this.environment = environment;
+    this.catalog = catalog;
+    windowNanos = Math.max(1, settings.get(AssignmentSettings.BALANCER_DELAY).toNanos());
+  }
+
+  /** Adds a listener for each accepted report. It must not change the catalog. */
+  public void addReportListener(BiConsumer<RangeDescriptor, RangeLoad> listener) {
+    reportListeners.add(listener);
+  }
+
+  /** Requires a range that is in the catalog. */
+  public RangeLoad getLoad(long rangeId) {
+    return loadsByRangeId.computeIfAbsent(
+        rangeId, unused -> new RangeLoad(environment.getMonotonicNanos()));
+  }
+
+  public double getServerRate(long incarnation) {
+    return Math.max(0, ratesByIncarnation.getOrDefault(incarnation, 0.0));
+  }
+
+  public int getServingRangeCount() {
+    return servingRangeCount;
+  }
+
+  double getTotalRate() {
+    return Math.max(0, totalRate);
+  }
+
+  @Override
+  public void onHeartbeat(ServerSession session, Heartbeat heartbeat) {
+    long now = environment.getMonotonicNanos();
+    double rateChange = 0;
+    for (RangeReport report : heartbeat.getRangesList()) {
+      RangeDescriptor range = catalog.findRange(report.getRangeId());
+      if (range != null
+          && range.getOwner() == session.getIncarnation()
+          && range.getEpoch() == report.getEpoch()) {
+        RangeLoad load = getLoad(range.getId());
+        double previousRate = load.operationsPerSecond;
+        applyReport(load, report, now);
+        rateChange += load.operationsPerSecond - previousRate;
+        reportListeners.forEach(listener -> listener.accept(range, load));
+      }
+    }
+    addRate(session.getIncarnation(), rateChange);
+  }
+
+  @Override
+  public void onRangeAssigned(RangeDescriptor range) {
+    addRate(range.getOwner(), getLoad(range.getId()).operationsPerSecond);
+  }
+
+  @Override
+  public void onRangeReleased(RangeDescriptor range) {
+    RangeLoad load = getLoad(range.getId());
+    addRate(range.getOwner(), -load.operationsPerSecond);
+    clearReport(load);
+  }
+
+  @Override
+  public void onRangeRemoved(RangeDescriptor range) {
+    loadsByRangeId.remove(range.getId());
+  }
+
+  @Override
+  public void onServerFencing(CatalogServer server) {
+    server.getRangeIds().forEach(rangeId -> clearReport(getLoad(rangeId)));
+  }
+
+  @Override
+  public void onServerDead(CatalogServer server) {
+    ratesByIncarnation.remove(server.getIncarnation());
+  }
+
+  private void applyReport(RangeLoad load, RangeReport report, long now) {
+    if (report.getWriteCount() != load.getReport().getWriteCount()) {
+      load.lastWriteNanos = now;
+    }
+    servingRangeCount -= load.isServing() ? 1 : 0;
+    load.report = report;
+    load.unflushedBytes = report.getUnflushedBytes();
+    if (!load.isServing()) {
+      load.baseline = null;
+      return;
+    }
+    servingRangeCount++;
+    if (load.baseline != null) {
+      long elapsedNanos = now - load.baselineNanos;
+      if (elapsedNanos <= windowNanos / SAMPLES_PER_WINDOW) {
+        return;
+      }
+      double rate = (countOperations(report) - countOperations(load.baseline)) * 1e9 / elapsedNanos;
+      double weight = load.isMeasured ? elapsedNanos / (double) (elapsedNanos + windowNanos) : 1;
+      load.operationsPerSecond += weight * (rate - load.operationsPerSecond);
+      load.isMeasured = true;
+    }
+    load.baseline = report;
+    load.baselineNanos = now;
+  }
+
+  private void clearReport(RangeLoad load) {
+    servingRangeCount -= load.isServing() ? 1 : 0;
+    load.report = null;
+    load.baseline = null;
+  }
+
+  private void addRate(long incarnation, double rateChange) {
+    ratesByIncarnation.merge(incarnation, rateChange, Double::sum);
+    totalRate += rateChange;
+  }
+
+  private static long countOperations(RangeReport report) {
+    return report.getReadCount() + report.getWriteCount();
+  }
+}

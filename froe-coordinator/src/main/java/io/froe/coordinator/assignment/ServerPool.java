@@ -1,0 +1,108 @@
+package io.froe.coordinator.assignment;
+
+import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.coordinator.session.ServerSession;
+import io.froe.coordinator.session.SessionListener;
+import io.froe.coordinator.session.SessionManager;
+import io.froe.runtime.Environment;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Says which servers may get ranges, and whether so many are about to appear that assignment should
+ * wait. Each query costs time in proportion to the servers. Confined to the event loop.
+ */
+public final class ServerPool implements SessionListener {
+  private static final int MISSED_HEARTBEAT_COUNT = 3;
+  private static final Duration MAX_LOG_STALL = Duration.ofSeconds(2);
+
+  /** Assignment waits while fewer than one in this many expected servers are connected. */
+  private static final int MIN_CONNECTED_DIVISOR = 3;
+
+  private final Environment environment;
+  private final Catalog catalog;
+  private final SessionManager sessions;
+  private final long heartbeatNanos;
+  private final long startupWaitNanos;
+  private final long activationNanos;
+  private long lastArrivalNanos;
+  // No server has stayed up since the cluster last had no session.
+  private boolean isColdStart = true;
+
+  public ServerPool(
+      Environment environment, Settings settings, Catalog catalog, SessionManager sessions) {
+    this.environment = environment;
+    this.catalog = catalog;
+    this.sessions = sessions;
+    heartbeatNanos = settings.get(RuntimeSettings.HEARTBEAT_INTERVAL).toNanos();
+    startupWaitNanos = settings.get(AssignmentSettings.STARTUP_WAIT).toNanos();
+    activationNanos = environment.getMonotonicNanos();
+    lastArrivalNanos = activationNanos;
+  }
+
+  /** Returns the connected servers that are not draining, report on time and can write. */
+  public List<CatalogServer> getHealthyServers() {
+    long now = environment.getMonotonicNanos();
+    return selectServers(
+        session ->
+            !session.getServer().isDraining()
+                && now - session.getLastMessageNanos() <= MISSED_HEARTBEAT_COUNT * heartbeatNanos
+                && session.getHeartbeat().getLogStallMillis() <= MAX_LOG_STALL.toMillis());
+  }
+
+  /** Returns the best non-empty class of connected servers: any owner is better than none. */
+  List<CatalogServer> getCandidates() {
+    List<CatalogServer> servers = getHealthyServers();
+    if (servers.isEmpty()) {
+      servers = selectServers(session -> !session.getServer().isDraining());
+    }
+    return servers.isEmpty() ? selectServers(session -> true) : servers;
+  }
+
+  /** Returns whether ranges that have been unassigned since {@code sinceNanos} should wait. */
+  boolean shouldDelayAssignment(long sinceNanos) {
+    int liveCount = 0;
+    Set<String> expectedEndpoints = new HashSet<>();
+    for (CatalogServer server : catalog.getServers()) {
+      liveCount += server.isLive() ? 1 : 0;
+      if (!server.isRetired()) {
+        expectedEndpoints.add(server.getAddress().getEndpoint());
+      }
+    }
+    long now = environment.getMonotonicNanos();
+    int connectedCount = sessions.getSessions().size();
+    boolean isReconnecting = connectedCount < liveCount && now - activationNanos < heartbeatNanos;
+    boolean isMostMissing =
+        connectedCount * (isColdStart ? 1 : MIN_CONNECTED_DIVISOR) < expectedEndpoints.size();
+    boolean mayStillArrive = Math.min(now - lastArrivalNanos, now - sinceNanos) < startupWaitNanos;
+    if (connectedCount == 0 || isReconnecting || (isMostMissing && mayStillArrive)) {
+      return true;
+    }
+    isColdStart = false;
+    return false;
+  }
+
+  @Override
+  public void onSessionOpened(ServerSession session, boolean isFirst) {
+    if (isFirst) {
+      lastArrivalNanos = environment.getMonotonicNanos();
+    } else if (!session.getServer().getRangeIds().isEmpty()) {
+      isColdStart = false;
+    }
+  }
+
+  @Override
+  public void onSessionLost(ServerSession session) {
+    isColdStart |= sessions.getSessions().isEmpty();
+  }
+
+  private List<CatalogServer> selectServers(Predicate<ServerSession> condition) {
+    return sessions.getSessions().stream().filter(condition).map(ServerSession::getServer).toList();
+  }
+}

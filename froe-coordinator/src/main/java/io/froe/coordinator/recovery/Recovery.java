@@ -1,0 +1,59 @@
+package io.froe.coordinator.recovery;
+
+import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.protocol.RecoveryEvent;
+import io.froe.protocol.RecoveryEvent.Phase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The timeline of one server's recovery. It serves only status output, and a new coordinator
+ * restores only the phases that the catalog records. Confined to the event loop.
+ */
+final class Recovery {
+  private static final Logger logger = LoggerFactory.getLogger(Recovery.class);
+
+  final CatalogServer server;
+  final List<RecoveryEvent> events = new ArrayList<>();
+  final Set<Long> unassignedRangeIds = new TreeSet<>();
+  // The ranges that have not served since the server's death.
+  final Set<Long> waitingRangeIds = new TreeSet<>();
+  int logFileCount;
+  long logBytes;
+  int taskCount;
+  int finishedTaskCount;
+  String sealError = "";
+
+  Recovery(CatalogServer server) {
+    this.server = server;
+  }
+
+  boolean hasPhase(Phase phase) {
+    return events.stream().anyMatch(event -> event.getPhase() == phase);
+  }
+
+  /** Adds a phase that an earlier coordinator completed. */
+  void restorePhase(Phase phase, long timeMicros) {
+    events.add(RecoveryEvent.newBuilder().setPhase(phase).setTimeMicros(timeMicros).build());
+  }
+
+  /** Adds {@code phase} unless it is present, and returns the task that logs it. */
+  Runnable completePhase(Phase phase, long timeMicros) {
+    if (hasPhase(phase)) {
+      return () -> {};
+    }
+    restorePhase(phase, timeMicros);
+    long elapsedMillis = (timeMicros - server.getFencing().getTimeMicros()) / 1000;
+    return () ->
+        logger.info(
+            "Recovery of {}: phase={} elapsedMillis={} reason='{}'",
+            server,
+            phase,
+            elapsedMillis,
+            server.getFencing().getReason());
+  }
+}

@@ -1,0 +1,230 @@
+package io.froe.coordinator.recovery;
+
+import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.catalog.CatalogListener;
+import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.coordinator.split.SplitTaskQueue;
+import io.froe.coordinator.store.CatalogLog;
+import io.froe.coordinator.store.EventLoop;
+import io.froe.protocol.CatalogRecord;
+import io.froe.protocol.LossAccepted;
+import io.froe.protocol.PendingLog;
+import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.SealedLog;
+import io.froe.protocol.SequenceNumber;
+import io.froe.protocol.ServerDead;
+import io.froe.protocol.ServerFencing;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.StorePaths;
+import io.froe.storage.wal.LogSealer;
+import io.froe.storage.wal.LogSettings;
+import io.froe.storage.wal.WriterState;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fences a server, seals its log, declares it dead, and keeps the split queue in step with the
+ * catalog (recovery steps 1 to 3, and 7).
+ *
+ * <p>The next step follows from the server's state in the catalog alone, so a new coordinator
+ * repeats an unrecorded seal and its wait (F36). A failed seal is retried without limit (F47), and
+ * never yields an empty log (F30).
+ *
+ * <p>Confined to the event loop; seals run on {@code sealExecutor}.
+ */
+public final class RecoveryManager implements CatalogListener {
+  private static final Logger logger = LoggerFactory.getLogger(RecoveryManager.class);
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(1600);
+
+  /** Allows for monotonic clocks whose rates differ by up to a tenth. */
+  private static final int CLOCK_MARGIN_DIVISOR = 10;
+
+  private final Environment environment;
+  private final CatalogLog log;
+  private final Catalog catalog;
+  private final EventLoop loop;
+  private final LogSealer sealer;
+  private final Executor sealExecutor;
+  private final SplitTaskQueue splitQueue;
+  private final RecoveryTimelines timelines;
+  private final Duration leaseWait;
+
+  public RecoveryManager(
+      Environment environment,
+      Settings settings,
+      CatalogLog log,
+      LogSealer sealer,
+      Executor sealExecutor,
+      SplitTaskQueue splitQueue,
+      RecoveryTimelines timelines) {
+    this.environment = environment;
+    this.log = log;
+    this.sealer = sealer;
+    this.sealExecutor = sealExecutor;
+    this.splitQueue = splitQueue;
+    this.timelines = timelines;
+    catalog = log.getCatalog();
+    loop = log.getLoop();
+    Duration readLease = settings.get(LogSettings.READ_LEASE);
+    leaseWait = readLease.plus(readLease.dividedBy(CLOCK_MARGIN_DIVISOR));
+  }
+
+  /** Continues the recoveries that earlier coordinators began. */
+  public void resumeRecoveries() {
+    splitQueue.activate(
+        catalog.getServers().stream()
+            .filter(CatalogServer::isLive)
+            .map(CatalogServer::getIncarnation)
+            .toList());
+    for (CatalogServer server : catalog.getServers()) {
+      if (server.isDead()) {
+        publishSealedLog(server);
+      } else if (!server.isLive()) {
+        environment.reachProbe("recovery.seal-resumed");
+        startSeal(server, WriterState.POSSIBLY_ALIVE, MIN_RETRY_DELAY);
+      }
+    }
+  }
+
+  /** Starts the recovery of {@code server}, unless it has started. */
+  public void fenceServer(CatalogServer server, String reason, WriterState writerState) {
+    if (!server.isLive()) {
+      return;
+    }
+    log.appendRecord(
+        CatalogRecord.newBuilder()
+            .setServerFencing(
+                ServerFencing.newBuilder()
+                    .setIncarnation(server.getIncarnation())
+                    .setReason(reason)
+                    .setTimeMicros(environment.getWallMicros())));
+    log.runWhenDurable(
+        () -> {
+          environment.reachProbe("recovery.fencing-durable");
+          startSeal(server, writerState, MIN_RETRY_DELAY);
+          splitQueue.removeWorker(server.getIncarnation());
+        });
+  }
+
+  /**
+   * Makes {@code salvagedLog} the log of a server whose own cannot be sealed or read. The caller has
+   * made sure that the server acknowledges nothing and has no read lease.
+   */
+  public void acceptLoss(CatalogServer server, SealedLog salvagedLog) {
+    environment.reachProbe("recovery.loss-accepted");
+    if (server.isDead()) {
+      log.appendRecord(
+          CatalogRecord.newBuilder()
+              .setLossAccepted(
+                  LossAccepted.newBuilder()
+                      .setIncarnation(server.getIncarnation())
+                      .setLog(salvagedLog)));
+      publishSealedLog(server);
+    } else {
+      declareDead(server, salvagedLog, environment.getWallMicros());
+    }
+  }
+
+  @Override
+  public void onLogRetired(CatalogServer server) {
+    log.runWhenDurable(
+        () -> {
+          environment.reachProbe("recovery.log-retired");
+          splitQueue.removeLog(server.getIncarnation());
+        });
+  }
+
+  /** The server's commits are rejected by now, so its trim point and flushed counters are final. */
+  private void startSeal(CatalogServer server, WriterState writerState, Duration retryDelay) {
+    if (server.isDead()) {
+      return;
+    }
+    long incarnation = server.getIncarnation();
+    long firstFileNumber = server.getFirstLogFileNumber();
+    Map<Long, Long> flushedCounters = collectFlushedCounters(server);
+    sealExecutor.execute(
+        () -> {
+          try {
+            SealedLog sealedLog =
+                sealer.seal(
+                    StorePaths.getLogDirectory(incarnation),
+                    StorePaths.getSealedLogDirectory(incarnation),
+                    firstFileNumber,
+                    writerState,
+                    extent ->
+                        loop.execute(
+                            () -> {
+                              if (!server.isDead() && !flushedCounters.isEmpty()) {
+                                splitQueue.addExtent(incarnation, extent, flushedCounters);
+                              }
+                            }));
+            long sealedAtMicros = environment.getWallMicros();
+            environment.reachProbe("recovery.log-sealed");
+            loop.execute(() -> timelines.markSealed(server));
+            loop.schedule(leaseWait, () -> declareDead(server, sealedLog, sealedAtMicros));
+          } catch (IOException e) {
+            loop.execute(() -> retrySeal(server, writerState, retryDelay, e));
+          }
+        });
+  }
+
+  private void retrySeal(
+      CatalogServer server, WriterState writerState, Duration delay, IOException failure) {
+    environment.reachProbe("recovery.seal-failed");
+    logger.warn("Cannot seal the log of {}; its ranges stay closed: {}", server, failure.toString());
+    timelines.setSealError(server, String.valueOf(failure.getMessage()));
+    Duration nextDelay = delay.compareTo(MAX_RETRY_DELAY) < 0 ? delay.multipliedBy(2) : delay;
+    loop.schedule(delay, () -> startSeal(server, writerState, nextDelay));
+  }
+
+  private void declareDead(CatalogServer server, SealedLog sealedLog, long sealedAtMicros) {
+    if (server.isDead()) {
+      return;
+    }
+    log.appendRecord(
+        CatalogRecord.newBuilder()
+            .setServerDead(
+                ServerDead.newBuilder()
+                    .setIncarnation(server.getIncarnation())
+                    .setLog(sealedLog)
+                    .setSealedAtMicros(sealedAtMicros)
+                    .setTimeMicros(environment.getWallMicros())));
+    environment.reachProbe("recovery.death-appended");
+    publishSealedLog(server);
+    log.runWhenDurable(() -> environment.reachProbe("recovery.death-durable"));
+  }
+
+  private void publishSealedLog(CatalogServer server) {
+    if (!server.isRetired()) {
+      SealedLog sealedLog = server.getDeath().getLog();
+      Map<Long, Long> flushedCounters = collectFlushedCounters(server);
+      log.runWhenDurable(
+          () -> splitQueue.setSealedLog(server.getIncarnation(), sealedLog, flushedCounters));
+    }
+  }
+
+  /** Returns the flushed counter of each epoch that a range needs from the server's log. */
+  private Map<Long, Long> collectFlushedCounters(CatalogServer server) {
+    Map<Long, Long> countersByEpoch = new TreeMap<>();
+    for (long rangeId : server.isDead() ? server.getPendingRangeIds() : server.getRangeIds()) {
+      RangeDescriptor range = catalog.getRange(rangeId);
+      long epoch =
+          range.getPendingLogsList().stream()
+              .filter(pendingLog -> pendingLog.getIncarnation() == server.getIncarnation())
+              .mapToLong(PendingLog::getEpoch)
+              .findFirst()
+              .orElse(range.getEpoch());
+      SequenceNumber flushed = range.getFlushedSequence();
+      countersByEpoch.put(epoch, flushed.getEpoch() == epoch ? flushed.getCounter() : 0);
+    }
+    return Collections.unmodifiableMap(countersByEpoch);
+  }
+}

@@ -1,0 +1,239 @@
+package io.froe.coordinator.recovery;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import io.froe.coordinator.assignment.LoadTracker;
+import io.froe.coordinator.assignment.RangeLoad;
+import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.catalog.CatalogListener;
+import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.coordinator.split.SplitProgress;
+import io.froe.coordinator.split.SplitTaskQueue;
+import io.froe.coordinator.store.CatalogLog;
+import io.froe.protocol.LogExtent;
+import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.RangeState;
+import io.froe.protocol.RecoveryEvent.Phase;
+import io.froe.protocol.RecoveryStatus;
+import io.froe.protocol.ServerDead;
+import io.froe.runtime.Environment;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Follows each recovery through its phases, for status output and the log. Nothing that it holds
+ * affects a decision. Confined to the event loop.
+ */
+public final class RecoveryTimelines implements CatalogListener {
+  private static final Duration MIN_POLL_DELAY = Duration.ofMillis(10);
+
+  /** The split queue is polled so that the end of the split is known within 2% of its duration. */
+  private static final int POLL_DELAY_GROWTH_DIVISOR = 50;
+
+  private static final Duration MAX_POLL_DELAY = Duration.ofSeconds(1);
+
+  private final Environment environment;
+  private final CatalogLog log;
+  private final Catalog catalog;
+  private final SplitTaskQueue splitQueue;
+  private final LoadTracker loads;
+  private final Map<Long, Recovery> recoveriesByIncarnation = new LinkedHashMap<>();
+  private final ListMultimap<Long, Recovery> recoveriesByWaitingRangeId =
+      MultimapBuilder.hashKeys().arrayListValues(1).build();
+
+  public RecoveryTimelines(
+      Environment environment, CatalogLog log, SplitTaskQueue splitQueue, LoadTracker loads) {
+    this.environment = environment;
+    this.log = log;
+    this.splitQueue = splitQueue;
+    this.loads = loads;
+    catalog = log.getCatalog();
+  }
+
+  /** Rebuilds the timelines that earlier coordinators began. */
+  public void restoreTimelines() {
+    for (CatalogServer server : catalog.getServers()) {
+      if (server.isLive()) {
+        continue;
+      }
+      Recovery recovery = getRecovery(server);
+      recovery.restorePhase(Phase.SUSPECTED, server.getFencing().getTimeMicros());
+      if (server.isDead()) {
+        recovery.restorePhase(Phase.SEALED, server.getDeath().getSealedAtMicros());
+        recovery.restorePhase(Phase.DECLARED_DEAD, server.getDeath().getTimeMicros());
+      }
+      if (!server.isRetired()) {
+        completePhase(recovery, Phase.RESUMED);
+        if (server.isDead()) {
+          trackRanges(recovery);
+        }
+      }
+    }
+  }
+
+  /** Returns the recoveries whose servers are still in the catalog, oldest first. */
+  public List<RecoveryStatus> createStatuses() {
+    return recoveriesByIncarnation.values().stream().map(this::createStatus).toList();
+  }
+
+  /** Returns the number of recoveries whose ranges do not all serve yet. */
+  public int countActiveRecoveries() {
+    return (int)
+        recoveriesByIncarnation.values().stream()
+            .filter(recovery -> !recovery.server.isDead() || !recovery.waitingRangeIds.isEmpty())
+            .count();
+  }
+
+  public void examineRange(RangeDescriptor range, RangeLoad load) {
+    if (load.getReport().getState() == RangeState.SERVING) {
+      removeWaitingRange(range.getId());
+    }
+  }
+
+  void setSealError(CatalogServer server, String error) {
+    getRecovery(server).sealError = error;
+  }
+
+  void markSealed(CatalogServer server) {
+    completePhase(getRecovery(server), Phase.SEALED);
+  }
+
+  @Override
+  public void onServerFencing(CatalogServer server) {
+    recoveriesByIncarnation.keySet().removeIf(other -> catalog.findServer(other) == null);
+    completePhase(getRecovery(server), Phase.SUSPECTED);
+  }
+
+  @Override
+  public void onServerDead(CatalogServer server) {
+    Recovery recovery = getRecovery(server);
+    recovery.sealError = "";
+    log.runWhenDurable(
+        recovery.completePhase(Phase.DECLARED_DEAD, server.getDeath().getTimeMicros()));
+    trackRanges(recovery);
+  }
+
+  @Override
+  public void onRangeAssigned(RangeDescriptor range) {
+    for (Recovery recovery : recoveriesByWaitingRangeId.get(range.getId())) {
+      recovery.unassignedRangeIds.remove(range.getId());
+      completeRangePhases(recovery);
+    }
+  }
+
+  @Override
+  public void onRangeRemoved(RangeDescriptor range) {
+    removeWaitingRange(range.getId());
+  }
+
+  @Override
+  public void onLogRetired(CatalogServer server) {
+    Recovery recovery = getRecovery(server);
+    List.copyOf(recovery.waitingRangeIds).forEach(this::removeWaitingRange);
+    completePhase(recovery, Phase.RETIRED);
+  }
+
+  private Recovery getRecovery(CatalogServer server) {
+    return recoveriesByIncarnation.computeIfAbsent(
+        server.getIncarnation(), unused -> new Recovery(server));
+  }
+
+  private void trackRanges(Recovery recovery) {
+    ServerDead death = recovery.server.getDeath();
+    recovery.logFileCount = death.getLog().getExtentsCount();
+    recovery.logBytes =
+        death.getLog().getExtentsList().stream().mapToLong(LogExtent::getUncompressedLength).sum();
+    for (long rangeId : recovery.server.getPendingRangeIds()) {
+      recovery.waitingRangeIds.add(rangeId);
+      recoveriesByWaitingRangeId.put(rangeId, recovery);
+      if (catalog.getRange(rangeId).getOwner() == 0) {
+        recovery.unassignedRangeIds.add(rangeId);
+      }
+    }
+    completeRangePhases(recovery);
+    schedulePoll(recovery, MIN_POLL_DELAY);
+  }
+
+  private void removeWaitingRange(long rangeId) {
+    for (Recovery recovery : recoveriesByWaitingRangeId.removeAll(rangeId)) {
+      recovery.unassignedRangeIds.remove(rangeId);
+      recovery.waitingRangeIds.remove(rangeId);
+      completeRangePhases(recovery);
+    }
+  }
+
+  private void completeRangePhases(Recovery recovery) {
+    if (recovery.unassignedRangeIds.isEmpty()) {
+      completePhase(recovery, Phase.REASSIGNED);
+    }
+    if (recovery.waitingRangeIds.isEmpty()) {
+      readProgress(recovery);
+      completePhase(recovery, Phase.SPLIT);
+      completePhase(recovery, Phase.REPLAYED);
+    }
+  }
+
+  private void schedulePoll(Recovery recovery, Duration delay) {
+    if (recovery.hasPhase(Phase.SPLIT)) {
+      return;
+    }
+    Duration nextDelay =
+        delay.compareTo(MAX_POLL_DELAY) < 0
+            ? delay.plus(delay.dividedBy(POLL_DELAY_GROWTH_DIVISOR))
+            : delay;
+    log.getLoop()
+        .schedule(
+            delay,
+            () -> {
+              readProgress(recovery);
+              if (recovery.taskCount > 0
+                  && recovery.finishedTaskCount == recovery.taskCount
+                  && recovery.hasPhase(Phase.REASSIGNED)) {
+                completePhase(recovery, Phase.SPLIT);
+              }
+              schedulePoll(recovery, nextDelay);
+            });
+  }
+
+  /** Keeps the last counts, because the queue forgets a retired log. */
+  private SplitProgress readProgress(Recovery recovery) {
+    SplitProgress progress = splitQueue.getProgress(recovery.server.getIncarnation());
+    if (progress.taskCount() > 0) {
+      recovery.taskCount = progress.taskCount();
+      recovery.finishedTaskCount = progress.finishedTaskCount();
+    }
+    return progress;
+  }
+
+  private void completePhase(Recovery recovery, Phase phase) {
+    if (!recovery.hasPhase(phase)) {
+      log.runWhenDurable(recovery.completePhase(phase, environment.getWallMicros()));
+    }
+  }
+
+  private RecoveryStatus createStatus(Recovery recovery) {
+    CatalogServer server = recovery.server;
+    SplitProgress progress = readProgress(recovery);
+    int rangeCount = server.isDead() ? server.getLostRangeCount() : server.getRangeIds().size();
+    String blockingError =
+        recovery.waitingRangeIds.stream()
+            .map(rangeId -> loads.getLoad(rangeId).getReport().getBlockingError())
+            .filter(error -> !error.isEmpty())
+            .findFirst()
+            .orElse(recovery.waitingRangeIds.isEmpty() ? recovery.sealError : progress.error());
+    return RecoveryStatus.newBuilder()
+        .setServer(server.getAddress())
+        .setReason(server.getFencing().getReason())
+        .addAllEvents(recovery.events)
+        .setRangeCount(rangeCount)
+        .setServingRangeCount(server.isDead() ? rangeCount - recovery.waitingRangeIds.size() : 0)
+        .setLogFileCount(recovery.logFileCount)
+        .setLogBytes(recovery.logBytes)
+        .setTaskCount(recovery.taskCount)
+        .setFinishedTaskCount(recovery.finishedTaskCount)
+        .setBlockingError(blockingError)
+        .build();
+  }
+}
