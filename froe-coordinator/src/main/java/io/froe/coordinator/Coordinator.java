@@ -107,7 +107,8 @@ public final class Coordinator {
 
   private void updateLocks(Optional<Set<Long>> holders) {
     lockView = lockView.withHolders(holders, environment.getMonotonicNanos());
-    activeTerm.ifPresent(term -> term.admin().log().getLoop().execute(term.liveness()::checkServers));
+    activeTerm.ifPresent(
+        term -> term.admin().log().getLoop().execute(term.liveness()::checkServers));
   }
 
   private void startTakeoverIfElected() {

@@ -1,5 +1,10 @@
 package io.froe.coordinator.admin;
 
+import com.google.bigtable.admin.v2.CreateTableRequest;
+import com.google.bigtable.admin.v2.DeleteTableRequest;
+import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
+import com.google.bigtable.admin.v2.UpdateTableRequest;
+import io.froe.coordinator.store.EventLoop;
 import io.froe.protocol.AcceptLossRequest;
 import io.froe.protocol.AdminResponse;
 import io.froe.protocol.AdminServiceGrpc;
@@ -7,12 +12,9 @@ import io.froe.protocol.CheckReport;
 import io.froe.protocol.CheckRequest;
 import io.froe.protocol.CoordinatorQuery;
 import io.froe.protocol.CoordinatorStatus;
-import com.google.bigtable.admin.v2.CreateTableRequest;
-import com.google.bigtable.admin.v2.DeleteTableRequest;
 import io.froe.protocol.DrainServerRequest;
 import io.froe.protocol.FenceServerRequest;
 import io.froe.protocol.LossReport;
-import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
 import io.froe.protocol.MoveRangeRequest;
 import io.froe.protocol.RangeList;
 import io.froe.protocol.RangeQuery;
@@ -25,8 +27,6 @@ import io.froe.protocol.SplitRangeRequest;
 import io.froe.protocol.TableChange;
 import io.froe.protocol.TableList;
 import io.froe.protocol.TableQuery;
-import com.google.bigtable.admin.v2.UpdateTableRequest;
-import io.froe.coordinator.store.EventLoop;
 import io.froe.transport.UnaryCalls;
 import io.grpc.stub.StreamObserver;
 import java.util.Optional;
@@ -66,7 +66,8 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
   }
 
   @Override
-  public void modifyColumnFamilies(ModifyColumnFamiliesRequest request, StreamObserver<TableChange> observer) {
+  public void modifyColumnFamilies(
+      ModifyColumnFamiliesRequest request, StreamObserver<TableChange> observer) {
     runOperation(observer, term -> term.tables().modifyFamilies(request));
   }
 

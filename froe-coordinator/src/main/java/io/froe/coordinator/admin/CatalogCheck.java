@@ -37,7 +37,9 @@ import java.util.function.Predicate;
 final class CatalogCheck {
   private static final int MAX_LISTED_PROBLEM_COUNT = 1000;
 
-  /** A file may be deleted during the check, so a problem counts only if the file is still needed. */
+  /**
+   * A file may be deleted during the check, so a problem counts only if the file is still needed.
+   */
   private record Problem(String description, Predicate<Catalog> isCurrent) {}
 
   private final FileStore fileStore;
@@ -66,7 +68,8 @@ final class CatalogCheck {
     for (int i = 0; i < ranges.size(); i++) {
       RangeDescriptor range = ranges.get(i);
       boolean isFirst = i == 0 || ranges.get(i - 1).getTableId() != range.getTableId();
-      boolean isLast = i + 1 == ranges.size() || ranges.get(i + 1).getTableId() != range.getTableId();
+      boolean isLast =
+          i + 1 == ranges.size() || ranges.get(i + 1).getTableId() != range.getTableId();
       ByteString expectedStart = isFirst ? ByteString.EMPTY : ranges.get(i - 1).getEndKey();
       if (!range.getStartKey().equals(expectedStart) || isLast != range.getEndKey().isEmpty()) {
         problems.add(

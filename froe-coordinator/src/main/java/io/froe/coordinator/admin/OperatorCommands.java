@@ -194,7 +194,8 @@ public final class OperatorCommands {
       log.getLoop()
           .schedule(
               POLL_INTERVAL,
-              () -> pollCondition(condition, remaining.minus(POLL_INTERVAL), timeoutMessage, result));
+              () ->
+                  pollCondition(condition, remaining.minus(POLL_INTERVAL), timeoutMessage, result));
     } catch (StatusRuntimeException e) {
       result.completeExceptionally(e);
     }

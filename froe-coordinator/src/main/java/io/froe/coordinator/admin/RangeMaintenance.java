@@ -78,7 +78,8 @@ public final class RangeMaintenance {
                 return CompletableFuture.<Void>completedFuture(null);
               }
               Status status = Status.fromThrowable(failure);
-              if (status.getCode() != Status.Code.UNAVAILABLE || attemptNumber == MAX_ATTEMPT_COUNT) {
+              if (status.getCode() != Status.Code.UNAVAILABLE
+                  || attemptNumber == MAX_ATTEMPT_COUNT) {
                 return CompletableFuture.<Void>failedFuture(status.asRuntimeException());
               }
               CompletableFuture<Void> delay = new CompletableFuture<>();

@@ -105,7 +105,9 @@ public final class Assigner {
 
   /** Spreads a new table evenly, with adjacent ranges on different servers. */
   private void assignInTurn(List<RangeDescriptor> ranges, List<CatalogServer> servers) {
-    for (int serverIndex = 0; serverIndex < Math.min(servers.size(), ranges.size()); serverIndex++) {
+    for (int serverIndex = 0;
+        serverIndex < Math.min(servers.size(), ranges.size());
+        serverIndex++) {
       List<Long> rangeIds = new ArrayList<>();
       for (int i = serverIndex; i < ranges.size(); i += servers.size()) {
         rangeIds.add(ranges.get(i).getId());
@@ -129,7 +131,8 @@ public final class Assigner {
             MIN_RECOVERY_GROUP_SIZE, LongMath.divide(logBytes, bytesPerOwner, RoundingMode.UP));
     int ownerCount = (int) Math.min(preferredCount, Math.min(servers.size(), ranges.size()));
     ranges.sort(
-        Comparator.comparingLong(range -> Iterables.getLast(range.getPendingLogsList()).getEpoch()));
+        Comparator.comparingLong(
+            range -> Iterables.getLast(range.getPendingLogsList()).getEpoch()));
     double totalBytes = ranges.stream().mapToLong(this::getUnflushedBytes).sum();
     // A backlog that one owner replays quickly should not unbalance the counts.
     double byteWeight = 1 / Math.max(totalBytes, bytesPerOwner);

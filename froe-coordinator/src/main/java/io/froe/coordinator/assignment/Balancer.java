@@ -72,7 +72,8 @@ public final class Balancer {
   }
 
   public void startRounds() {
-    loop.scheduleRepeatedly(delay.dividedBy(ROUNDS_PER_DELAY).plus(MIN_ROUND_INTERVAL), this::runRound);
+    loop.scheduleRepeatedly(
+        delay.dividedBy(ROUNDS_PER_DELAY).plus(MIN_ROUND_INTERVAL), this::runRound);
   }
 
   /** Starts moving the ranges of a draining server; each finished move starts the next. */
@@ -138,7 +139,8 @@ public final class Balancer {
         break;
       }
       ranking.remove(heaviest);
-      RangeDescriptor range = chooseRange(heaviest.server, heaviest.weight - lightest.weight, scale);
+      RangeDescriptor range =
+          chooseRange(heaviest.server, heaviest.weight - lightest.weight, scale);
       if (range != null) {
         double weight = scale.weighRange(loads.getLoad(range.getId()));
         ranking.remove(lightest);

@@ -153,7 +153,8 @@ public final class RangeResizer {
       if (now - origin.timeNanos() < origin.backoffNanos()) {
         return;
       }
-      backoffNanos = isByLoad ? Math.min(2 * origin.backoffNanos(), MAX_BACKOFF.toNanos()) : backoffNanos;
+      backoffNanos =
+          isByLoad ? Math.min(2 * origin.backoffNanos(), MAX_BACKOFF.toNanos()) : backoffNanos;
     }
     if (now - load.nextSplitNanos < 0) {
       return;

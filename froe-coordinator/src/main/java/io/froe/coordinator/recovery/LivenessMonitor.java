@@ -27,10 +27,10 @@ import org.jspecify.annotations.Nullable;
  * Decides when to fence a server (recovery step 1). A wrong decision costs one recovery (I1).
  *
  * <p>A server is fenced when its process has exited: it has no stream and its port refuses
- * connections, or a later incarnation has that port. It is fenced when it is silent and has lost its
- * lock, unless the lock service has just recovered. It is fenced when it stays silent, or cannot
- * sync its log, while most servers and this coordinator work. A takeover by itself (F40), or a lost
- * lock by itself, fences nobody.
+ * connections, or a later incarnation has that port. It is fenced when it is silent and has lost
+ * its lock, unless the lock service has just recovered. It is fenced when it stays silent, or
+ * cannot sync its log, while most servers and this coordinator work. A takeover by itself (F40), or
+ * a lost lock by itself, fences nobody.
  *
  * <p>Confined to the event loop.
  */
@@ -182,7 +182,8 @@ public final class LivenessMonitor implements CatalogListener, SessionListener {
       health.isStalled = true;
       log.appendBarrier();
       log.runWhenDurable(
-          () -> health.storeWorkedNanos = health.isStalled ? environment.getMonotonicNanos() : null);
+          () ->
+              health.storeWorkedNanos = health.isStalled ? environment.getMonotonicNanos() : null);
     }
   }
 

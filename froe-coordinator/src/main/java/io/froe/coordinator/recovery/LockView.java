@@ -4,8 +4,8 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * What a coordinator process last learned from the lock service. A standby keeps it current, so that
- * it can act at once after a takeover.
+ * What a coordinator process last learned from the lock service. A standby keeps it current, so
+ * that it can act at once after a takeover.
  *
  * @param holders the incarnations that hold their locks; empty while the service is unreachable
  * @param reachableSinceNanos the end of the last outage, or the time of the first answer

@@ -115,8 +115,8 @@ public final class RecoveryManager implements CatalogListener {
   }
 
   /**
-   * Makes {@code salvagedLog} the log of a server whose own cannot be sealed or read. The caller has
-   * made sure that the server acknowledges nothing and has no read lease.
+   * Makes {@code salvagedLog} the log of a server whose own cannot be sealed or read. The caller
+   * has made sure that the server acknowledges nothing and has no read lease.
    */
   public void acceptLoss(CatalogServer server, SealedLog salvagedLog) {
     environment.reachProbe("recovery.loss-accepted");
@@ -179,7 +179,8 @@ public final class RecoveryManager implements CatalogListener {
   private void retrySeal(
       CatalogServer server, WriterState writerState, Duration delay, IOException failure) {
     environment.reachProbe("recovery.seal-failed");
-    logger.warn("Cannot seal the log of {}; its ranges stay closed: {}", server, failure.toString());
+    logger.warn(
+        "Cannot seal the log of {}; its ranges stay closed: {}", server, failure.toString());
     timelines.setSealError(server, String.valueOf(failure.getMessage()));
     Duration nextDelay = delay.compareTo(MAX_RETRY_DELAY) < 0 ? delay.multipliedBy(2) : delay;
     loop.schedule(delay, () -> startSeal(server, writerState, nextDelay));

@@ -128,8 +128,9 @@ public final class Publisher implements CatalogListener, SessionListener {
               .setRange(range)
               .setShouldClose(directive == Directive.CLOSE)
               .setNeedsSplitKey(
- directive == Directive.FIND_SIZE_SPLIT_KEY || directive == Directive.FIND_LOAD_SPLIT_KEY)
- .setSplitsByLoad(directive == Directive.FIND_LOAD_SPLIT_KEY));
+                  directive == Directive.FIND_SIZE_SPLIT_KEY
+                      || directive == Directive.FIND_LOAD_SPLIT_KEY)
+              .setSplitsByLoad(directive == Directive.FIND_LOAD_SPLIT_KEY));
       for (PendingLog pendingLog : range.getPendingLogsList()) {
         long incarnation = pendingLog.getIncarnation();
         message.putSealedLogs(incarnation, catalog.getServer(incarnation).getDeath().getLog());

@@ -42,6 +42,11 @@ public final class SplitTaskQueue {
     scheduler = new TaskScheduler(environment, settings, liveServers);
   }
 
+  /** Ends the term, so that the service answers UNAVAILABLE again. */
+  public void deactivate() {
+    scheduler = null;
+  }
+
   /** Queues the tasks of a closed file of a log that is still being sealed. */
   public void addExtent(long incarnation, LogExtent extent, Map<Long, Long> flushedCounters) {
     getScheduler().addExtent(incarnation, extent, flushedCounters);

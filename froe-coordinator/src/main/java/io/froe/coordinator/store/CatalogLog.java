@@ -134,9 +134,7 @@ public final class CatalogLog {
     long index = catalog.getIndex();
     if (index > durableIndex) {
       // A failure means that the log is fenced, which ends the term.
-      writer
-          .awaitDurable(writer.getAppendPosition())
-          .thenRunAsync(() -> markDurable(index), loop);
+      writer.awaitDurable(writer.getAppendPosition()).thenRunAsync(() -> markDurable(index), loop);
     }
   }
 
