@@ -39,6 +39,7 @@ public final class Coordinator {
   private final ProcessResources process;
   private final Environment environment;
   private final CatalogStore store;
+  private final CoordinatorGauges gauges = new CoordinatorGauges();
   private final Executor eventThread;
   // The only thread that uses `store`.
   private final Executor storeThread;
@@ -93,6 +94,7 @@ public final class Coordinator {
                     RuntimeSettings.getNodeName(settings), () -> activeTerm.map(ActiveTerm::admin))
                 .bindService(),
             process.splitQueue().getService()));
+    gauges.registerGauges(environment.getMeterRegistry());
     lockService.watchServerLocks(holders -> eventThread.execute(() -> updateLocks(holders)));
     lockService.joinElection(
         endpoint,
@@ -133,7 +135,9 @@ public final class Coordinator {
   }
 
   private void activateTerm(CatalogLog log, long startNanos) {
-    activeTerm = Optional.of(ActiveTerm.startTerm(process, log, () -> lockView, () -> isElected));
+    ActiveTerm term = ActiveTerm.startTerm(process, log, () -> lockView, () -> isElected);
+    activeTerm = Optional.of(term);
+    gauges.followTerm(term.admin());
     environment.reachProbe("coordinator.activated");
     logger.info(
         "Active in term={} at index={} with rangeCount={}, takeoverMillis={}",

@@ -93,7 +93,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
   @Override
   public void listRecoveries(RecoveryQuery request, StreamObserver<RecoveryList> observer) {
-    runQuery(observer, term -> term.queries().listRecoveries());
+    runQuery(observer, term -> term.queries().listRecoveries(request));
   }
 
   @Override

@@ -16,7 +16,10 @@ import io.froe.protocol.RangeQuery;
 import io.froe.protocol.RangeState;
 import io.froe.protocol.RangeStatus;
 import io.froe.protocol.RecoveryList;
+import io.froe.protocol.RecoveryQuery;
+import io.froe.protocol.RecoveryStatus;
 import io.froe.protocol.ServerList;
+import io.froe.protocol.ServerState;
 import io.froe.protocol.ServerStatus;
 import java.util.Collection;
 import java.util.List;
@@ -43,17 +46,20 @@ public final class StatusQueries {
   }
 
   public CoordinatorStatus getCoordinatorStatus() {
+    List<RecoveryStatus> recoveries = timelines.createActiveStatuses();
     return CoordinatorStatus.newBuilder()
         .setName(coordinatorName)
         .setIsActive(true)
         .setVersion(catalog.getVersion())
         .setTableCount(catalog.getTables().size())
-        .setLiveServerCount(
-            (int) catalog.getServers().stream().filter(CatalogServer::isLive).count())
+        .setLiveServerCount(countServers(ServerState.LIVE))
         .setConnectedServerCount(sessions.getSessions().size())
         .setRangeCount(catalog.getRangeCount())
         .setServingRangeCount(loads.getServingRangeCount())
-        .setActiveRecoveryCount(timelines.countActiveRecoveries())
+        .setActiveRecoveryCount(recoveries.size())
+        .setBlockedRecoveryCount(
+            (int) recoveries.stream().filter(each -> !each.getBlockingError().isEmpty()).count())
+        .setFencingServerCount(countServers(ServerState.FENCING))
         .build();
   }
 
@@ -83,8 +89,14 @@ public final class StatusQueries {
         .build();
   }
 
-  RecoveryList listRecoveries() {
-    return RecoveryList.newBuilder().addAllRecoveries(timelines.createStatuses()).build();
+  RecoveryList listRecoveries(RecoveryQuery query) {
+    return RecoveryList.newBuilder()
+        .addAllRecoveries(timelines.createStatuses(query.getAttemptsOf()))
+        .build();
+  }
+
+  private int countServers(ServerState state) {
+    return (int) catalog.getServers().stream().filter(server -> server.getState() == state).count();
   }
 
   private RangeStatus createRangeStatus(RangeDescriptor range, String ownerName) {

@@ -1,6 +1,5 @@
 package io.froe.coordinator.assignment;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.math.LongMath;
@@ -9,6 +8,7 @@ import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.protocol.CatalogRecord;
 import io.froe.protocol.LogExtent;
+import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangesAssigned;
 import io.froe.runtime.Environment;
@@ -80,8 +80,7 @@ public final class Assigner {
       RangeDescriptor range = catalog.getRange(rangeId);
       if (!isReserved.test(rangeId)) {
         boolean isClean = range.getPendingLogsCount() == 0;
-        rangesByLog.put(
-            isClean ? 0 : Iterables.getLast(range.getPendingLogsList()).getIncarnation(), range);
+        rangesByLog.put(isClean ? 0 : getNewestLog(range).getIncarnation(), range);
       }
     }
     for (long incarnation : rangesByLog.keySet()) {
@@ -130,12 +129,10 @@ public final class Assigner {
         Math.max(
             MIN_RECOVERY_GROUP_SIZE, LongMath.divide(logBytes, bytesPerOwner, RoundingMode.UP));
     int ownerCount = (int) Math.min(preferredCount, Math.min(servers.size(), ranges.size()));
-    ranges.sort(
-        Comparator.comparingLong(
-            range -> Iterables.getLast(range.getPendingLogsList()).getEpoch()));
+    ranges.sort(Comparator.comparingLong(range -> getNewestLog(range).getEpoch()));
     double totalBytes = ranges.stream().mapToLong(this::getUnflushedBytes).sum();
     // A backlog that one owner replays quickly should not unbalance the counts.
-    double byteWeight = 1 / Math.max(totalBytes, bytesPerOwner);
+    double byteWeight = 1 / Math.max(totalBytes, (double) bytesPerOwner);
     double countWeight = 1.0 / ranges.size();
     double remainingWeight = totalBytes * byteWeight + 1;
     int rangeIndex = 0;
@@ -158,6 +155,10 @@ public final class Assigner {
       remainingWeight -= ownerWeight;
       appendAssignment(log, servers.get(ownerIndex).getIncarnation(), rangeIds);
     }
+  }
+
+  private static PendingLog getNewestLog(RangeDescriptor range) {
+    return range.getPendingLogs(range.getPendingLogsCount() - 1);
   }
 
   private long getUnflushedBytes(RangeDescriptor range) {

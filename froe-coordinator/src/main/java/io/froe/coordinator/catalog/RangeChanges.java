@@ -117,7 +117,8 @@ public final class RangeChanges {
       RangeDescriptor range, ByteString startKey, ByteString endKey) {
     List<DataFile> clippedFiles = new ArrayList<>();
     for (DataFile file : range.getFilesList()) {
-      ByteString start = Comparators.max(file.getStartKey(), startKey, KEY_ORDER);
+      ByteString start =
+          KEY_ORDER.compare(file.getStartKey(), startKey) > 0 ? file.getStartKey() : startKey;
       ByteString end =
           !endKey.isEmpty() && isBelowEnd(endKey, file.getEndKey()) ? endKey : file.getEndKey();
       if (isBelowEnd(start, end)) {

@@ -1,8 +1,10 @@
 package io.froe.coordinator.recovery;
 
 import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.coordinator.split.SplitProgress;
 import io.froe.protocol.RecoveryEvent;
 import io.froe.protocol.RecoveryEvent.Phase;
+import io.froe.protocol.SplitAttemptStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,8 +26,8 @@ final class Recovery {
   final Set<Long> waitingRangeIds = new TreeSet<>();
   int logFileCount;
   long logBytes;
-  int taskCount;
-  int finishedTaskCount;
+  SplitProgress progress = SplitProgress.NONE;
+  List<SplitAttemptStatus> finalAttempts = List.of();
   String sealError = "";
 
   Recovery(CatalogServer server) {

@@ -16,6 +16,7 @@ import io.froe.protocol.RangeState;
 import io.froe.protocol.RecoveryEvent.Phase;
 import io.froe.protocol.RecoveryStatus;
 import io.froe.protocol.ServerDead;
+import io.froe.protocol.SplitAttemptStatus;
 import io.froe.runtime.Environment;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -73,17 +74,22 @@ public final class RecoveryTimelines implements CatalogListener {
     }
   }
 
-  /** Returns the recoveries whose servers are still in the catalog, oldest first. */
-  public List<RecoveryStatus> createStatuses() {
-    return recoveriesByIncarnation.values().stream().map(this::createStatus).toList();
+  /**
+   * Returns the recoveries, oldest first, with the split attempts of incarnation {@code
+   * attemptsOf}.
+   */
+  public List<RecoveryStatus> createStatuses(long attemptsOf) {
+    return recoveriesByIncarnation.values().stream()
+        .map(recovery -> createStatus(recovery, attemptsOf))
+        .toList();
   }
 
-  /** Returns the number of recoveries whose ranges do not all serve yet. */
-  public int countActiveRecoveries() {
-    return (int)
-        recoveriesByIncarnation.values().stream()
-            .filter(recovery -> !recovery.server.isDead() || !recovery.waitingRangeIds.isEmpty())
-            .count();
+  /** Returns the recoveries whose ranges do not all serve yet. */
+  public List<RecoveryStatus> createActiveStatuses() {
+    return recoveriesByIncarnation.values().stream()
+        .filter(recovery -> !recovery.server.isDead() || !recovery.waitingRangeIds.isEmpty())
+        .map(recovery -> createStatus(recovery, 0))
+        .toList();
   }
 
   public void examineRange(RangeDescriptor range, RangeLoad load) {
@@ -132,6 +138,7 @@ public final class RecoveryTimelines implements CatalogListener {
   public void onLogRetired(CatalogServer server) {
     Recovery recovery = getRecovery(server);
     List.copyOf(recovery.waitingRangeIds).forEach(this::removeWaitingRange);
+    recovery.finalAttempts = splitQueue.getAttempts(server.getIncarnation());
     completePhase(recovery, Phase.RETIRED);
   }
 
@@ -187,9 +194,9 @@ public final class RecoveryTimelines implements CatalogListener {
         .schedule(
             delay,
             () -> {
-              readProgress(recovery);
-              if (recovery.taskCount > 0
-                  && recovery.finishedTaskCount == recovery.taskCount
+              SplitProgress progress = readProgress(recovery);
+              if (progress.taskCount() > 0
+                  && progress.finishedTaskCount() == progress.taskCount()
                   && recovery.hasPhase(Phase.REASSIGNED)) {
                 completePhase(recovery, Phase.SPLIT);
               }
@@ -201,10 +208,15 @@ public final class RecoveryTimelines implements CatalogListener {
   private SplitProgress readProgress(Recovery recovery) {
     SplitProgress progress = splitQueue.getProgress(recovery.server.getIncarnation());
     if (progress.taskCount() > 0) {
-      recovery.taskCount = progress.taskCount();
-      recovery.finishedTaskCount = progress.finishedTaskCount();
+      recovery.progress = progress;
     }
-    return progress;
+    return recovery.progress;
+  }
+
+  private List<SplitAttemptStatus> getAttempts(Recovery recovery) {
+    return recovery.server.isRetired()
+        ? recovery.finalAttempts
+        : splitQueue.getAttempts(recovery.server.getIncarnation());
   }
 
   private void completePhase(Recovery recovery, Phase phase) {
@@ -213,7 +225,7 @@ public final class RecoveryTimelines implements CatalogListener {
     }
   }
 
-  private RecoveryStatus createStatus(Recovery recovery) {
+  private RecoveryStatus createStatus(Recovery recovery, long attemptsOf) {
     CatalogServer server = recovery.server;
     SplitProgress progress = readProgress(recovery);
     int rangeCount = server.isDead() ? server.getLostRangeCount() : server.getRangeIds().size();
@@ -231,8 +243,11 @@ public final class RecoveryTimelines implements CatalogListener {
         .setServingRangeCount(server.isDead() ? rangeCount - recovery.waitingRangeIds.size() : 0)
         .setLogFileCount(recovery.logFileCount)
         .setLogBytes(recovery.logBytes)
-        .setTaskCount(recovery.taskCount)
-        .setFinishedTaskCount(recovery.finishedTaskCount)
+        .setTaskCount(progress.taskCount())
+        .setFinishedTaskCount(progress.finishedTaskCount())
+        .setRemainingBytes(progress.totalBytes() - progress.finishedBytes())
+        .setAttemptCount(progress.attemptCount())
+        .addAllAttempts(server.getIncarnation() == attemptsOf ? getAttempts(recovery) : List.of())
         .setBlockingError(blockingError)
         .build();
   }

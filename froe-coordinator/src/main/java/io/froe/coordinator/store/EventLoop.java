@@ -4,9 +4,9 @@ import io.froe.runtime.Environment;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -21,8 +21,9 @@ public final class EventLoop implements Executor {
 
   private final Environment environment;
   private final Executor eventThread;
-  private final Set<CompletableFuture<?>> openCalls = new LinkedHashSet<>();
+  private final Map<Long, CompletableFuture<?>> openCalls = new LinkedHashMap<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  private long nextCallId;
 
   public EventLoop(Environment environment, Executor eventThread) {
     this.environment = environment;
@@ -63,6 +64,7 @@ public final class EventLoop implements Executor {
   /** Returns a future that fails when the term ends, or at once if too many calls are open. */
   public <T> CompletableFuture<T> openCall() {
     CompletableFuture<T> call = new CompletableFuture<>();
+    long callId;
     synchronized (openCalls) {
       if (isStopped()) {
         return CompletableFuture.failedFuture(createInactiveError());
@@ -73,12 +75,13 @@ public final class EventLoop implements Executor {
                 .withDescription("the coordinator has " + MAX_OPEN_CALL_COUNT + " open calls")
                 .asRuntimeException());
       }
-      openCalls.add(call);
+      callId = nextCallId++;
+      openCalls.put(callId, call);
     }
     call.whenComplete(
         (response, failure) -> {
           synchronized (openCalls) {
-            openCalls.remove(call);
+            openCalls.remove(callId);
           }
         });
     return call;
@@ -98,7 +101,7 @@ public final class EventLoop implements Executor {
     stopped.complete(null);
     List<CompletableFuture<?>> calls;
     synchronized (openCalls) {
-      calls = List.copyOf(openCalls);
+      calls = List.copyOf(openCalls.values());
     }
     calls.forEach(call -> call.completeExceptionally(createInactiveError()));
   }
