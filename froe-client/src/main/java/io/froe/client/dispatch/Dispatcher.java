@@ -269,7 +269,11 @@ public final class Dispatcher implements AutoCloseable {
     boolean isOutcomeUnknown =
         reason == Rejection.Reason.OUTCOME_UNKNOWN || reason == Rejection.Reason.UNRECOGNIZED;
     Trigger trigger =
-        reason == Rejection.Reason.AWAITING_REPLAY ? Trigger.REPLAY_END : Trigger.BACKOFF;
+        switch (reason) {
+          case AWAITING_REPLAY -> Trigger.REPLAY_END;
+          case WRONG_OWNER -> Trigger.BACKOFF;
+          default -> Trigger.SERVER_BACKOFF;
+        };
     if (isOutcomeUnknown && operations.get(0).isWrite()) {
       environment.reachProbe("client.write-outcome-unknown");
     }
@@ -291,7 +295,7 @@ public final class Dispatcher implements AutoCloseable {
     for (Operation operation : operations) {
       if (operation.hasUnknownAttempt()) {
         operation.retryCount++;
-        holdQueue.holdOperation(operation, Trigger.BACKOFF, cause);
+        holdQueue.holdOperation(operation, Trigger.SERVER_BACKOFF, cause);
       } else {
         operation.fail(Code.UNAVAILABLE_VALUE, cause);
       }

@@ -30,10 +30,17 @@ final class HoldQueue {
     /** Nothing else can help, but the group wakes at intervals to drop aborted operations. */
     ROUTE_CHANGE,
     REPLAY_END,
-    BACKOFF
+    BACKOFF,
+    /** A backoff that all ranges of a server share, so that a failed batch is resent as one. */
+    SERVER_BACKOFF
   }
 
-  private record GroupKey(String tableName, long epoch, long owner, Trigger trigger) {}
+  private record GroupKey(String tableName, long epoch, long owner, Trigger trigger) {
+    static GroupKey create(String tableName, RangeRoute route, Trigger trigger) {
+      long epoch = trigger == Trigger.SERVER_BACKOFF ? 0 : route.getEpoch();
+      return new GroupKey(tableName, epoch, route.getOwner(), trigger);
+    }
+  }
 
   private record Group(GroupKey key, List<Operation> operations) {}
 
@@ -60,8 +67,7 @@ final class HoldQueue {
     operation.setDelayCause(cause);
     RangeRoute route = operation.route;
     int retryCount = operation.retryCount;
-    GroupKey key =
-        new GroupKey(operation.getCall().tableName, route.getEpoch(), route.getOwner(), trigger);
+    GroupKey key = GroupKey.create(operation.getCall().tableName, route, trigger);
     Group newGroup = null;
     boolean isFull;
     synchronized (this) {
@@ -108,7 +114,7 @@ final class HoldQueue {
     }
     return switch (trigger) {
       case ROUTE_CHANGE -> environment.createDelay(POLL_TIMEOUT);
-      case BACKOFF ->
+      case BACKOFF, SERVER_BACKOFF ->
           environment.createDelay(
               Backoff.computeDelay(environment, MIN_BACKOFF, MAX_BACKOFF, retryCount));
       // The delay prevents a busy loop with an owner that answers the poll at once.
@@ -120,9 +126,9 @@ final class HoldQueue {
 
   private boolean isStale(GroupKey key, Operation operation) {
     RangeRoute route = dispatcher.findRoute(operation);
-    return route == null
-        ? key.epoch != 0
-        : route.getEpoch() != key.epoch || route.getOwner() != key.owner;
+    return !key.equals(
+        GroupKey.create(
+            key.tableName, route == null ? RangeRoute.getDefaultInstance() : route, key.trigger));
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -1,0 +1,335 @@
+package io.froe.server.api;
+
+import static io.froe.server.api.ApiCluster.TABLE;
+import static io.froe.server.api.ApiCluster.createBatch;
+import static io.froe.server.api.ApiCluster.createSetCell;
+import static io.froe.server.api.ApiCluster.createWrite;
+import static io.froe.server.api.ApiCluster.toBytes;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.CheckAndMutateRowRequest;
+import com.google.bigtable.v2.ExecuteQueryRequest;
+import com.google.bigtable.v2.Idempotency;
+import com.google.bigtable.v2.MutateRowRequest;
+import com.google.bigtable.v2.MutateRowsResponse;
+import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.ReadRowsResponse;
+import com.google.bigtable.v2.ReadRowsResponse.CellChunk;
+import com.google.bigtable.v2.RowFilter;
+import com.google.bigtable.v2.SampleRowKeysRequest;
+import com.google.bigtable.v2.SampleRowKeysResponse;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Timestamp;
+import io.froe.simulation.NetworkFault;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.health.v1.HealthCheckRequest;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.health.v1.HealthGrpc;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The Bigtable API as a third-party client sees it. Every call goes to server 0. */
+final class BigtableServiceTest {
+  private static final Duration TIMEOUT = ofSeconds(5);
+  private static final ReadRowsRequest FULL_SCAN =
+      ReadRowsRequest.newBuilder().setTableName(TABLE).build();
+
+  private ApiCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = new ApiCluster(Map.of());
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void forwardsWritesAndEncodesChunks() {
+    byte[] largeValue = new byte[5 << 20];
+    new Random(1).nextBytes(largeValue);
+    writeRow(
+        createWrite("h").toBuilder()
+            .clearMutations()
+            .addMutations(createSetCell("f", "", 2000, toBytes("new")))
+            .addMutations(createSetCell("f", "", 1000, toBytes("")))
+            .addMutations(createSetCell("g", "", 1000, ByteString.copyFrom(largeValue)))
+            .build());
+
+    List<ReadRowsResponse> responses =
+        executeCall(BigtableGrpc.getReadRowsMethod(), FULL_SCAN).getValues();
+
+    assertThat(responses).allMatch(response -> response.getSerializedSize() < 1 << 20);
+    List<CellChunk> chunks = responses.stream().flatMap(r -> r.getChunksList().stream()).toList();
+    assertThat(chunks.get(0).getRowKey()).isEqualTo(toBytes("h"));
+    assertThat(chunks.get(0).hasQualifier()).isTrue();
+    assertThat(chunks.get(1)).isEqualTo(CellChunk.newBuilder().setTimestampMicros(1000).build());
+    assertThat(chunks.get(2).getFamilyName().getValue()).isEqualTo("g");
+    assertThat(chunks.get(2).hasQualifier()).isTrue();
+    assertThat(chunks.subList(2, chunks.size() - 1))
+        .allMatch(chunk -> chunk.getValueSize() == largeValue.length && !chunk.getCommitRow());
+    assertThat(chunks.get(chunks.size() - 1))
+        .matches(chunk -> chunk.getCommitRow() && chunk.getValueSize() == 0);
+    assertThat(ByteString.copyFrom(chunks.stream().skip(2).map(CellChunk::getValue).toList()))
+        .isEqualTo(ByteString.copyFrom(largeValue));
+  }
+
+  @Test
+  void answersHealthyEntriesAtOnceAndHeldOnesShortlyBeforeTheDeadline() {
+    cluster.assignRange(1, 1, /* isRecovering= */ true);
+    RecordedCall<MutateRowsResponse> call =
+        startCall(BigtableGrpc.getMutateRowsMethod(), createBatch(List.of("h", "a", "p")), 100);
+
+    cluster.simulation.runFor(ofMillis(200));
+    assertThat(formatEntries(call)).containsExactlyInAnyOrder("1:0", "2:0");
+    cluster.simulation.runFor(ofSeconds(4));
+    assertThat(call.status).isNull();
+    assertThat(call.awaitStatus().isOk()).isTrue();
+    assertThat(formatEntries(call)).containsExactlyInAnyOrder("0:14", "1:0", "2:0");
+  }
+
+  @Test
+  void dropsHeldWriteWhenItsCallIsCancelled() {
+    cluster.assignRange(1, 1, /* isRecovering= */ true);
+    RecordedCall<?> single = startCall(BigtableGrpc.getMutateRowMethod(), createWrite("h"), 1);
+    RecordedCall<?> bulk =
+        startCall(BigtableGrpc.getMutateRowsMethod(), createBatch(List.of("i")), 1);
+    cluster.simulation.runFor(ofMillis(200));
+
+    single.clientCall.cancel("test", null);
+    bulk.clientCall.cancel("test", null);
+    cluster.simulation.runFor(ofMillis(200));
+    cluster.completeReplay(1);
+    cluster.simulation.runFor(ofSeconds(1));
+
+    assertThat(countCells()).isZero();
+  }
+
+  @Test
+  void hidesLostResponseOfForwardedWrite() {
+    cluster.network.injectFault("DirectService/WriteRows", NetworkFault.DROP_RESPONSE);
+    writeRow(createWrite("h"));
+    assertThat(countCells()).isEqualTo(1);
+  }
+
+  @Test
+  void invitesResendOfUnsettledWriteOnlyIfItHasToken() {
+    cluster.servers.get(1).process.pause();
+    assertThat(executeCall(BigtableGrpc.getMutateRowMethod(), createWrite("h")).status.getCode())
+        .isEqualTo(Status.Code.UNKNOWN);
+    assertThat(
+            executeCall(BigtableGrpc.getMutateRowMethod(), createTokenWrite("12345678", 0)).status)
+        .matches(status -> status.getCode() == Status.Code.DEADLINE_EXCEEDED)
+        .matches(status -> status.getDescription().contains("may have been applied"));
+  }
+
+  @Test
+  void honorsIdempotencyField() {
+    writeRow(createTokenWrite("12345678", 0));
+    cluster.simulation.runFor(ofSeconds(1));
+    writeRow(createTokenWrite("12345678", 0));
+    assertThat(countCells()).isEqualTo(1);
+
+    writeRow(createTokenWrite("87654321", cluster.simulation.getWallMicros() / 1_000_000));
+    assertThat(countCells()).isEqualTo(2);
+
+    assertThat(
+            executeCall(BigtableGrpc.getMutateRowMethod(), createTokenWrite("abcdefgh", 1))
+                .status
+                .getCode())
+        .isEqualTo(Status.Code.FAILED_PRECONDITION);
+    assertThat(
+            executeCall(BigtableGrpc.getMutateRowMethod(), createTokenWrite("short", 0))
+                .status
+                .getCode())
+        .isEqualTo(Status.Code.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void evaluatesPredicateOnOwner() {
+    CheckAndMutateRowRequest request =
+        CheckAndMutateRowRequest.newBuilder()
+            .setTableName(TABLE)
+            .setRowKey(toBytes("p"))
+            .setPredicateFilter(RowFilter.newBuilder().setValueRegexFilter(toBytes("v.*")))
+            .addAllFalseMutations(createWrite("p").getMutationsList())
+            .build();
+    for (boolean expected : List.of(false, true)) {
+      assertThat(executeCall(BigtableGrpc.getCheckAndMutateRowMethod(), request).getValues())
+          .singleElement()
+          .matches(response -> response.getPredicateMatched() == expected);
+    }
+  }
+
+  @Test
+  void evictsLongestStalledScanAndServesOthers() {
+    for (int index = 0; index < 20; index++) {
+      writeRow(
+          createWrite("h" + index).toBuilder()
+              .setMutations(0, createSetCell("f", "q", 0, ByteString.copyFrom(new byte[200_000])))
+              .build());
+    }
+    List<RecordedCall<ReadRowsResponse>> stalledCalls = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      stalledCalls.add(startCall(BigtableGrpc.getReadRowsMethod(), FULL_SCAN, 0));
+      cluster.simulation.runFor(ofMillis(200));
+    }
+    assertThat(cluster.simulation.getProbeCount("api.evict-stalled-scan")).isEqualTo(1);
+
+    stalledCalls.forEach(call -> call.clientCall.request(1000));
+
+    assertThat(stalledCalls.get(0).awaitStatus().getCode()).isEqualTo(Status.Code.UNAVAILABLE);
+    assertThat(stalledCalls.get(2).awaitStatus().isOk()).isTrue();
+    assertThat(countCells()).isEqualTo(20);
+  }
+
+  @Test
+  void samplesRangeBoundaries() {
+    SampleRowKeysRequest request = SampleRowKeysRequest.newBuilder().setTableName(TABLE).build();
+    assertThat(executeCall(BigtableGrpc.getSampleRowKeysMethod(), request).getValues())
+        .extracting(SampleRowKeysResponse::getRowKey)
+        .containsExactly(toBytes("g"), toBytes("n"), toBytes("t"), ByteString.EMPTY);
+  }
+
+  @Test
+  void namesTheCauseOfEachRefusal() {
+    assertRefusal(
+        executeCall(
+            BigtableGrpc.getMutateRowsMethod(),
+            createBatch(List.of("a")).toBuilder().setTableName("x").build()),
+        "NOT_FOUND: table=x does not exist");
+    assertRefusal(
+        executeCall(BigtableGrpc.getMutateRowsMethod(), createBatch(List.of())),
+        "INVALID_ARGUMENT: entries has mutationCount=0");
+    assertRefusal(
+        executeCall(BigtableGrpc.getMutateRowMethod(), createWrite("h".repeat(4097))),
+        "INVALID_ARGUMENT: row_key has size=4097");
+    assertRefusal(
+        executeCall(
+            BigtableGrpc.getReadRowsMethod(), FULL_SCAN.toBuilder().setRowsLimit(-1).build()),
+        "INVALID_ARGUMENT: rows_limit=-1");
+    assertRefusal(
+        executeCall(
+            BigtableGrpc.getReadRowsMethod(),
+            FULL_SCAN.toBuilder()
+                .setFilter(RowFilter.newBuilder().setValueRegexFilter(toBytes("(")))
+                .build()),
+        "INVALID_ARGUMENT");
+    assertRefusal(
+        executeCall(
+            BigtableGrpc.getReadRowsMethod(),
+            FULL_SCAN.toBuilder().setAuthorizedViewName("v").build()),
+        "UNIMPLEMENTED: Froe does not implement views");
+    assertRefusal(
+        executeCall(BigtableGrpc.getExecuteQueryMethod(), ExecuteQueryRequest.getDefaultInstance()),
+        "UNIMPLEMENTED: google.bigtable.v2.Bigtable/ExecuteQuery is a Cloud Bigtable feature");
+  }
+
+  @Test
+  void reportsHealth() {
+    assertThat(
+            executeCall(HealthGrpc.getCheckMethod(), HealthCheckRequest.getDefaultInstance())
+                .getValues())
+        .singleElement()
+        .matches(response -> response.getStatus() == ServingStatus.SERVING);
+  }
+
+  private static void assertRefusal(RecordedCall<?> call, String expectedPrefix) {
+    assertThat(call.status.asException()).hasMessageStartingWith(expectedPrefix);
+  }
+
+  private static MutateRowRequest createTokenWrite(String token, long startSeconds) {
+    return createWrite("h").toBuilder()
+        .setIdempotency(
+            Idempotency.newBuilder()
+                .setToken(toBytes(token))
+                .setStartTime(Timestamp.newBuilder().setSeconds(startSeconds)))
+        .build();
+  }
+
+  private static List<String> formatEntries(RecordedCall<MutateRowsResponse> call) {
+    return call.responses.stream()
+        .flatMap(response -> response.getEntriesList().stream())
+        .map(entry -> entry.getIndex() + ":" + entry.getStatus().getCode())
+        .toList();
+  }
+
+  private void writeRow(MutateRowRequest request) {
+    assertThat(executeCall(BigtableGrpc.getMutateRowMethod(), request).getValues()).hasSize(1);
+  }
+
+  private int countCells() {
+    return executeCall(BigtableGrpc.getReadRowsMethod(), FULL_SCAN).getValues().stream()
+        .mapToInt(ReadRowsResponse::getChunksCount)
+        .sum();
+  }
+
+  private <Q, R> RecordedCall<R> executeCall(MethodDescriptor<Q, R> method, Q request) {
+    RecordedCall<R> call = startCall(method, request, Integer.MAX_VALUE);
+    call.awaitStatus();
+    return call;
+  }
+
+  private <Q, R> RecordedCall<R> startCall(
+      MethodDescriptor<Q, R> method, Q request, int requestedCount) {
+    ClientCall<Q, R> clientCall =
+        cluster
+            .callerTransport
+            .getChannel(ApiCluster.getEndpoint(0))
+            .newCall(
+                method,
+                CallOptions.DEFAULT.withDeadline(cluster.callerTransport.createDeadline(TIMEOUT)));
+    RecordedCall<R> call = new RecordedCall<>(clientCall);
+    clientCall.start(call, new Metadata());
+    clientCall.request(requestedCount);
+    clientCall.sendMessage(request);
+    clientCall.halfClose();
+    return call;
+  }
+
+  private final class RecordedCall<R> extends ClientCall.Listener<R> {
+    final ClientCall<?, R> clientCall;
+    final List<R> responses = new ArrayList<>();
+    Status status;
+
+    RecordedCall(ClientCall<?, R> clientCall) {
+      this.clientCall = clientCall;
+    }
+
+    @Override
+    public void onMessage(R response) {
+      responses.add(response);
+    }
+
+    @Override
+    public void onClose(Status finalStatus, Metadata trailers) {
+      status = finalStatus;
+    }
+
+    Status awaitStatus() {
+      cluster.simulation.runUntil(() -> status != null, TIMEOUT.multipliedBy(2));
+      return status;
+    }
+
+    List<R> getValues() {
+      assertThat(status).matches(Status::isOk);
+      return responses;
+    }
+  }
+}
