@@ -44,7 +44,7 @@ final class FencingChecker {
   List<Violation> checkOperations(List<Operation> operations) {
     List<Violation> violations = new ArrayList<>();
     for (Operation operation : operations) {
-      if (operation.outcome() != Outcome.ACKNOWLEDGED || operation.isObservation()) {
+      if (!operation.isAcknowledgedWrite()) {
         continue;
       }
       for (DeadInterval dead : intervalsByEndpoint.getOrDefault(operation.endpoint(), List.of())) {

@@ -33,6 +33,10 @@ public record Operation(
             && result == 0);
   }
 
+  public boolean isAcknowledgedWrite() {
+    return outcome == Outcome.ACKNOWLEDGED && !isObservation();
+  }
+
   /** Returns one line of tab-separated fields. */
   public String formatLine() {
     String detail =

@@ -10,6 +10,8 @@ public record Violation(Kind kind, String description) {
     MALFORMED_RESULT,
     /** A valid request got an error that is neither retryable nor an unknown outcome. */
     UNEXPECTED_ERROR,
+    /** P1: a write succeeded while only two DataNodes ran. */
+    ACKNOWLEDGED_WITHOUT_THREE_REPLICAS,
     /** P5. */
     ACKNOWLEDGED_BY_DEAD_SERVER,
     /** P4: a range did not serve again in time. */

@@ -1,0 +1,97 @@
+package io.froe.testing.chaos;
+
+import io.froe.cli.cluster.LocalCluster;
+import io.froe.cli.cluster.Node;
+import io.froe.cli.config.Role;
+import io.froe.runtime.filestore.StorePaths;
+import io.froe.storage.filestore.HdfsDefaults;
+import io.froe.storage.filestore.HdfsSettings;
+import java.io.Closeable;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+
+/** Asks the NameNode where the cluster's blocks are, so that faults hit the ones that matter. */
+final class BlockInventory implements Closeable {
+  /** One block. {@code fileName} is the name of its replicas on the DataNodes' disks. */
+  record Block(String path, String fileName, boolean isOpen, List<Node> replicaNodes) {}
+
+  private final DistributedFileSystem fileSystem;
+  private final String root;
+  private final List<Node> dataNodes;
+
+  BlockInventory(LocalCluster cluster) throws IOException {
+    fileSystem =
+        (DistributedFileSystem)
+            FileSystem.newInstance(HdfsDefaults.createConfiguration(cluster.getSettings()));
+    root = cluster.getSettings().get(HdfsSettings.ROOT);
+    dataNodes = cluster.getNodes(Role.DATANODE);
+  }
+
+  List<Block> listBlocks() throws IOException {
+    return listBlocks(new Path(root));
+  }
+
+  /** Returns the blocks of the incarnation's open log files: the current one, then its standby. */
+  List<Block> listOpenLogBlocks(long incarnation) throws IOException {
+    return listBlocks(new Path(root + StorePaths.getLogDirectory(incarnation))).stream()
+        .filter(Block::isOpen)
+        .sorted(Comparator.comparing(Block::path))
+        .toList();
+  }
+
+  @Override
+  public void close() throws IOException {
+    fileSystem.close();
+  }
+
+  private List<Block> listBlocks(Path directory) throws IOException {
+    List<Block> blocks = new ArrayList<>();
+    try {
+      for (FileStatus entry : fileSystem.listStatus(directory)) {
+        blocks.addAll(
+            entry.isDirectory() ? listBlocks(entry.getPath()) : listFileBlocks(entry.getPath()));
+      }
+    } catch (FileNotFoundException e) {
+      // The directory was renamed or deleted after its parent was listed.
+    }
+    return blocks;
+  }
+
+  private List<Block> listFileBlocks(Path file) throws IOException {
+    String path = file.toUri().getPath();
+    LocatedBlocks located;
+    try {
+      located = fileSystem.getClient().getLocatedBlocks(path, 0, Long.MAX_VALUE);
+    } catch (FileNotFoundException e) {
+      return List.of();
+    }
+    return located.getLocatedBlocks().stream()
+        .map(
+            block ->
+                new Block(
+                    path,
+                    block.getBlock().getBlockName(),
+                    located.isUnderConstruction(),
+                    findNodes(block)))
+        .toList();
+  }
+
+  private List<Node> findNodes(LocatedBlock block) {
+    return dataNodes.stream()
+        .filter(
+            node ->
+                Arrays.stream(block.getLocations())
+                    .anyMatch(location -> location.getXferPort() == node.port()))
+        .toList();
+  }
+}

@@ -1,0 +1,278 @@
+package io.froe.testing.chaos;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.froe.cli.Subcommand;
+import io.froe.cli.cluster.ClusterSpec;
+import io.froe.cli.cluster.LocalCluster;
+import io.froe.protocol.CheckRequest;
+import io.froe.runtime.Setting;
+import io.froe.runtime.Settings;
+import io.froe.runtime.SystemEnvironment;
+import io.froe.testing.history.CheckReport;
+import io.froe.testing.history.History;
+import io.froe.testing.history.Outage;
+import io.froe.testing.history.Violation;
+import io.froe.testing.history.Workload;
+import io.froe.testing.history.WorkloadOptions;
+import io.froe.transport.GrpcTransport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code froe chaos}. The exit code is 1 if the history violates a promise. */
+@Command(
+    name = "chaos",
+    description = {
+      "Injects faults into a local cluster under load, and checks what clients saw.",
+      "With --endpoints it only records and checks, while another tool injects the faults."
+    },
+    showDefaultValues = true,
+    sortOptions = false)
+public final class ChaosCommand implements Subcommand {
+  /** Small sizes, so that logs roll and ranges flush, compact and spill between faults. */
+  private static final Map<String, String> CLUSTER_SETTINGS =
+      Map.of(
+          "server.memory", "384MB",
+          "coordinator.memory", "256MB",
+          "namenode.memory", "256MB",
+          "datanode.memory", "256MB",
+          "log.file-size", "1MB",
+          "log.max-files", "8",
+          "flush.size", "1MB",
+          "compaction.min-files", "3",
+          "split.task-size", "256KB",
+          "catalog.snapshot-log-size", "64KB");
+
+  private static final Duration FINAL_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
+  private static final int PRINTED_OUTAGES = 5;
+
+  @Option(names = "--seed", description = "Fixes the workload and the choice of faults.")
+  private long seed = 1;
+
+  @Option(names = "--duration", description = "Time in which faults start.")
+  private String duration = "5m";
+
+  @Option(names = "--dir", description = "New cluster directory. It is kept only after a failure.")
+  private @Nullable Path directory;
+
+  @Option(names = "--base-port", description = "First port. 0: any free range.")
+  private int basePort;
+
+  @Option(names = "--servers", description = "Table servers; at least 3.")
+  private int serverCount = 4;
+
+  @Option(names = "--datanodes", description = "DataNodes.")
+  private int dataNodeCount = 6;
+
+  @Option(names = "--ha", description = "Runs three ZooKeeper servers and two NameNodes.")
+  private boolean isHighlyAvailable;
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of the cluster.")
+  private Map<String, String> overrides = new LinkedHashMap<>();
+
+  @Option(names = "--faults", split = ",", description = "The kinds to inject. Default: all.")
+  private List<String> faultNames = new ArrayList<>();
+
+  @Option(names = "--list-faults", description = "Prints the kinds of faults.")
+  private boolean listsFaults;
+
+  @Option(names = "--rate", description = "Requests per second.")
+  private int requestsPerSecond = 400;
+
+  @Option(names = "--rows", description = "Rows that are written.")
+  private int slotCount = 20_000;
+
+  @Option(names = "--ranges", description = "Initial ranges, and availability probes.")
+  private int rangeCount = 16;
+
+  @Option(names = "--healthy-pause-limit", description = "Longest outage of an unaffected range.")
+  private String healthyPauseLimit = "10s";
+
+  @Option(names = "--history", description = "File to which all operations are written.")
+  private @Nullable Path historyFile;
+
+  @Option(names = "--endpoints", split = ",", description = "All servers of a running cluster.")
+  private List<String> endpoints = new ArrayList<>();
+
+  @Option(names = "--stop-file", description = "With --endpoints: ends the load when it exists.")
+  private @Nullable Path stopFile;
+
+  @Option(
+      names = "--fault-file",
+      description =
+          "With --endpoints: the injected faults, read at the end. Each line is "
+              + FaultFile.FORMAT
+              + ", in Unix seconds.")
+  private @Nullable Path faultFile;
+
+  private final SystemEnvironment environment = SystemEnvironment.createEmbedded();
+  private final long originNanos = environment.getMonotonicNanos();
+  private final long originMicros = environment.getWallMicros();
+
+  @Override
+  public Integer call() throws IOException {
+    List<Fault> faults = FaultSchedule.selectFaults(faultNames, isHighlyAvailable);
+    if (listsFaults) {
+      faults.forEach(fault -> System.out.println(fault.name()));
+      return 0;
+    }
+    checkArgument(serverCount >= 3, "--servers=%s, expected at least 3", serverCount);
+    checkArgument(
+        rangeCount >= 1 && rangeCount <= slotCount && slotCount <= 900_000,
+        "--ranges=%s and --rows=%s, expected 1 <= ranges <= rows <= 900000",
+        rangeCount,
+        slotCount);
+    Duration faultTime = Setting.parseDuration(duration);
+    Duration pauseLimit = Setting.parseDuration(healthyPauseLimit);
+    try (environment) {
+      boolean isValid =
+          endpoints.isEmpty()
+              ? runOnLocalCluster(faults, faultTime, pauseLimit)
+              : runOnEndpoints(faultTime, pauseLimit);
+      return isValid ? 0 : 1;
+    }
+  }
+
+  private boolean runOnLocalCluster(List<Fault> faults, Duration faultTime, Duration pauseLimit)
+      throws IOException {
+    checkArgument(
+        directory == null || Disks.listFiles(directory).isEmpty(),
+        "--dir=%s is not empty, and chaos destroys the data in it",
+        directory);
+    Path clusterDirectory = directory == null ? Files.createTempDirectory("froe-chaos") : directory;
+    ClusterSpec spec =
+        ClusterSpec.createBuilder(clusterDirectory)
+            .setBasePort(basePort)
+            .setServerCount(serverCount)
+            .setDataNodeCount(dataNodeCount)
+            .setHighAvailability(isHighlyAvailable)
+            .putSettings(CLUSTER_SETTINGS)
+            .putSettings(overrides)
+            .build();
+    printProgress("starting a cluster in " + clusterDirectory);
+    WorkloadOptions options = createOptions();
+    try (LocalCluster cluster = LocalCluster.startCluster(spec);
+        BlockInventory inventory = new BlockInventory(cluster);
+        GrpcTransport transport = GrpcTransport.create(cluster.getSettings());
+        Workload workload =
+            startWorkload(
+                transport, cluster.getSettings(), cluster.getServerEndpoints(), options)) {
+      new FaultSchedule(cluster, inventory, workload, options, faults, this::printProgress)
+          .injectFaults(faultTime);
+      finishWorkload(workload);
+      if (workload.getHistory().getViolations().isEmpty()) {
+        checkCatalog(cluster, workload.getHistory());
+      }
+      cluster.stopCluster();
+      boolean isValid = checkHistory(workload.getHistory(), pauseLimit);
+      if (isValid) {
+        cluster.deleteCluster();
+      } else {
+        workload.getHistory().writeToFile(clusterDirectory.resolve("history.tsv"));
+        System.out.println("The logs, the data and the history are in " + clusterDirectory);
+      }
+      return isValid;
+    }
+  }
+
+  private boolean runOnEndpoints(Duration faultTime, Duration pauseLimit) throws IOException {
+    Settings settings = Settings.createFrom(overrides);
+    try (GrpcTransport transport = GrpcTransport.create(settings);
+        Workload workload = startWorkload(transport, settings, endpoints, createOptions())) {
+      long endNanos = workload.getNowNanos() + faultTime.toNanos();
+      boolean wasServing = true;
+      while (workload.getNowNanos() < endNanos && (stopFile == null || !Files.exists(stopFile))) {
+        boolean isServing = workload.awaitServing(PROGRESS_INTERVAL);
+        if (isServing != wasServing) {
+          printProgress(isServing ? "all ranges serve" : "some ranges do not serve");
+        }
+        wasServing = isServing;
+      }
+      finishWorkload(workload);
+      if (faultFile != null) {
+        try {
+          FaultFile.readFaults(faultFile, originMicros).forEach(workload.getHistory()::addFault);
+        } catch (IOException e) {
+          printProgress("checking without the list of faults: " + e);
+        }
+      }
+      return checkHistory(workload.getHistory(), pauseLimit);
+    }
+  }
+
+  private WorkloadOptions createOptions() {
+    return new WorkloadOptions(
+        "projects/froe/instances/chaos/tables/history-" + originMicros / 1000,
+        seed,
+        slotCount,
+        rangeCount,
+        requestsPerSecond,
+        /* maxBatchRows= */ 40,
+        /* maxPaddingBytes= */ 400,
+        /* requestTimeout= */ Duration.ofSeconds(8),
+        /* probeInterval= */ Duration.ofMillis(100),
+        /* usesIdempotencyField= */ true);
+  }
+
+  private Workload startWorkload(
+      GrpcTransport transport, Settings settings, List<String> servers, WorkloadOptions options)
+      throws IOException {
+    Workload workload =
+        new Workload(environment, transport, settings, servers, options, originNanos);
+    workload.createTable();
+    workload.start();
+    workload.awaitServing(FINAL_TIMEOUT);
+    printProgress(String.format("the load is running; 0 s is Unix time %.3f", originMicros / 1e6));
+    return workload;
+  }
+
+  private void finishWorkload(Workload workload) throws IOException {
+    printProgress("reading all rows");
+    workload.stop(FINAL_TIMEOUT);
+    workload.readAllRows(FINAL_TIMEOUT);
+  }
+
+  private static void checkCatalog(LocalCluster cluster, History history) {
+    cluster
+        .getAdminClient()
+        .callAdmin(stub -> stub.checkCatalog(CheckRequest.getDefaultInstance()))
+        .getProblemsList()
+        .forEach(problem -> history.addViolation(Violation.Kind.CLUSTER_FAILURE, problem));
+  }
+
+  private boolean checkHistory(History history, Duration pauseLimit) throws IOException {
+    if (historyFile != null) {
+      history.writeToFile(historyFile);
+    }
+    CheckReport report = CheckReport.checkHistory(history, CheckReport.HEAL_LIMIT, pauseLimit);
+    System.out.print(report.formatFaultTable());
+    history.getOutages().stream()
+        .sorted(Comparator.comparing(Outage::getDuration).reversed())
+        .limit(PRINTED_OUTAGES)
+        .forEach(System.out::println);
+    System.out.println(report.formatSummary());
+    return report.violations().isEmpty();
+  }
+
+  private void printProgress(String message) {
+    System.out.printf(
+        "%s %7.1f s  %s%n",
+        LocalTime.now(ZoneId.systemDefault()).truncatedTo(ChronoUnit.MILLIS),
+        (environment.getMonotonicNanos() - originNanos) / 1e9,
+        message);
+  }
+}

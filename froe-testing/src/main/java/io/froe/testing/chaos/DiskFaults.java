@@ -1,0 +1,137 @@
+package io.froe.testing.chaos;
+
+import io.froe.cli.cluster.Node;
+import io.froe.cli.config.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The faults that empty, roll back, corrupt or fill disks. */
+final class DiskFaults {
+  private static final Duration IMAGE_AGE = Duration.ofSeconds(3);
+  private static final Duration LONE_REPLICA_TIME = Duration.ofSeconds(25);
+  private static final int CORRUPT_REPLICA_COUNT = 8;
+
+  private DiskFaults() {}
+
+  static List<Fault> listFaults() {
+    return List.of(
+        new Fault("destroy-two-log-replicas", true, DiskFaults::destroyTwoLogReplicas),
+        new Fault("empty-disk", true, fault -> emptyDisk(fault, false)),
+        new Fault("empty-disk-after-kill-all", true, fault -> emptyDisk(fault, true)),
+        new Fault("old-disk", true, fault -> restoreOldDisk(fault, false)),
+        new Fault("old-disk-after-kill-all", true, fault -> restoreOldDisk(fault, true)),
+        new Fault("corrupt-replicas", true, DiskFaults::corruptReplicas),
+        new Fault("full-datanode-disk", false, DiskFaults::fillDataNodeDisk),
+        new Fault("full-worker-disks", false, DiskFaults::fillWorkerDisks),
+        new Fault("wipe-zookeeper", false, DiskFaults::wipeZooKeeper));
+  }
+
+  private static void destroyTwoLogReplicas(Injection fault) throws IOException {
+    Node server = fault.drawOwner();
+    List<Node> dataNodes = List.copyOf(fault.drawLogReplicas(server, 2));
+    List<Node> victims = new ArrayList<>(dataNodes);
+    victims.add(server);
+    fault.killNodes(victims);
+    for (Node node : dataNodes) {
+      fault.addStep("delete the disk of " + node.name());
+      fault.cluster.destroyNode(node.name());
+    }
+  }
+
+  /** Deletes the whole disk, or only its replicas, so that the DataNode keeps its identity. */
+  private static void emptyDisk(Injection fault, boolean killsAll) throws IOException {
+    Node server = fault.drawOwner();
+    Node dataNode = fault.drawLogReplicas(server, 1).get(0);
+    fault.killNodes(killsAll ? fault.cluster.getNodes() : List.of(server, dataNode));
+    if (fault.random.nextBoolean()) {
+      fault.addStep("delete the disk of " + dataNode.name());
+      fault.cluster.destroyNode(dataNode.name());
+    } else {
+      fault.addStep("delete the replicas of " + dataNode.name());
+      Disks.deleteBlockFiles(dataNode.dataDirectory());
+    }
+    startFaultyDataNode(fault, dataNode, killsAll);
+  }
+
+  private static void restoreOldDisk(Injection fault, boolean killsAll) throws IOException {
+    Node server = fault.drawOwner();
+    Node dataNode = fault.drawLogReplicas(server, 1).get(0);
+    Path image = fault.cluster.getSpec().directory().resolve("old-disk");
+    fault.addStep("copy the disk of " + dataNode.name());
+    fault.cluster.pauseNode(dataNode.name());
+    try {
+      Disks.copyDirectory(dataNode.dataDirectory(), image);
+    } finally {
+      fault.cluster.resumeNode(dataNode.name());
+    }
+    fault.waitUpTo(IMAGE_AGE);
+    fault.killNodes(killsAll ? fault.cluster.getNodes() : List.of(server, dataNode));
+    fault.addStep("restore that copy");
+    Disks.deleteDirectory(dataNode.dataDirectory());
+    Files.move(image, dataNode.dataDirectory());
+    startFaultyDataNode(fault, dataNode, killsAll);
+  }
+
+  /** After a kill of all processes, recovery may first see the faulty disk and no intact one. */
+  private static void startFaultyDataNode(Injection fault, Node dataNode, boolean wereAllKilled)
+      throws IOException {
+    fault.startNodes(List.of(dataNode));
+    if (wereAllKilled && fault.random.nextBoolean()) {
+      fault.startNodes(
+          fault.cluster.getNodes().stream().filter(node -> node.role() != Role.DATANODE).toList());
+      fault.waitFor(LONE_REPLICA_TIME);
+    }
+  }
+
+  /**
+   * Corrupts one replica each of a server's open log and of other blocks, then kills the server.
+   */
+  private static void corruptReplicas(Injection fault) throws IOException {
+    Node server = fault.drawOwner();
+    Node dataNode = fault.drawLogReplicas(server, 1).get(0);
+    List<BlockInventory.Block> blocks = new ArrayList<>(fault.listOpenLogBlocks(server));
+    List<BlockInventory.Block> others = new ArrayList<>(fault.inventory.listBlocks());
+    others.removeIf(block -> !block.replicaNodes().contains(dataNode) || blocks.contains(block));
+    while (blocks.size() < CORRUPT_REPLICA_COUNT && !others.isEmpty()) {
+      blocks.add(others.remove(fault.random.nextInt(others.size())));
+    }
+    fault.addStep("corrupt replicas on " + dataNode.name());
+    for (BlockInventory.Block block : blocks) {
+      long offset = fault.random.nextInt(1 << (8 + fault.random.nextInt(9)));
+      fault.addRepair(Disks.corruptReplica(dataNode.dataDirectory(), block.fileName(), offset));
+    }
+    fault.killNode(server);
+  }
+
+  private static void fillDataNodeDisk(Injection fault) throws IOException {
+    Node server = fault.drawOwner();
+    Node dataNode = fault.drawLogReplicas(server, 1).get(0);
+    fault.markFailed("disable", dataNode);
+    fault.fillDisk(dataNode);
+    fault.waitUpTo(Duration.ofSeconds(3));
+    if (fault.random.nextBoolean()) {
+      fault.killNode(server);
+    }
+  }
+
+  private static void fillWorkerDisks(Injection fault) throws IOException {
+    Node server = fault.drawOwner();
+    for (Node worker : fault.shuffleNodes(Role.SERVER).subList(1, 3)) {
+      fault.fillDisk(worker);
+    }
+    fault.killNode(server);
+  }
+
+  private static void wipeZooKeeper(Injection fault) throws IOException {
+    List<Node> nodes = fault.cluster.getNodes(Role.ZOOKEEPER);
+    fault.killNodes(nodes);
+    for (Node node : nodes) {
+      fault.addStep("delete the disk of " + node.name());
+      fault.cluster.destroyNode(node.name());
+    }
+  }
+}

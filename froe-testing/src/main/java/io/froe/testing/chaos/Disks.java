@@ -1,0 +1,103 @@
+package io.froe.testing.chaos;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Edits the data directories of a local cluster, as failing disks would. */
+final class Disks {
+  private Disks() {}
+
+  /** Lists the regular files under {@code directory}, which may change meanwhile. */
+  static List<Path> listFiles(Path directory) {
+    List<Path> files = new ArrayList<>();
+    File[] entries = directory.toFile().listFiles();
+    for (File entry : entries == null ? new File[0] : entries) {
+      files.addAll(entry.isDirectory() ? listFiles(entry.toPath()) : List.of(entry.toPath()));
+    }
+    return files;
+  }
+
+  static void copyDirectory(Path source, Path destination) throws IOException {
+    deleteDirectory(destination);
+    try (var paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(
+            path, destination.resolve(source.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+  }
+
+  static void deleteDirectory(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  /** Deletes the replicas, and keeps the DataNode's identity. */
+  static void deleteBlockFiles(Path directory) throws IOException {
+    for (Path file : listFiles(directory)) {
+      if (file.getFileName().toString().startsWith("blk_")) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  /** Inverts one byte of a replica that is long enough, and returns the step that restores it. */
+  static Injection.Step corruptReplica(Path directory, String blockFileName, long offset)
+      throws IOException {
+    Path path =
+        listFiles(directory).stream()
+            .filter(file -> file.endsWith(blockFileName) && file.toFile().length() > offset)
+            .findFirst()
+            .orElse(null);
+    if (path == null) {
+      return () -> {};
+    }
+    // An open channel follows the replica when the DataNode renames or replaces it.
+    FileChannel channel;
+    try {
+      channel = FileChannel.open(path, READ, WRITE);
+    } catch (NoSuchFileException e) {
+      return () -> {};
+    }
+    invertByte(channel, offset);
+    return () -> {
+      try (channel) {
+        invertByte(channel, offset);
+      }
+    };
+  }
+
+  private static void invertByte(FileChannel channel, long offset) throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(1);
+    if (channel.read(buffer, offset) == 1) {
+      channel.write(ByteBuffer.wrap(new byte[] {(byte) ~buffer.get(0)}), offset);
+    }
+  }
+
+  /** Makes every write of the process to a file fail, as on a full disk, or ends that. */
+  static void setDiskFull(long pid, boolean isFull) throws IOException {
+    Process process =
+        new ProcessBuilder("prlimit", "--pid=" + pid, "--fsize=" + (isFull ? "0:" : "unlimited:"))
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    if (process.onExit().join().exitValue() != 0 && ProcessHandle.of(pid).isPresent()) {
+      throw new IOException("prlimit failed for pid=" + pid + ": " + output);
+    }
+  }
+}

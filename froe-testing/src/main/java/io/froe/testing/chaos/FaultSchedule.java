@@ -1,0 +1,233 @@
+package io.froe.testing.chaos;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.cli.cluster.LocalCluster;
+import io.froe.cli.cluster.Node;
+import io.froe.cli.command.Polling;
+import io.froe.cli.config.Role;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.testing.history.CheckReport;
+import io.froe.testing.history.FaultInterval;
+import io.froe.testing.history.Violation;
+import io.froe.testing.history.Workload;
+import io.froe.testing.history.WorkloadOptions;
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+
+/**
+ * Injects faults one after another, each kind once per round, in an order that the seed fixes.
+ *
+ * <p>A fault that P4 covers is repaired only after every range serves again, so that the cluster
+ * has to heal without its failed nodes.
+ */
+final class FaultSchedule {
+  private static final Duration HEAL_TIMEOUT = CheckReport.HEAL_LIMIT.plusSeconds(15);
+  private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(45);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private final LocalCluster cluster;
+  private final BlockInventory inventory;
+  private final Workload workload;
+  private final WorkloadOptions options;
+  private final List<Fault> faults;
+  private final Consumer<String> output;
+  private final Random random;
+
+  FaultSchedule(
+      LocalCluster cluster,
+      BlockInventory inventory,
+      Workload workload,
+      WorkloadOptions options,
+      List<Fault> faults,
+      Consumer<String> output) {
+    this.cluster = cluster;
+    this.inventory = inventory;
+    this.workload = workload;
+    this.options = options;
+    this.faults = faults;
+    this.output = output;
+    random = new Random(options.seed());
+  }
+
+  /** Returns the faults with the given names, or all faults if there is no name. */
+  static List<Fault> selectFaults(List<String> names, boolean isHighlyAvailable) {
+    List<Fault> all = new ArrayList<>(ProcessFaults.listFaults(isHighlyAvailable));
+    all.addAll(DiskFaults.listFaults());
+    List<String> knownNames = all.stream().map(Fault::name).toList();
+    for (String name : names) {
+      checkArgument(knownNames.contains(name), "unknown fault %s; expected %s", name, knownNames);
+    }
+    return all.stream().filter(fault -> names.isEmpty() || names.contains(fault.name())).toList();
+  }
+
+  /** Injects faults for {@code duration}, or until the cluster fails to recover from one. */
+  void injectFaults(Duration duration) throws IOException {
+    long endNanos = workload.getNowNanos() + duration.toNanos();
+    List<Fault> round = new ArrayList<>();
+    while (workload.getNowNanos() < endNanos && workload.getHistory().getViolations().isEmpty()) {
+      if (round.isEmpty()) {
+        round.addAll(faults);
+        Collections.shuffle(round, random);
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500 + random.nextInt(2500)));
+      injectFault(round.remove(0), random.nextLong());
+    }
+    checkProcessLogs();
+  }
+
+  private void injectFault(Fault fault, long seed) throws IOException {
+    if (fault.destroysReplicas() && !awaitThreeReplicas(fault)) {
+      return;
+    }
+    Injection injection = new Injection(cluster, inventory, workload, options, seed);
+    long startNanos = workload.getNowNanos();
+    try {
+      fault.injector().injectFault(injection);
+    } catch (StatusRuntimeException | IOException e) {
+      injection.addStep("aborted by " + e);
+    }
+    long injectedNanos = workload.getNowNanos();
+    output.accept(fault.name() + ": " + injection.describeSteps());
+    Duration holdTime = Duration.ofMillis(injection.random.nextInt(3000));
+    if (!injection.isTolerated()) {
+      holdTime = holdTime.multipliedBy(3);
+    } else if (!workload.awaitServing(HEAL_TIMEOUT)) {
+      output.accept("  not healed after " + HEAL_TIMEOUT.toSeconds() + " s");
+    }
+    Uninterruptibles.sleepUninterruptibly(holdTime);
+    injection.repair();
+    startStoppedNodes(injection);
+    awaitDependencies();
+    long endNanos = workload.getNowNanos();
+    workload
+        .getHistory()
+        .addFault(
+            new FaultInterval(
+                fault.name(),
+                startNanos,
+                injectedNanos,
+                endNanos,
+                injection.isTolerated(),
+                injection.sparesOtherServers(),
+                injection.getAffectedServers()));
+    awaitStableCluster(injection);
+  }
+
+  /** Restarts nodes as a supervisor does: a resumed server or coordinator may exit late. */
+  private void awaitStableCluster(Injection injection) throws IOException {
+    long deadlineNanos = workload.getNowNanos() + REPAIR_TIMEOUT.toNanos();
+    String reason = "";
+    while (workload.getNowNanos() < deadlineNanos) {
+      try {
+        cluster.awaitServing(POLL_INTERVAL);
+        boolean isServing = workload.awaitServing(POLL_INTERVAL.multipliedBy(5));
+        if (!startStoppedNodes(injection) && isServing) {
+          return;
+        }
+        reason = "a probe fails, or a node exits repeatedly";
+      } catch (IOException e) {
+        reason = e.toString();
+        startStoppedNodes(injection);
+      }
+    }
+    workload
+        .getHistory()
+        .addViolation(Violation.Kind.CLUSTER_FAILURE, "not recovered after the repair: " + reason);
+  }
+
+  private boolean startStoppedNodes(Injection injection) throws IOException {
+    boolean hasStarted = false;
+    for (Node node : cluster.getNodes()) {
+      if (!cluster.isRunning(node.name())) {
+        if (!injection.hasFailed(node)) {
+          output.accept("  " + node.name() + " had exited: " + findLastFatalLine(node));
+        }
+        cluster.startNode(node.name());
+        hasStarted = true;
+      }
+    }
+    return hasStarted;
+  }
+
+  /** A repair ends when HDFS, ZooKeeper and the coordinators listen. */
+  private void awaitDependencies() {
+    for (Node node : cluster.getNodes()) {
+      try {
+        if (node.role() != Role.SERVER) {
+          cluster.awaitListening(node.name(), HEAL_TIMEOUT);
+        }
+      } catch (IOException e) {
+        // The node has exited, and awaitStableCluster restarts it.
+      }
+    }
+  }
+
+  private boolean awaitThreeReplicas(Fault fault) throws IOException {
+    if (Polling.pollUntil(REPLICATION_TIMEOUT, () -> findWeakBlocks().isEmpty())) {
+      return true;
+    }
+    output.accept(fault.name() + " is skipped: fewer than three replicas of " + findWeakBlocks());
+    return false;
+  }
+
+  /** The NameNode's list is checked against the disks: it is stale for an open file. */
+  private List<String> findWeakBlocks() {
+    List<String> weakPaths = new ArrayList<>();
+    try {
+      List<BlockInventory.Block> blocks = inventory.listBlocks();
+      Multiset<String> replicaCounts = HashMultiset.create();
+      for (Node node : cluster.getNodes(Role.DATANODE)) {
+        Disks.listFiles(node.dataDirectory())
+            .forEach(file -> replicaCounts.add(file.getFileName().toString()));
+      }
+      for (BlockInventory.Block block : blocks) {
+        int count = Math.min(block.replicaNodes().size(), replicaCounts.count(block.fileName()));
+        if (count > 0 && count < FileStore.REPLICA_COUNT) {
+          weakPaths.add(block.path());
+        }
+      }
+    } catch (IOException e) {
+      weakPaths.add(e.toString());
+    }
+    return weakPaths;
+  }
+
+  private void checkProcessLogs() throws IOException {
+    for (Node node : cluster.getNodes()) {
+      for (String line : readFatalLines(node)) {
+        if (line.contains("uncaught exception")) {
+          workload
+              .getHistory()
+              .addViolation(Violation.Kind.CLUSTER_FAILURE, node.name() + ": " + line);
+        }
+      }
+    }
+  }
+
+  private String findLastFatalLine(Node node) throws IOException {
+    List<String> lines = readFatalLines(node);
+    return lines.isEmpty() ? "see " + cluster.getLogFile(node.name()) : lines.get(lines.size() - 1);
+  }
+
+  private List<String> readFatalLines(Node node) throws IOException {
+    Path file = cluster.getLogFile(node.name());
+    return new String(Files.readAllBytes(file), UTF_8)
+        .lines()
+        .filter(line -> line.contains("Fatal: "))
+        .toList();
+  }
+}
