@@ -1,0 +1,170 @@
+package io.froe.server;
+
+import io.froe.client.routing.RoutingTable;
+import io.froe.protocol.AllocateIncarnationRequest;
+import io.froe.protocol.CoordinatorServiceGrpc;
+import io.froe.protocol.ServerAddress;
+import io.froe.runtime.Environment;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.ScratchStore;
+import io.froe.runtime.filestore.StorePaths;
+import io.froe.runtime.lock.LockService;
+import io.froe.server.admin.AdminProxy;
+import io.froe.server.admin.TableAdminService;
+import io.froe.server.api.DataApi;
+import io.froe.server.api.bigtable.UnsupportedCalls;
+import io.froe.server.hosting.CommitClient;
+import io.froe.server.hosting.CoordinatorLocator;
+import io.froe.server.hosting.CoordinatorSession;
+import io.froe.server.hosting.HostingSettings;
+import io.froe.server.hosting.RangeHosting;
+import io.froe.server.recovery.RangeReplayer;
+import io.froe.server.recovery.SplitWorker;
+import io.froe.storage.range.RangeContext;
+import io.froe.storage.sstable.BlockCache;
+import io.froe.storage.wal.LogWriter;
+import io.froe.transport.Transport;
+import io.grpc.ServerServiceDefinition;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts one incarnation of a table server, which runs until its process ends. */
+public final class TableServer {
+  private static final Logger logger = LoggerFactory.getLogger(TableServer.class);
+
+  private final Environment environment;
+  private final Settings settings;
+  private final FileStore fileStore;
+  private final ScratchStore scratchStore;
+  private final LockService lockService;
+  private final Transport transport;
+  private final CoordinatorLocator locator;
+  private volatile boolean isReady;
+
+  private record Incarnation(long id, LogWriter log) {}
+
+  private TableServer(
+      Environment environment,
+      Settings settings,
+      FileStore fileStore,
+      ScratchStore scratchStore,
+      LockService lockService,
+      Transport transport) {
+    this.environment = environment;
+    this.settings = settings;
+    this.fileStore = fileStore;
+    this.scratchStore = scratchStore;
+    this.lockService = lockService;
+    this.transport = transport;
+    locator = CoordinatorLocator.start(environment, settings, lockService, transport);
+  }
+
+  /** Returns at once. The server waits for a coordinator and the file store in the background. */
+  public static TableServer start(
+      Environment environment,
+      Settings settings,
+      FileStore fileStore,
+      ScratchStore scratchStore,
+      LockService lockService,
+      Transport transport) {
+    TableServer server =
+        new TableServer(environment, settings, fileStore, scratchStore, lockService, transport);
+    environment
+        .createExecutor("startup", 1)
+        .execute(
+            () -> {
+              try {
+                server.startServices(server.createIncarnation());
+              } catch (IOException e) {
+                environment.halt(String.valueOf(e.getMessage()), e);
+              }
+            });
+    return server;
+  }
+
+  /** Returns whether a coordinator has accepted the server, which then takes requests. */
+  public boolean isReady() {
+    return isReady;
+  }
+
+  /** Creates a log directory once. After any failure the next attempt has a new incarnation. */
+  private Incarnation createIncarnation() throws IOException {
+    while (true) {
+      logger.info("Asking the coordinator for an incarnation");
+      long id =
+          environment
+              .await(
+                  locator.callUntilAnswered(
+                      CoordinatorServiceGrpc.getAllocateIncarnationMethod(),
+                      AllocateIncarnationRequest.getDefaultInstance()))
+              .getIncarnation();
+      try {
+        String logDirectory = StorePaths.getLogDirectory(id);
+        fileStore.createDirectories(StorePaths.getDataDirectory(id));
+        fileStore.createDirectories(logDirectory);
+        return new Incarnation(
+            id,
+            LogWriter.create(
+                environment,
+                fileStore,
+                settings,
+                logDirectory,
+                cause -> environment.halt("the log of incarnation=" + id + " is fenced", cause)));
+      } catch (IOException e) {
+        logger.warn("Cannot create the log of incarnation={}: {}", id, e.toString());
+        environment.sleep(settings.get(HostingSettings.MAINTENANCE_RETRY_DELAY));
+      }
+    }
+  }
+
+  private void startServices(Incarnation incarnation) throws IOException {
+    ServerAddress address =
+        ServerAddress.newBuilder()
+            .setIncarnation(incarnation.id())
+            .setName(RuntimeSettings.getNodeName(settings))
+            .setEndpoint(RuntimeSettings.getEndpoint(settings))
+            .setRack(settings.get(RuntimeSettings.NODE_RACK))
+            .build();
+    CoordinatorSession session = new CoordinatorSession(environment, locator);
+    CommitClient commits = new CommitClient(environment, locator, incarnation.id());
+    RangeContext context =
+        new RangeContext(
+            environment,
+            settings,
+            fileStore,
+            incarnation.log(),
+            new BlockCache(environment, settings),
+            commits);
+    SplitWorker worker =
+        new SplitWorker(environment, settings, fileStore, scratchStore, transport, session);
+    RangeReplayer replayer = new RangeReplayer(context, transport, session, worker);
+    RangeHosting hosting =
+        new RangeHosting(environment, settings, address, session, commits, context, replayer);
+    RoutingTable routingTable = new RoutingTable();
+    AdminProxy adminProxy = new AdminProxy(locator);
+
+    List<ServerServiceDefinition> services =
+        new ArrayList<>(
+            DataApi.create(environment, settings, transport, routingTable, hosting).getServices());
+    services.add(UnsupportedCalls.bindService(new TableAdminService(adminProxy)));
+    services.add(adminProxy.createService());
+    services.add(hosting.createMaintenanceService());
+    services.add(worker.getService());
+    // The coordinator fences a registered server whose port refuses connections.
+    transport.listen(address.getEndpoint(), services);
+    lockService.holdServerLock(incarnation.id());
+    session.addConnectListener(() -> isReady = true);
+    worker.start(address);
+    hosting.start(routingTable::apply);
+    logger.info(
+        "{} listens at {} as incarnation={}",
+        address.getName(),
+        address.getEndpoint(),
+        incarnation.id());
+  }
+}
