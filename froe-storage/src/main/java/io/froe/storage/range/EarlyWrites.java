@@ -41,8 +41,12 @@ final class EarlyWrites {
     records.clear();
   }
 
-  /** Blocks until the range needs no log file before the current one. Excludes a flush. */
-  void appendAgain() throws IOException {
+  /**
+   * Blocks until the range needs no log file before the current one. The caller excludes flushes.
+   *
+   * @return false if it already needed none
+   */
+  boolean appendAgain() throws IOException {
     LogWriter log = context.log;
     WriteBuffer buffer;
     long firstPosition = RangeStatistics.NO_LOG_POSITION;
@@ -51,7 +55,7 @@ final class EarlyWrites {
       buffer = core.layers.getActiveBuffer();
       if (records.isEmpty()
           || log.getFileNumber(buffer.oldestLogPosition) >= log.getCurrentFileNumber()) {
-        return;
+        return false;
       }
       for (byte[] record : records) {
         lastPosition = log.append(record, 0, record.length);
@@ -63,5 +67,6 @@ final class EarlyWrites {
     synchronized (core) {
       buffer.oldestLogPosition = firstPosition;
     }
+    return true;
   }
 }

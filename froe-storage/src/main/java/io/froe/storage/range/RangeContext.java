@@ -5,6 +5,7 @@ import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.storage.sstable.BlockCache;
+import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.LogWriter;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -48,7 +49,9 @@ public final class RangeContext {
     maxTokenBytes = (long) (heapBytes * settings.get(RangeSettings.TOKEN_MEMORY_FRACTION));
     maxEarlyWriteBytes =
         settings.get(RangeSettings.EARLY_WRITES)
-            ? (long) (heapBytes * settings.get(RangeSettings.EARLY_WRITE_MEMORY_FRACTION))
+            ? Math.min(
+                settings.get(LogSettings.FILE_SIZE),
+                (long) (heapBytes * settings.get(RangeSettings.EARLY_WRITE_MEMORY_FRACTION)))
             : 0;
     environment.getMeterRegistry().gauge("froe.range.memory.bytes", memoryBytes);
     environment.getMeterRegistry().gauge("froe.token.memory.bytes", tokenBytes);

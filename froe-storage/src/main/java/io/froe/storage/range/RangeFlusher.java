@@ -12,6 +12,7 @@ import io.froe.storage.row.RowResolver;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.TokenTable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -29,6 +30,9 @@ final class RangeFlusher {
   static final Comparator<SequenceNumber> SEQUENCE_ORDER =
       Comparator.comparingLong(SequenceNumber::getEpoch)
           .thenComparingLong(SequenceNumber::getCounter);
+
+  /** Keeps a caller that flushes until memory or log space is free from spinning during a replay. */
+  private static final Duration FUTILE_FLUSH_DELAY = Duration.ofMillis(20);
 
   /** The edits of one flush; {@code commit} lacks only the file that is written for them. */
   private record Snapshot(
@@ -62,7 +66,9 @@ final class RangeFlusher {
     mutex.runExclusively(
         () -> {
           if (core.state == RangeState.RECOVERING) {
-            earlyWrites.appendAgain();
+            if (!earlyWrites.appendAgain()) {
+              context.environment.sleep(FUTILE_FLUSH_DELAY);
+            }
             return;
           }
           if (uncommittedSnapshot != null) {

@@ -14,8 +14,8 @@ public final class RangeSettings {
       Setting.defineDouble(
           "range.early-write-memory-fraction",
           0.03,
-          "Part of server.memory for the log records of early writes. Further writes wait for the"
-              + " replay.");
+          "Part of server.memory for the log records of early writes; at most log.file-size is"
+              + " used. Further writes wait for the replay.");
   public static final Setting<Integer> METADATA_THREADS =
       Setting.defineInteger(
           "range.metadata-threads", 8, 1, "Threads that read tokens and sizes from data files.");

@@ -1,0 +1,23 @@
+# Idempotency tokens
+
+## Problem
+
+A client that loses a response must be able to resend an increment, a conditional write or a put that someone has since overwritten, without a second application (HBASE-3787). Tokens are on for every write, so they must cost little per edit on the write path and in the replay of 42 million edits, and opening a range must still read no file.
+
+## Options
+
+| option | why not, or why |
+|---|---|
+| A set of opaque tokens for the window | 250,000 writes/s for 15 minutes is 225 million tokens per server. Kept only for the API's `Idempotency` field, under a memory budget |
+| Tokens as hidden cells of the row | Survives splits for free, but turns each blind write into a read |
+| The last request number per client | Allows one request in flight per client |
+| **Watermark plus the applied numbers above it** | Memory follows the requests in flight. Chosen |
+
+The numbers are a sorted array of (word index, 64-bit mask). A plain sorted array shifts thousands of elements when a hot range gets batches out of order. A plain bitmap grows without bound in every range when one parked request holds the watermark back. These were rejected by reasoning, not by measurement.
+
+## Decisions
+
+- **The table is a mergeable value.** Replay adds records in any order, a flush saves only the changed clients, a compaction merges its inputs, a split copies and a merge unites. No step needs a protocol of its own.
+- **Forgetting raises a bound.** The first plan was to drop a token after the window and to reject tokens older than the window. With two owners whose clocks differ, one drops what the other still accepts. Now the table stores the horizon up to which it has forgotten. The horizon is the creation time of what was dropped, not the clock, so a server with a wrong clock cannot make a range reject new tokens.
+- **History is loaded lazily.** A token carries the highest epoch that its creator knew. If that is at least the range's epoch, no earlier owner can have applied it. Otherwise the catalog record of each file says when its newest token was created, which usually rules out the files too.
+- **Errors and unmatched predicates are results.** A failed increment first recorded nothing. Then a delayed copy of the request could succeed after the client had been told that it failed. It now logs an edit without mutations.
