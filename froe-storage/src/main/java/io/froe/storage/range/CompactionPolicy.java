@@ -64,6 +64,12 @@ final class CompactionPolicy {
         : selectSmallestFiles(files, Math.min(files.size(), minFileCount));
   }
 
+  /** Returns the bytes that a full compaction of {@code inputs} removed per new byte, up to 1. */
+  static float getRemovalRatio(List<Candidate> inputs, long outputBytes) {
+    long removedBytes = Math.max(0, sumBytes(inputs) - outputBytes);
+    return Math.min(1, (float) removedBytes / Math.max(1, sumMergeableBytes(inputs)));
+  }
+
   /** Returns the longest run of the newest files that are of similar size, if it is long enough. */
   private @Nullable Selection selectSimilarFiles(List<Candidate> files) {
     Selection selection = null;
@@ -102,9 +108,12 @@ final class CompactionPolicy {
     if (files.stream().anyMatch(file -> isOutdated(file.statistics(), schema))) {
       return true;
     }
-    double garbageBytes = estimateExpiredBytes(files, nowMicros) + estimateDeletedBytes(files);
-    long mergeableBytes =
-        sumBytes(oldest.getIsFullCompaction() ? files.subList(1, files.size()) : files);
+    long mergeableBytes = sumMergeableBytes(files);
+    // Overwrites leave no trace in the statistics, so they are assumed to continue at their rate.
+    double garbageBytes =
+        Math.max(
+            estimateExpiredBytes(files, nowMicros) + estimateDeletedBytes(files),
+            (double) oldest.getRemovalRatio() * mergeableBytes);
     boolean hasInheritedFile = files.stream().anyMatch(Candidate::isInherited);
     if (ageMicros >= maxIntervalMicros) {
       return garbageBytes > 0 || mergeableBytes > 0 || hasInheritedFile;
@@ -153,6 +162,12 @@ final class CompactionPolicy {
       tombstoneCount += file.statistics().getTombstoneCount();
     }
     return (double) sumBytes(files) * tombstoneCount / Math.max(1, cellCount);
+  }
+
+  /** Returns the bytes that no full compaction has processed. */
+  private static long sumMergeableBytes(List<Candidate> files) {
+    return sumBytes(files)
+        - (files.get(0).statistics().getIsFullCompaction() ? files.get(0).bytes() : 0);
   }
 
   private static long sumBytes(List<Candidate> files) {

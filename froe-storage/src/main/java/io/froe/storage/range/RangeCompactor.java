@@ -84,19 +84,22 @@ final class RangeCompactor {
   }
 
   private @Nullable Selection selectFiles() {
-    List<Candidate> candidates =
-        core.layers.getFiles().stream()
-            .map(
-                file ->
-                    new Candidate(
-                        file.getEstimatedBytes(),
-                        file.hasBounds(),
-                        file.getDescriptor().getStatistics()))
-            .toList();
+    List<Candidate> candidates = toCandidates(core.layers.getFiles());
     Selection selection =
         context.compactionPolicy.selectFiles(
             candidates, core.getSchema(), getCompactionTime(), isIdle());
     return selection != null && hasRepeatedFile() ? new Selection(0, candidates.size()) : selection;
+  }
+
+  private static List<Candidate> toCandidates(List<FileReference> files) {
+    return files.stream()
+        .map(
+            file ->
+                new Candidate(
+                    file.getEstimatedBytes(),
+                    file.hasBounds(),
+                    file.getDescriptor().getStatistics()))
+        .toList();
   }
 
   /** Returns whether a merge left two references to a file, which a commit cannot tell apart. */
@@ -160,9 +163,22 @@ final class RangeCompactor {
             inputs.stream().map(FileReference::getSource).toList(), schema, readPoint, timeMicros);
     try (EntryStream entries =
         isFull ? resolver.openFullCompaction() : resolver.openPartialCompaction()) {
-      return new DataFileWriter(core, schema, isFull, "compaction")
-          .writeFile(attempt, entries, tokens, lastSequence);
+      List<DataFile> outputs =
+          new DataFileWriter(core, schema, isFull, "compaction")
+              .writeFile(attempt, entries, tokens, lastSequence);
+      return isFull
+          ? outputs.stream().map(file -> addRemovalRatio(file, inputs)).toList()
+          : outputs;
     }
+  }
+
+  private static DataFile addRemovalRatio(DataFile output, List<FileReference> inputs) {
+    DataFile.Builder builder = output.toBuilder();
+    builder
+        .getStatisticsBuilder()
+        .setRemovalRatio(
+            CompactionPolicy.getRemovalRatio(toCandidates(inputs), output.getLength()));
+    return builder.build();
   }
 
   private void commitCompaction(List<FileReference> inputs, List<DataFile> outputs)

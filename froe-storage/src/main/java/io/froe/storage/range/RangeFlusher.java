@@ -31,7 +31,9 @@ final class RangeFlusher {
       Comparator.comparingLong(SequenceNumber::getEpoch)
           .thenComparingLong(SequenceNumber::getCounter);
 
-  /** Keeps a caller that flushes until memory or log space is free from spinning during a replay. */
+  /**
+   * Keeps a caller that flushes until memory or log space is free from spinning during a replay.
+   */
   private static final Duration FUTILE_FLUSH_DELAY = Duration.ofMillis(20);
 
   /** The edits of one flush; {@code commit} lacks only the file that is written for them. */

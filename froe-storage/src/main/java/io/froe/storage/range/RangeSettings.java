@@ -36,7 +36,7 @@ public final class RangeSettings {
               + " refused.");
   public static final Setting<Integer> COMPACTION_MIN_FILES =
       Setting.defineInteger(
-          "compaction.min-files", 6, 2, "Number of files of similar size that are merged.");
+          "compaction.min-files", 8, 2, "Number of files of similar size that are merged.");
   public static final Setting<Integer> COMPACTION_MAX_FILES =
       Setting.defineInteger(
           "compaction.max-files",
@@ -46,8 +46,8 @@ public final class RangeSettings {
   public static final Setting<Double> COMPACTION_GARBAGE_FRACTION =
       Setting.defineDouble(
           "compaction.garbage-fraction",
-          0.25,
-          "Estimated part of a range's files that is expired or deleted at which all its files"
+          0.33,
+          "Estimated part of a range's files that is expired, deleted or overwritten at which all its files"
               + " are rewritten.");
   public static final Setting<Duration> COMPACTION_MIN_INTERVAL =
       Setting.defineDuration(
