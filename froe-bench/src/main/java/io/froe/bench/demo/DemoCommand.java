@@ -37,7 +37,8 @@ public final class DemoCommand implements Subcommand {
           "--timeout=60s",
           "--second-fault=coordinator",
           "--set=log.file-size=4MB",
-          "--set=split.max-bytes-per-second=6MB");
+          "--set=split.worker-threads=2",
+          "--set=split.max-bytes-per-second=8MB");
 
   @Option(names = "--base-port", description = "First port (default: free ports).")
   private int basePort;

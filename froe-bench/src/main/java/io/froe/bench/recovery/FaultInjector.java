@@ -18,10 +18,10 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +36,9 @@ final class FaultInjector {
   private final RecoveryOptions options;
   private final Progress progress;
   private final List<Event> faultEvents = new ArrayList<>();
-  // A takeover forgets the earlier phases, so each poll adds to this set.
-  private final Set<RecoveryEvent> phaseEvents = new LinkedHashSet<>();
+  // A takeover forgets or repeats earlier phases, so this keeps the first report of each.
+  private final Map<RecoveryEvent.Phase, RecoveryEvent> phaseEvents =
+      new EnumMap<>(RecoveryEvent.Phase.class);
   private long secondProcessId;
   private long faultNanos;
   private long faultMicros;
@@ -117,7 +118,7 @@ final class FaultInjector {
   @Nullable Double waitForLogDeletion() {
     long deadline = System.nanoTime() + options.getTimeout().toNanos();
     while (pollRecovery().isPresent() && System.nanoTime() < deadline) {
-      for (RecoveryEvent event : phaseEvents) {
+      for (RecoveryEvent event : phaseEvents.values()) {
         if (event.getPhase() == RecoveryEvent.Phase.RETIRED) {
           return getSecondsSinceFault(event);
         }
@@ -129,7 +130,7 @@ final class FaultInjector {
 
   List<Event> createTimeline(long writeNanos, long healNanos) {
     List<Event> events = new ArrayList<>(faultEvents);
-    for (RecoveryEvent event : phaseEvents) {
+    for (RecoveryEvent event : phaseEvents.values()) {
       events.add(new Event(getSecondsSinceFault(event), describePhase(event.getPhase())));
     }
     events.add(
@@ -155,7 +156,11 @@ final class FaultInjector {
 
   private Optional<RecoveryStatus> pollRecovery() {
     Optional<RecoveryStatus> status = cluster.findRecovery(VICTIM_INDEX);
-    status.ifPresent(recovery -> phaseEvents.addAll(recovery.getEventsList()));
+    status.ifPresent(
+        recovery ->
+            recovery
+                .getEventsList()
+                .forEach(event -> phaseEvents.putIfAbsent(event.getPhase(), event)));
     return status;
   }
 

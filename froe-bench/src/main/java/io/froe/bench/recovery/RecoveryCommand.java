@@ -33,6 +33,8 @@ public final class RecoveryCommand implements Callable<Integer> {
     // The backlog loads one server more than the others, and its ranges must stay there.
     clusterOptions.addDefaultSetting(FROE, "balancer.enabled", "false");
     clusterOptions.addDefaultSetting(FROE, "range.auto-split", "false");
+    // The full backlog has 6.8 GB of records with tokens, which must fit in log.max-files.
+    clusterOptions.addDefaultSetting(FROE, "log.file-size", "224MB");
     clusterOptions.addDefaultSetting(HBASE, "hbase.balancer.period", "86400000");
     // HBase then has the same number of log files, and the same failure detection timeout.
     clusterOptions.addDefaultSetting(HBASE, "hbase.regionserver.hlog.blocksize", "381681664");
