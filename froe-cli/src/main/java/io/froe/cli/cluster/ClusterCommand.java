@@ -6,10 +6,10 @@ import io.froe.cli.config.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -54,11 +54,8 @@ public final class ClusterCommand {
         description = "Run three ZooKeeper servers, two NameNodes and three JournalNodes.")
     boolean highAvailability;
 
-    @Option(
-        names = "--set",
-        paramLabel = "KEY=VALUE",
-        description = "Change a setting. ROLE:KEY or NODE:KEY limits it to a role or a node.")
-    @Nullable Map<String, String> overrides;
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = Topology.OVERRIDE_DESCRIPTION)
+    Map<String, String> overrides = new HashMap<>();
 
     ClusterSpec buildSpec(Path directory) throws IOException {
       ClusterSpec.Builder builder =
@@ -73,7 +70,7 @@ public final class ClusterCommand {
       if (highAvailability) {
         builder.setHighAvailability(true);
       }
-      return builder.putSettings(overrides == null ? Map.of() : overrides).build();
+      return builder.putSettings(overrides).build();
     }
   }
 

@@ -20,6 +20,9 @@ import java.util.stream.Collectors;
 
 /** Derives the settings of each node from the list of all nodes, on one machine or on many. */
 public final class Topology {
+  public static final String OVERRIDE_DESCRIPTION =
+      "Change a setting. ROLE:KEY or NODE:KEY limits it to a role or a node.";
+
   private static final ImmutableSet<String> DERIVED_KEYS =
       ImmutableSet.of(
           RuntimeSettings.NODE_NAME.key(),
@@ -50,6 +53,8 @@ public final class Topology {
     Map<String, String> values = new HashMap<>();
     values.put(HdfsSettings.NAMENODES.key(), joinEndpoints(Role.NAMENODE));
     values.put(DaemonSettings.ZOOKEEPER_ENDPOINTS.key(), joinEndpoints(Role.ZOOKEEPER));
+    // An existing HDFS or ZooKeeper has no nodes here; the overrides name it.
+    values.values().removeIf(String::isEmpty);
     values.putAll(selectOverrides(""));
     return Settings.createFrom(values);
   }

@@ -3,14 +3,13 @@ package io.froe.cli.command;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
-import io.froe.cli.config.ConfigFiles;
 import io.froe.cli.config.DaemonSettings;
 import io.froe.runtime.Settings;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of every command that calls a running cluster. */
@@ -24,12 +23,7 @@ public final class ConnectionOptions {
               + " 127.0.0.1:8086).")
   private String endpoints = "";
 
-  @Option(
-      names = "--config",
-      paramLabel = "FILE",
-      defaultValue = "${env:FROE_CONFIG}",
-      description = "Settings of this client, such as its credentials (default: FROE_CONFIG).")
-  private @Nullable Path configFile;
+  @Mixin private SettingsOptions settings = new SettingsOptions();
 
   @Option(
       names = "--timeout",
@@ -44,7 +38,7 @@ public final class ConnectionOptions {
   }
 
   public Settings readSettings() throws IOException {
-    return configFile == null ? Settings.DEFAULTS : ConfigFiles.readSettings(configFile);
+    return settings.readSettings();
   }
 
   public Duration getTimeout(Duration defaultTimeout) {

@@ -1,6 +1,7 @@
 package io.froe.cli.command;
 
 import com.google.common.base.Throwables;
+import io.froe.client.FroeException;
 import io.froe.runtime.Failures;
 import io.grpc.Status;
 import java.io.UncheckedIOException;
@@ -23,7 +24,11 @@ public final class ExitCodes {
     if (cause instanceof IllegalArgumentException || cause instanceof NoSuchFileException) {
       return INVALID_INPUT;
     }
-    return switch (Status.fromThrowable(cause).getCode()) {
+    Status status =
+        cause instanceof FroeException exception
+            ? Status.fromCodeValue(exception.getCode().getNumber())
+            : Status.fromThrowable(cause);
+    return switch (status.getCode()) {
       case INVALID_ARGUMENT -> INVALID_INPUT;
       case UNAVAILABLE, DEADLINE_EXCEEDED -> UNAVAILABLE;
       case NOT_FOUND -> NOT_FOUND;

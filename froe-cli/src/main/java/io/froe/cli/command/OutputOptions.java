@@ -20,10 +20,15 @@ public final class OutputOptions {
     return isJson;
   }
 
+  /** Returns the report as JSON on one line. */
+  public static String formatJson(Report report) {
+    return GSON.toJson(report.getJsonFields());
+  }
+
   /** Prints one JSON object, or one line for each field. */
   public void printReport(Report report) {
     if (isJson) {
-      System.out.println(GSON.toJson(report.getJsonFields()));
+      System.out.println(formatJson(report));
       return;
     }
     List<List<String>> lines = new ArrayList<>();

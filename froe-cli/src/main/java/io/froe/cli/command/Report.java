@@ -2,6 +2,7 @@ package io.froe.cli.command;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -50,6 +51,15 @@ public final class Report {
   public Report addKeyField(String name, ByteString key) {
     return addJsonField(name + "_hex", ByteText.formatHex(key))
         .addTextField(name, '"' + ByteText.formatBytes(key) + '"');
+  }
+
+  /** Adds {@code NAME} as a JSON string if {@code bytes} is UTF-8, or else {@code NAME_base64}. */
+  @CanIgnoreReturnValue
+  public Report addBytesField(String name, ByteString bytes) {
+    addTextField(name, '"' + ByteText.formatBytes(bytes) + '"');
+    return bytes.isValidUtf8()
+        ? addJsonField(name, bytes.toStringUtf8())
+        : addJsonField(name + "_base64", Base64.getEncoder().encodeToString(bytes.toByteArray()));
   }
 
   public static String formatSize(long byteCount) {

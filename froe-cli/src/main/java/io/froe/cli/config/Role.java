@@ -1,11 +1,18 @@
 package io.froe.cli.config;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Ascii;
+import com.google.common.base.Enums;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Setting;
 import io.froe.runtime.Settings;
+import io.froe.storage.filestore.HdfsSettings;
+import io.froe.transport.security.SecuritySettings;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * A kind of process. Each uses {@link #getPortCount} consecutive ports from {@code node.port}: the
@@ -33,7 +40,9 @@ public enum Role {
   }
 
   public static Role parseName(String name) {
-    return valueOf(Ascii.toUpperCase(name));
+    Role role = Enums.getIfPresent(Role.class, Ascii.toUpperCase(name)).orNull();
+    checkArgument(role != null, "unknown role '%s'; expected one of %s", name, List.of(values()));
+    return role;
   }
 
   public int getDefaultPort() {
@@ -63,6 +72,28 @@ public enum Role {
         RuntimeSettings.NODE_DIRECTORY.key(),
         RuntimeSettings.NODE_DIRECTORY.defaultValue() + "/" + this);
     return Settings.createFrom(values);
+  }
+
+  /**
+   * Throws unless this role may listen on an address other than loopback: its own kind of security
+   * is configured, or {@code security.insecure} is set. Froe's TLS does not cover HDFS or
+   * ZooKeeper.
+   */
+  public void checkProtected(Settings settings) {
+    String key =
+        switch (this) {
+          case SERVER, COORDINATOR -> SecuritySettings.CA_FILE.key();
+          case ZOOKEEPER -> DaemonSettings.ZOOKEEPER_PREFIX + "enforce.auth.enabled";
+          case DATANODE, NAMENODE, JOURNALNODE ->
+              HdfsSettings.PASS_THROUGH_PREFIX + "hadoop.security.authentication";
+        };
+    String value = Ascii.toLowerCase(settings.getExplicitValues().getOrDefault(key, "").strip());
+    checkArgument(
+        settings.get(SecuritySettings.INSECURE) || !Set.of("", "simple", "false").contains(value),
+        "a %s at node.host=%s would accept anyone: set %s, or pass --insecure",
+        this,
+        settings.get(RuntimeSettings.NODE_HOST),
+        key);
   }
 
   /** Returns the name that the command line uses. */

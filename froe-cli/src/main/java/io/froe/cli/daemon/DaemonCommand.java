@@ -1,10 +1,11 @@
 package io.froe.cli.daemon;
 
 import io.froe.cli.command.ExitCodes;
-import io.froe.cli.config.ConfigFiles;
 import io.froe.cli.config.Role;
 import io.froe.runtime.Settings;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -21,6 +22,11 @@ public final class DaemonCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = "Settings, one key=value a line. Without it every setting has its default.")
   private @Nullable Path configFile;
+
+  @Option(
+      names = DaemonMain.INSECURE_OPTION,
+      description = "Listen on an address other than loopback without TLS and authentication.")
+  private boolean isInsecure;
 
   /** Makes the command print the daemon's command line, which {@code bin/froe} then executes. */
   @Option(names = "--print-command", hidden = true)
@@ -43,17 +49,21 @@ public final class DaemonCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    Settings settings =
-        configFile == null ? Settings.DEFAULTS : ConfigFiles.readSettings(configFile);
+    List<String> arguments = new ArrayList<>();
+    if (isInsecure) {
+      arguments.add(DaemonMain.INSECURE_OPTION);
+    }
+    if (configFile != null) {
+      arguments.add(configFile.toRealPath().toString());
+    }
+    Settings settings = DaemonMain.loadSettings(role, arguments);
     if (!printsCommand) {
       DaemonMain.runDaemon(role, settings);
       return ExitCodes.FAILURE;
     }
-    DaemonMain.checkPortsFree(role, role.applyDefaults(settings));
+    DaemonMain.checkListenAddress(role, settings);
     JavaCommand.buildCommand(role, settings).forEach(System.out::println);
-    if (configFile != null) {
-      System.out.println(configFile.toRealPath());
-    }
+    arguments.forEach(System.out::println);
     return ExitCodes.SUCCESS;
   }
 }

@@ -6,8 +6,11 @@ import io.froe.cli.config.DaemonSettings;
 import io.froe.cli.config.Role;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
+import io.froe.transport.security.SecuritySettings;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.log4j.Appender;
 import org.apache.log4j.Level;
 import org.apache.log4j.LogManager;
@@ -16,10 +19,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The main class of every daemon: {@code DaemonMain ROLE [CONFIG_FILE]}. A daemon has no orderly
- * shutdown, because every role must survive a crash anyway.
+ * The main class of every daemon: {@code DaemonMain ROLE [--insecure] [CONFIG_FILE]}. A daemon has
+ * no orderly shutdown, because every role must survive a crash anyway.
  */
 public final class DaemonMain {
+  static final String INSECURE_OPTION = "--insecure";
   private static final Logger logger = LoggerFactory.getLogger(DaemonMain.class);
   private static final int OLD_LOG_FILE_COUNT = 4;
 
@@ -28,11 +32,7 @@ public final class DaemonMain {
   public static void main(String[] arguments) {
     Role role = Role.parseName(arguments[0]);
     try {
-      Settings settings =
-          arguments.length > 1
-              ? ConfigFiles.readSettings(Path.of(arguments[1]))
-              : Settings.DEFAULTS;
-      runDaemon(role, settings);
+      runDaemon(role, loadSettings(role, List.of(arguments).subList(1, arguments.length)));
       logger.error("The {} has stopped", role);
     } catch (Exception | Error e) {
       logger.error("The {} failed: {}", role, ExitCodes.describeFailure(e), e);
@@ -41,10 +41,9 @@ public final class DaemonMain {
   }
 
   /** Blocks for as long as the daemon runs. */
-  static void runDaemon(Role role, Settings explicitSettings) throws Exception {
-    Settings settings = role.applyDefaults(explicitSettings);
+  static void runDaemon(Role role, Settings settings) throws Exception {
     configureLogging(settings);
-    checkPortsFree(role, settings);
+    checkListenAddress(role, settings);
     logger.info(
         "Starting {} name={} endpoint={} pid={}",
         role,
@@ -61,12 +60,28 @@ public final class DaemonMain {
     }
   }
 
-  static void checkPortsFree(Role role, Settings settings) throws IOException {
-    Ports.checkPortsFree(
-        "the " + role,
-        settings.get(RuntimeSettings.NODE_HOST),
-        settings.get(RuntimeSettings.NODE_PORT),
-        role.getPortCount());
+  static Settings loadSettings(Role role, List<String> arguments) throws IOException {
+    Settings settings = Settings.DEFAULTS;
+    for (String argument : arguments) {
+      if (!argument.equals(INSECURE_OPTION)) {
+        settings = ConfigFiles.readSettings(Path.of(argument));
+      }
+    }
+    if (arguments.contains(INSECURE_OPTION)) {
+      settings = settings.withValue(SecuritySettings.INSECURE, "true");
+    }
+    return role.applyDefaults(settings);
+  }
+
+  /** Throws unless the role may listen at its address, and its ports are free. */
+  static void checkListenAddress(Role role, Settings settings) throws IOException {
+    String host = settings.get(RuntimeSettings.NODE_HOST);
+    int port = settings.get(RuntimeSettings.NODE_PORT);
+    InetSocketAddress address = new InetSocketAddress(host, port);
+    if (address.isUnresolved() || !address.getAddress().isLoopbackAddress()) {
+      role.checkProtected(settings);
+    }
+    Ports.checkPortsFree("the " + role, host, port, role.getPortCount());
   }
 
   private static void configureLogging(Settings settings) throws IOException {
@@ -80,6 +95,7 @@ public final class DaemonMain {
       RollingFileAppender appender = new RollingFileAppender(console.getLayout(), file);
       appender.setMaximumFileSize(settings.get(DaemonSettings.LOGGING_FILE_SIZE));
       appender.setMaxBackupIndex(OLD_LOG_FILE_COUNT);
+      appender.addFilter(console.getFilter());
       root.removeAppender(console);
       root.addAppender(appender);
     }

@@ -1,0 +1,116 @@
+package io.froe.cli.data;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.Row;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.rpc.Code;
+import io.froe.cli.admin.AdminClient;
+import io.froe.cli.command.ConnectionOptions;
+import io.froe.client.FroeClient;
+import io.froe.client.FroeException;
+import io.froe.client.RowScanner;
+import io.froe.protocol.TableDescriptor;
+import io.froe.protocol.TableQuery;
+import io.froe.runtime.Failures;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** A client and the table that a command names. Methods block. */
+public final class TableConnection implements AutoCloseable {
+  static final String TABLE_DESCRIPTION = "projects/P/instances/I/tables/T, or T alone.";
+
+  /** Longer than the recovery of a server. */
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(90);
+
+  /** Receives the rows of a scan in order. */
+  public interface RowConsumer {
+    void acceptRow(Row row) throws IOException;
+  }
+
+  private final FroeClient client;
+  private final TableDescriptor table;
+
+  private TableConnection(FroeClient client, TableDescriptor table) {
+    this.client = client;
+    this.table = table;
+  }
+
+  /** Connects to the one table whose full name, or the last part of it, is {@code name}. */
+  static TableConnection openTable(ConnectionOptions connection, String name) throws IOException {
+    List<TableDescriptor> matches = findTables(connection, name);
+    if (matches.isEmpty()) {
+      throw new FroeException(Code.NOT_FOUND, "table " + name + " does not exist");
+    }
+    checkArgument(
+        matches.size() == 1,
+        "table %s is ambiguous; use one of %s",
+        name,
+        matches.stream().map(TableDescriptor::getName).toList());
+    return new TableConnection(createClient(connection), matches.get(0));
+  }
+
+  static List<TableDescriptor> findTables(ConnectionOptions connection, String name)
+      throws IOException {
+    return listTables(connection).stream()
+        .filter(
+            table -> table.getName().equals(name) || table.getName().endsWith("/tables/" + name))
+        .toList();
+  }
+
+  static List<TableDescriptor> listTables(ConnectionOptions connection) throws IOException {
+    return AdminClient.callOnce(
+            connection,
+            AdminClient.DEFAULT_TIMEOUT,
+            stub -> stub.listTables(TableQuery.getDefaultInstance()))
+        .getTablesList();
+  }
+
+  static FroeClient createClient(ConnectionOptions connection) throws IOException {
+    return FroeClient.create(connection.getEndpoints(), connection.readSettings())
+        .withTimeout(connection.getTimeout(DEFAULT_TIMEOUT));
+  }
+
+  public FroeClient getClient() {
+    return client;
+  }
+
+  public TableDescriptor getTable() {
+    return table;
+  }
+
+  public String getTableName() {
+    return table.getName();
+  }
+
+  @CanIgnoreReturnValue
+  public <T> T callClient(Function<FroeClient, CompletableFuture<T>> call) throws IOException {
+    return Failures.joinFuture(call.apply(client));
+  }
+
+  /** Returns the number of rows that {@code consumer} received. */
+  @CanIgnoreReturnValue
+  public long scanRows(ReadRowsRequest request, RowConsumer consumer) throws IOException {
+    RowScanner scanner = client.scanRows(request.toBuilder().setTableName(getTableName()).build());
+    long rowCount = 0;
+    List<Row> rows = Failures.joinFuture(scanner.readNextRows());
+    while (!rows.isEmpty()) {
+      CompletableFuture<List<Row>> nextRows = scanner.readNextRows();
+      for (Row row : rows) {
+        consumer.acceptRow(row);
+      }
+      rowCount += rows.size();
+      rows = Failures.joinFuture(nextRows);
+    }
+    return rowCount;
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

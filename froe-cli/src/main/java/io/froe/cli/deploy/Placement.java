@@ -1,0 +1,63 @@
+package io.froe.cli.deploy;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.froe.cli.cluster.Node;
+import io.froe.cli.config.Role;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Decides which nodes run on which host, and on which ports. */
+final class Placement {
+  private Placement() {}
+
+  /**
+   * Returns the nodes, numbered in the order of {@code hosts}. If no host names a role, each gets a
+   * server and a DataNode, and the other roles go to the first hosts of different racks.
+   */
+  static List<Node> placeNodes(List<Host> hosts, int basePort, Path dataDirectory) {
+    boolean isAutomatic = hosts.stream().allMatch(host -> host.roles().isEmpty());
+    List<Node> nodes = new ArrayList<>();
+    Multiset<Role> roleCounts = HashMultiset.create();
+    for (Host host : isAutomatic ? assignRoles(hosts) : hosts) {
+      checkArgument(!host.roles().isEmpty(), "host %s names no role, but others do", host.name());
+      int port = basePort;
+      for (Role role : host.roles().stream().sorted().toList()) {
+        String name = role + "-" + roleCounts.add(role, 1);
+        nodes.add(
+            new Node(name, role, host.rack(), host.name(), port, dataDirectory.resolve(name)));
+        port += role.getPortCount();
+      }
+      checkArgument(basePort > 0 && port <= 65536, "--base-port %s is out of range", basePort);
+    }
+    return nodes;
+  }
+
+  private static List<Host> assignRoles(List<Host> hosts) {
+    checkArgument(hosts.size() >= 3, "found %s hosts, expected at least 3", hosts.size());
+    List<Host> assigned = new ArrayList<>();
+    for (Host host : hosts) {
+      assigned.add(
+          new Host(host.name(), host.rack(), new ArrayList<>(List.of(Role.SERVER, Role.DATANODE))));
+    }
+    List<Host> spread = new ArrayList<>(assigned);
+    spread.sort(Comparator.comparingLong(host -> countEarlierRackMembers(assigned, host)));
+    spread.get(0).roles().addAll(List.of(Role.ZOOKEEPER, Role.JOURNALNODE, Role.NAMENODE));
+    spread
+        .get(1)
+        .roles()
+        .addAll(List.of(Role.ZOOKEEPER, Role.JOURNALNODE, Role.NAMENODE, Role.COORDINATOR));
+    spread.get(2).roles().addAll(List.of(Role.ZOOKEEPER, Role.JOURNALNODE, Role.COORDINATOR));
+    return assigned;
+  }
+
+  private static long countEarlierRackMembers(List<Host> hosts, Host host) {
+    return hosts.subList(0, hosts.indexOf(host)).stream()
+        .filter(other -> other.rack().equals(host.rack()))
+        .count();
+  }
+}

@@ -1,0 +1,146 @@
+package io.froe.cli.log;
+
+import com.google.common.base.Ascii;
+import io.froe.cli.command.ByteText;
+import io.froe.cli.command.OutputOptions;
+import io.froe.cli.command.Report;
+import io.froe.cli.command.SettingsOptions;
+import io.froe.cli.command.StandardOutput;
+import io.froe.protocol.LogExtent;
+import io.froe.runtime.filestore.FileEntry;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.ReadableFile;
+import io.froe.runtime.filestore.StorePaths;
+import io.froe.storage.cell.Entry;
+import io.froe.storage.cell.EntryEncoder;
+import io.froe.storage.edit.EditReader;
+import io.froe.storage.filestore.HdfsFileStore;
+import io.froe.storage.wal.LogFileNames;
+import io.froe.storage.wal.LogReader;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code froe log}: reads a server's log without fencing it, and needs no coordinator. */
+@Command(
+    name = "log",
+    description = "Inspect a table server's log in the file store.",
+    footer = "  froe log dump 17 --config /etc/froe/server-0.properties")
+public final class LogCommand {
+  private final EditReader edit = new EditReader();
+  private final EntryEncoder encoder = new EntryEncoder(1024);
+
+  @Command(
+      name = "dump",
+      description = {
+        "Print the edits of a log in order; with --json, one object a line.",
+        "It may include edits that were never acknowledged, and some twice."
+      },
+      footer = "  froe log dump 17 --config froe-cluster/conf/server-0.properties")
+  void dumpLog(
+      @Parameters(
+              paramLabel = "LOG",
+              description = "An incarnation from `admin servers`, or the path of one log file.")
+          String log,
+      @Option(
+              names = "--epoch",
+              paramLabel = "EPOCH",
+              description = "Only the edits of the range with this epoch.")
+          long epoch,
+      @Mixin SettingsOptions settings,
+      @Mixin OutputOptions output)
+      throws IOException {
+    try (HdfsFileStore fileStore = HdfsFileStore.connect(settings.readSettings());
+        Writer writer = StandardOutput.openWriter()) {
+      for (String path : listLogFiles(fileStore, log)) {
+        LogExtent extent;
+        try (ReadableFile file = fileStore.openFile(path)) {
+          extent = LogExtent.newBuilder().setPath(path).setLength(file.getLength()).build();
+        }
+        writer.write(output.isJson() ? "" : "# " + path + " length=" + extent.getLength() + "\n");
+        LogReader.read(
+            fileStore,
+            extent,
+            0,
+            extent.getLength(),
+            (bytes, offset, length) -> {
+              if (epoch == 0 || EditReader.getEpoch(bytes, offset) == epoch) {
+                edit.reset(bytes, offset, length);
+                writer.write(output.isJson() ? formatJson(path) : formatText());
+              }
+            });
+      }
+    }
+  }
+
+  private static List<String> listLogFiles(FileStore fileStore, String log) throws IOException {
+    if (!log.matches("[0-9]{1,18}")) {
+      return List.of(log);
+    }
+    long incarnation = Long.parseLong(log);
+    for (String directory :
+        List.of(
+            StorePaths.getLogDirectory(incarnation),
+            StorePaths.getSealedLogDirectory(incarnation))) {
+      if (fileStore.exists(directory)) {
+        return fileStore.listDirectory(directory).stream()
+            .map(FileEntry::name)
+            .filter(name -> LogFileNames.parseFileNumber(name).isPresent())
+            .map(name -> directory + "/" + name)
+            .toList();
+      }
+    }
+    throw new FileNotFoundException("incarnation " + log + " has no log in the file store");
+  }
+
+  private String formatText() {
+    StringBuilder text = new StringBuilder();
+    for (Entry entry : readEntries()) {
+      text.append("epoch=" + edit.getEpoch() + " counter=" + edit.getCounter())
+          .append(" " + Ascii.toLowerCase(entry.getType().name()))
+          .append(" row=\"" + ByteText.formatBytes(entry.getRow()))
+          .append("\" family_id=" + entry.getFamilyId())
+          .append(" qualifier=\"" + ByteText.formatBytes(entry.getQualifier()))
+          .append("\" timestamp=" + entry.getTimestamp())
+          .append(" value=\"" + ByteText.formatBytes(entry.getValue()) + "\"\n");
+    }
+    return text.toString();
+  }
+
+  private String formatJson(String path) {
+    Report report =
+        new Report()
+            .addField("file", path)
+            .addField("epoch", edit.getEpoch())
+            .addField("counter", edit.getCounter())
+            .addField("has_token", edit.hasToken())
+            .addJsonList("mutations", readEntries().stream().map(this::describeEntry).toList());
+    return OutputOptions.formatJson(report) + "\n";
+  }
+
+  private Report describeEntry(Entry entry) {
+    return new Report()
+        .addField("type", entry.getType().name())
+        .addBytesField("key", entry.getRow())
+        .addField("family_id", entry.getFamilyId())
+        .addBytesField("qualifier", entry.getQualifier())
+        .addField("timestamp_micros", entry.getTimestamp())
+        .addBytesField("value", entry.getValue());
+  }
+
+  private List<Entry> readEntries() {
+    List<Entry> entries = new ArrayList<>();
+    while (edit.hasNextEntry()) {
+      encoder.clear();
+      int offset = edit.addNextEntry(encoder);
+      entries.add(Entry.of(encoder.getBuffer(), offset).copy());
+    }
+    return entries;
+  }
+}

@@ -1,0 +1,177 @@
+package io.froe.cli.transfer;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import com.google.bigtable.v2.Column;
+import com.google.bigtable.v2.Family;
+import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.Row;
+import com.google.bigtable.v2.RowFilter;
+import com.google.protobuf.ByteString;
+import io.froe.cli.command.ExitCodes;
+import io.froe.cli.command.StandardOutput;
+import io.froe.cli.data.RowFormats;
+import io.froe.cli.data.ScanOptions;
+import io.froe.cli.data.TableConnection;
+import io.froe.cli.data.TableOptions;
+import io.froe.client.routing.TableRoutes;
+import io.froe.protocol.RangeRoute;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVPrinter;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code froe export}. A file appears under its name only when it is complete. */
+@Command(
+    name = "export",
+    description = {
+      "Write rows to a JSON Lines or CSV file.",
+      "JSON Lines keeps every version and byte. CSV has the newest value of each column, as text."
+    },
+    footer = "  froe export telemetry backup.jsonl --prefix device-")
+public final class ExportCommand implements Callable<Integer> {
+  private static final int MAX_CSV_COLUMN_COUNT = 16_000;
+  private static final RowFilter NEWEST_CELLS =
+      RowFilter.newBuilder().setCellsPerColumnLimitFilter(1).build();
+
+  @Mixin private TableOptions table = new TableOptions();
+
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "FILE",
+      description = "The file (default: standard output).")
+  private String fileName = "-";
+
+  @Option(names = "--format", paramLabel = "csv|jsonl", description = FileFormat.DESCRIPTION)
+  private @Nullable FileFormat format;
+
+  @Mixin private ScanOptions scan = new ScanOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    try (TableConnection connection = table.openTable()) {
+      Path file = Path.of(fileName);
+      long rowCount;
+      if (fileName.equals("-")) {
+        rowCount = exportRows(connection, StandardOutput.openWriter());
+      } else if (Files.exists(file) && !Files.isRegularFile(file)) {
+        rowCount = exportRows(connection, Files.newBufferedWriter(file));
+      } else {
+        Path destination = Files.exists(file) ? file.toRealPath() : file;
+        Path partialFile = Path.of(destination + ".partial");
+        partialFile.toFile().deleteOnExit();
+        rowCount = exportRows(connection, Files.newBufferedWriter(partialFile));
+        Files.move(partialFile, destination, ATOMIC_MOVE);
+      }
+      System.err.println("Exported " + rowCount + " rows.");
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  private long exportRows(TableConnection connection, Writer writer) throws IOException {
+    try (writer) {
+      if (FileFormat.selectFormat(format, fileName) == FileFormat.CSV) {
+        return exportCsv(connection, writer);
+      }
+      return scanWithProgress(
+          connection, "Exporting", row -> writer.append(RowFormats.formatJson(row)).append('\n'));
+    }
+  }
+
+  /** Scans twice, because the header has to name every column. */
+  private long exportCsv(TableConnection connection, Writer writer) throws IOException {
+    SortedSet<String> names = new TreeSet<>();
+    scanWithProgress(
+        connection,
+        "Listing columns",
+        row -> {
+          names.addAll(formatFields(row).keySet());
+          checkArgument(
+              names.size() <= MAX_CSV_COLUMN_COUNT,
+              "the rows have more than %s columns; use --column or --format jsonl",
+              MAX_CSV_COLUMN_COUNT);
+        },
+        NEWEST_CELLS,
+        ScanOptions.STRIP_VALUES);
+    boolean isTabSeparated = fileName.endsWith(".tsv");
+    CSVFormat csvFormat = CsvLayout.createFormat(isTabSeparated ? '\t' : ',');
+    CSVPrinter printer = new CSVPrinter(writer, csvFormat);
+    printer.print("key");
+    printer.printRecord(names);
+    return scanWithProgress(
+        connection,
+        "Exporting",
+        row -> {
+          Map<String, String> fields = formatFields(row);
+          if (!names.containsAll(fields.keySet())) {
+            throw new IOException("a column was added during the export; use --format jsonl");
+          }
+          List<String> record = new ArrayList<>();
+          record.add(CsvText.formatField(row.getKey(), row.getKey()));
+          names.forEach(name -> record.add(fields.getOrDefault(name, "")));
+          printer.printRecord(record);
+        },
+        NEWEST_CELLS);
+  }
+
+  private static Map<String, String> formatFields(Row row) {
+    Map<String, String> fields = new HashMap<>();
+    for (Family family : row.getFamiliesList()) {
+      for (Column column : family.getColumnsList()) {
+        ByteString name =
+            ByteString.copyFromUtf8(family.getName() + ":").concat(column.getQualifier());
+        fields.put(
+            CsvText.formatField(name, row.getKey()),
+            CsvText.formatField(column.getCells(0).getValue(), row.getKey()));
+      }
+    }
+    return fields;
+  }
+
+  private long scanWithProgress(
+      TableConnection connection,
+      String label,
+      TableConnection.RowConsumer consumer,
+      RowFilter... filters)
+      throws IOException {
+    ReadRowsRequest request = scan.buildRequest(connection.getTable(), filters).build();
+    AtomicLong rowCount = new AtomicLong();
+    try (ProgressBar progress = new ProgressBar(label)) {
+      return connection.scanRows(
+          request,
+          row -> {
+            consumer.acceptRow(row);
+            progress.showProgress(
+                rowCount.incrementAndGet(), () -> estimateFraction(connection, row.getKey()));
+          });
+    }
+  }
+
+  /** Returns the part of the table's ranges that precede {@code key}. */
+  private static double estimateFraction(TableConnection connection, ByteString key) {
+    TableRoutes table =
+        connection.getClient().getRoutingTable().findTable(connection.getTableName());
+    if (table == null) {
+      return 0;
+    }
+    List<RangeRoute> routes = table.getRoutes();
+    return Math.max(0.0, routes.indexOf(table.findRoute(key))) / Math.max(1, routes.size());
+  }
+}

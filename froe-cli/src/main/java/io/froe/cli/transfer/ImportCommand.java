@@ -1,0 +1,65 @@
+package io.froe.cli.transfer;
+
+import io.froe.cli.command.ExitCodes;
+import io.froe.cli.command.OutputOptions;
+import io.froe.cli.command.Report;
+import io.froe.cli.data.CellWriter;
+import io.froe.cli.data.TableConnection;
+import io.froe.cli.data.TableOptions;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code froe import}: reads the file twice, so that an invalid file changes nothing. */
+@Command(
+    name = "import",
+    description = "Check a CSV or JSON Lines file, and if every line is valid, write its rows.",
+    footer = "  froe import telemetry readings.csv --family metrics")
+public final class ImportCommand implements Callable<Integer> {
+  @Mixin private TableOptions table = new TableOptions();
+
+  @Parameters(index = "1", paramLabel = "FILE", description = "The file, or - for standard input.")
+  private String fileName = "";
+
+  @Mixin private InputOptions input = new InputOptions();
+  @Mixin private OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    try (TableConnection connection = table.openTable()) {
+      Path file = isRegularFile() ? Path.of(fileName) : copyToTemporaryFile();
+      CellWriter cellWriter = new CellWriter(connection.getTable());
+      try {
+        input.readRows(file, fileName, cellWriter, "Checking", (row, lineNumber) -> {});
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(e.getMessage() + "\nNothing was imported.", e);
+      }
+      BatchWriter writer = new BatchWriter(connection);
+      long rowCount = input.readRows(file, fileName, cellWriter, "Importing", writer::addRow);
+      writer.finishWrites();
+      output.printReport(new Report().addField("imported_row_count", rowCount));
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  private boolean isRegularFile() {
+    return !fileName.equals("-") && Files.isRegularFile(Path.of(fileName));
+  }
+
+  private Path copyToTemporaryFile() throws IOException {
+    Path copy = Files.createTempFile("froe-import", "");
+    copy.toFile().deleteOnExit();
+    try (InputStream source =
+            fileName.equals("-") ? System.in : Files.newInputStream(Path.of(fileName));
+        OutputStream destination = Files.newOutputStream(copy)) {
+      source.transferTo(destination);
+    }
+    return copy;
+  }
+}
