@@ -28,6 +28,17 @@
       <version>1.6</version>
     </dependency>
     <dependency>
+      <groupId>site.ycsb</groupId>
+      <artifactId>core</artifactId>
+      <version>0.17.0</version>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
       <!-- For compilation only: the driver runs with the jars of peer-hbase. -->
       <groupId>org.apache.hbase</groupId>
       <artifactId>hbase-client</artifactId>

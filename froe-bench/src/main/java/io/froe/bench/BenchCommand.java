@@ -1,7 +1,10 @@
 package io.froe.bench;
 
+import io.froe.bench.read.ReadCommand;
+import io.froe.bench.read.ScanCommand;
 import io.froe.bench.recovery.RecoveryCommand;
 import io.froe.bench.write.WriteCommand;
+import io.froe.bench.ycsb.YcsbCommand;
 import io.froe.cli.Subcommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -12,7 +15,13 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bench",
     description = "Measures Froe or HBase on a fresh local cluster.",
-    subcommands = {RecoveryCommand.class, WriteCommand.class})
+    subcommands = {
+      RecoveryCommand.class,
+      WriteCommand.class,
+      ReadCommand.class,
+      ScanCommand.class,
+      YcsbCommand.class
+    })
 public final class BenchCommand implements Subcommand {
   @SuppressWarnings("NullAway.Init")
   @Spec

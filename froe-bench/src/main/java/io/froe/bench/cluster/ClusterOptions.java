@@ -7,11 +7,15 @@ import io.froe.bench.load.Progress;
 import io.froe.bench.load.RowFormat;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Setting;
+import io.froe.storage.sstable.SsTableSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -72,6 +76,12 @@ public final class ClusterOptions {
 
   /** Starts a fresh cluster, and creates the table. */
   public BenchCluster startCluster(Progress progress) throws IOException {
+    return startCluster(progress, RowFormat::createSplitKeys);
+  }
+
+  /** Starts a fresh cluster, and creates the table with the split keys for its range count. */
+  public BenchCluster startCluster(Progress progress, IntFunction<List<byte[]>> createSplitKeys)
+      throws IOException {
     checkArgument(rangeCount >= 0, "--ranges must not be negative, got %s", rangeCount);
     progress.printStep(
         "Starting %s: %d servers, %d DataNodes; changed settings: %s",
@@ -83,7 +93,7 @@ public final class ClusterOptions {
             ? new FroeCluster(this, directory)
             : new HBaseCluster(this, directory);
     progress.printStep("Creating a table with %,d ranges", getRangeCount());
-    cluster.getDriver().createTable(RowFormat.createSplitKeys(getRangeCount()));
+    cluster.getDriver().createTable(createSplitKeys.apply(getRangeCount()));
     return cluster;
   }
 
@@ -92,6 +102,15 @@ public final class ClusterOptions {
     if (system == targetSystem) {
       settings.putIfAbsent(key, value);
     }
+  }
+
+  /** Sizes the block caches of all servers together, unless the user has set their size. */
+  public void setDefaultCacheBytes(long totalBytes) {
+    String fraction =
+        String.format(
+            Locale.ROOT, "%.6f", (double) totalBytes / serverCount / Setting.parseSize(memory));
+    addDefaultSetting(StoreSystem.FROE, SsTableSettings.CACHE_FRACTION.key(), fraction);
+    addDefaultSetting(StoreSystem.HBASE, "hfile.block.cache.size", fraction);
   }
 
   public String getSystemName() {

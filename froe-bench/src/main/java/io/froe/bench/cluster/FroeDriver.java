@@ -5,6 +5,8 @@ import static io.froe.runtime.Failures.joinFuture;
 
 import com.google.bigtable.admin.v2.ColumnFamily;
 import com.google.bigtable.admin.v2.CreateTableRequest;
+import com.google.bigtable.admin.v2.GcRule;
+import com.google.bigtable.v2.Column;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.Mutation;
@@ -20,12 +22,15 @@ import io.froe.client.RowScanner;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.Heartbeat;
 import io.froe.protocol.RangeQuery;
+import io.froe.protocol.RangeSelection;
 import io.froe.protocol.ServerQuery;
 import io.froe.protocol.ServerState;
 import io.froe.protocol.ServerStatus;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.BiConsumer;
@@ -36,6 +41,7 @@ final class FroeDriver implements TableDriver {
   private static final String TABLE_NAME = INSTANCE + "/tables/" + TABLE_ID;
   private static final String SERVER_PREFIX = "server-";
   private static final ByteString QUALIFIER_BYTES = ByteString.copyFromUtf8(QUALIFIER);
+  private static final long SERVER_TIMESTAMP = -1;
 
   private final FroeClient client;
 
@@ -51,7 +57,11 @@ final class FroeDriver implements TableDriver {
   public void createTable(List<byte[]> splitKeys) throws IOException {
     CreateTableRequest.Builder request =
         CreateTableRequest.newBuilder().setParent(INSTANCE).setTableId(TABLE_ID);
-    request.getTableBuilder().putColumnFamilies(FAMILY, ColumnFamily.getDefaultInstance());
+    // One version, as in an HBase family by default.
+    GcRule rule = GcRule.newBuilder().setMaxNumVersions(1).build();
+    request
+        .getTableBuilder()
+        .putColumnFamilies(FAMILY, ColumnFamily.newBuilder().setGcRule(rule).build());
     splitKeys.forEach(key -> request.addInitialSplitsBuilder().setKey(unsafeWrap(key)));
     joinFuture(client.createTable(request.build()));
   }
@@ -108,19 +118,53 @@ final class FroeDriver implements TableDriver {
   @Override
   public CompletableFuture<?> scanRows(
       byte[] startKey, byte[] endKey, int rowLimit, BiConsumer<byte[], byte[]> consumer) {
-    RowRange.Builder range = RowRange.newBuilder().setStartKeyClosed(unsafeWrap(startKey));
-    if (endKey.length > 0) {
-      range.setEndKeyOpen(unsafeWrap(endKey));
-    }
-    ReadRowsRequest request =
-        ReadRowsRequest.newBuilder()
-            .setTableName(TABLE_NAME)
-            .setRows(RowSet.newBuilder().addRowRanges(range))
-            .setRowsLimit(rowLimit)
-            .build();
+    ReadRowsRequest request = createScanRequest(startKey, endKey, rowLimit);
     return rowLimit > 0
         ? client.readRows(request).thenAccept(rows -> consumeRows(rows, consumer))
         : consumePages(client.scanRows(request), consumer);
+  }
+
+  @Override
+  public CompletableFuture<?> writeRecord(FieldRow record) {
+    MutateRowRequest.Builder request =
+        MutateRowRequest.newBuilder().setTableName(TABLE_NAME).setRowKey(unsafeWrap(record.key()));
+    record
+        .fields()
+        .forEach(
+            (name, value) ->
+                request.addMutations(
+                    createSetCell(ByteString.copyFromUtf8(name), value, SERVER_TIMESTAMP)));
+    return client.mutateRow(request.build());
+  }
+
+  @Override
+  public CompletableFuture<FieldRow> readRecord(byte[] key) {
+    return client
+        .readRow(TABLE_NAME, unsafeWrap(key))
+        .thenApply(row -> row.isPresent() ? convertRow(row.get()) : new FieldRow(key, Map.of()));
+  }
+
+  @Override
+  public CompletableFuture<List<FieldRow>> scanRecords(byte[] startKey, int recordLimit) {
+    return client
+        .readRows(createScanRequest(startKey, new byte[0], recordLimit))
+        .thenApply(rows -> rows.stream().map(FroeDriver::convertRow).toList());
+  }
+
+  private static FieldRow convertRow(Row row) {
+    Map<String, byte[]> fields = new HashMap<>();
+    for (Column column : row.getFamilies(0).getColumnsList()) {
+      fields.put(column.getQualifier().toStringUtf8(), column.getCells(0).getValue().toByteArray());
+    }
+    return new FieldRow(row.getKey().toByteArray(), fields);
+  }
+
+  @Override
+  public void flushTable() throws IOException {
+    RangeSelection selection = RangeSelection.newBuilder().setTable(TABLE_NAME).build();
+    joinFuture(
+        client.callServer(
+            AdminServiceGrpc.getFlushRangesMethod(), selection, /* isIdempotent= */ true));
   }
 
   @Override
@@ -159,6 +203,18 @@ final class FroeDriver implements TableDriver {
     client.close();
   }
 
+  private static ReadRowsRequest createScanRequest(byte[] startKey, byte[] endKey, int rowLimit) {
+    RowRange.Builder range = RowRange.newBuilder().setStartKeyClosed(unsafeWrap(startKey));
+    if (endKey.length > 0) {
+      range.setEndKeyOpen(unsafeWrap(endKey));
+    }
+    return ReadRowsRequest.newBuilder()
+        .setTableName(TABLE_NAME)
+        .setRows(RowSet.newBuilder().addRowRanges(range))
+        .setRowsLimit(rowLimit)
+        .build();
+  }
+
   private static CompletableFuture<Void> consumePages(
       RowScanner scanner, BiConsumer<byte[], byte[]> consumer) {
     return scanner
@@ -187,11 +243,15 @@ final class FroeDriver implements TableDriver {
           .setDeleteFromRow(Mutation.DeleteFromRow.getDefaultInstance())
           .build();
     }
+    return createSetCell(QUALIFIER_BYTES, value, timestampMicros);
+  }
+
+  private static Mutation createSetCell(ByteString qualifier, byte[] value, long timestampMicros) {
     return Mutation.newBuilder()
         .setSetCell(
             Mutation.SetCell.newBuilder()
                 .setFamilyName(FAMILY)
-                .setColumnQualifier(QUALIFIER_BYTES)
+                .setColumnQualifier(qualifier)
                 .setTimestampMicros(timestampMicros)
                 .setValue(unsafeWrap(value)))
         .build();

@@ -3,10 +3,14 @@ package io.froe.bench.driver;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
-/** A client of one table whose rows have one cell. Thread-safe. */
+/**
+ * A client of one table. Rows have one cell, except records, which have one for each field.
+ * Thread-safe.
+ */
 public interface TableDriver extends AutoCloseable {
   String TABLE_ID = "telemetry";
   String FAMILY = "m";
@@ -14,6 +18,9 @@ public interface TableDriver extends AutoCloseable {
 
   /** The unflushed data of one server; -1 where the store does not report a value. */
   record Backlog(long writeCount, long bytes, long logFileCount) {}
+
+  /** A row with its values by column qualifier. */
+  record FieldRow(byte[] key, Map<String, byte[]> fields) {}
 
   /** Creates the table, and returns once all its ranges serve. */
   void createTable(List<byte[]> splitKeys) throws IOException;
@@ -39,6 +46,18 @@ public interface TableDriver extends AutoCloseable {
    */
   CompletableFuture<?> scanRows(
       byte[] startKey, byte[] endKey, int rowLimit, BiConsumer<byte[], byte[]> consumer);
+
+  /** Writes some fields of one record in one RPC. */
+  CompletableFuture<?> writeRecord(FieldRow record);
+
+  /** Reads one record in one RPC. Completes with no fields if it does not exist. */
+  CompletableFuture<FieldRow> readRecord(byte[] key);
+
+  /** Reads up to {@code recordLimit} records from {@code startKey}. */
+  CompletableFuture<List<FieldRow>> scanRecords(byte[] startKey, int recordLimit);
+
+  /** Writes all unflushed data to files, and returns when that is done. */
+  void flushTable() throws IOException;
 
   /** Returns the index of each range's server, in key order. */
   List<Integer> getRangeOwners() throws IOException;

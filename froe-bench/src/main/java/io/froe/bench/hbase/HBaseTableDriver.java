@@ -8,12 +8,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.HBaseConfiguration;
 import org.apache.hadoop.hbase.HRegionLocation;
 import org.apache.hadoop.hbase.ServerName;
@@ -144,6 +148,44 @@ public final class HBaseTableDriver implements TableDriver {
           }
         });
     return completion;
+  }
+
+  @Override
+  public CompletableFuture<?> writeRecord(FieldRow record) {
+    Put put = new Put(record.key(), true);
+    record
+        .fields()
+        .forEach((name, value) -> put.addColumn(FAMILY_BYTES, name.getBytes(UTF_8), value));
+    return table.put(put);
+  }
+
+  @Override
+  public CompletableFuture<FieldRow> readRecord(byte[] key) {
+    return table
+        .get(new Get(key))
+        .thenApply(row -> row.isEmpty() ? new FieldRow(key, Map.of()) : convertRow(row));
+  }
+
+  @Override
+  public CompletableFuture<List<FieldRow>> scanRecords(byte[] startKey, int recordLimit) {
+    Scan scan =
+        new Scan().withStartRow(startKey).setLimit(recordLimit).setReadType(Scan.ReadType.PREAD);
+    return table
+        .scanAll(scan)
+        .thenApply(rows -> rows.stream().map(HBaseTableDriver::convertRow).toList());
+  }
+
+  private static FieldRow convertRow(Result row) {
+    Map<String, byte[]> fields = new HashMap<>();
+    for (Cell cell : row.rawCells()) {
+      fields.put(new String(CellUtil.cloneQualifier(cell), UTF_8), CellUtil.cloneValue(cell));
+    }
+    return new FieldRow(row.getRow(), fields);
+  }
+
+  @Override
+  public void flushTable() {
+    connection.getAdmin().flush(TABLE).join();
   }
 
   @Override

@@ -79,6 +79,11 @@ public final class LoadRunner {
   /** Sends no more requests, and waits for those in flight. */
   public void stop() {
     isStopped = true;
+    awaitCompletion();
+  }
+
+  /** Waits until all requests up to the plan's limit have been sent and have completed. */
+  public void awaitCompletion() {
     threads.forEach(Uninterruptibles::joinUninterruptibly);
     slots.acquireUninterruptibly(plan.concurrency());
     slots.release(plan.concurrency());
@@ -98,7 +103,7 @@ public final class LoadRunner {
               (rowCount, failure) -> {
                 int successCount = failure == null ? rowCount : 0;
                 latencies.recordRequest(
-                    dueNanos, successCount, plan.rowsPerRequest() - successCount);
+                    dueNanos, successCount, Math.max(0, plan.rowsPerRequest() - successCount));
                 slots.release();
               });
     }

@@ -29,7 +29,8 @@ final class ArenaSkipList implements MemtableBenchmark.Design {
     int node = HEAD;
     for (int level = MAX_HEIGHT - 1; level >= 0; level--) {
       for (int next = getLink(node, level);
-          next != 0 && Entries.compare(chunks[next >>> CHUNK_BITS], next & OFFSET_MASK, target, 0) < 0;
+          next != 0
+              && Entries.compare(chunks[next >>> CHUNK_BITS], next & OFFSET_MASK, target, 0) < 0;
           next = getLink(node, level)) {
         node = next;
       }
@@ -39,7 +40,10 @@ final class ArenaSkipList implements MemtableBenchmark.Design {
 
   @Override
   public void add(byte[] entry) {
-    int height = Math.min(MAX_HEIGHT, 1 + Integer.numberOfTrailingZeros(ThreadLocalRandom.current().nextInt()) / 2);
+    int height =
+        Math.min(
+            MAX_HEIGHT,
+            1 + Integer.numberOfTrailingZeros(ThreadLocalRandom.current().nextInt()) / 2);
     int length = Entries.getLength(entry, 0);
     if (chunkLength + 4 * height + length > OFFSET_MASK) {
       chunks = Arrays.copyOf(chunks, chunks.length + 1);
@@ -61,7 +65,9 @@ final class ArenaSkipList implements MemtableBenchmark.Design {
   public long scan(Entry target, int limit) {
     findPredecessors(target.getBuffer());
     long length = 0;
-    for (int node = getLink(predecessors[0], 0); node != 0 && limit-- > 0; node = getLink(node, 0)) {
+    for (int node = getLink(predecessors[0], 0);
+        node != 0 && limit-- > 0;
+        node = getLink(node, 0)) {
       length += Entries.getLength(chunks[node >>> CHUNK_BITS], node & OFFSET_MASK);
     }
     return length;

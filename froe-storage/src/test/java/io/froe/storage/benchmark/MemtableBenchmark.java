@@ -36,7 +36,9 @@ public final class MemtableBenchmark {
 
   static long scanCursor(CellCursor cursor, Entry target, int limit) throws IOException {
     long length = 0;
-    for (Entry entry = cursor.seek(target); entry != null; entry = --limit > 0 ? cursor.next() : null) {
+    for (Entry entry = cursor.seek(target);
+        entry != null;
+        entry = --limit > 0 ? cursor.next() : null) {
       length += entry.getLength();
     }
     return length;
@@ -99,11 +101,17 @@ public final class MemtableBenchmark {
       tables.get(rangeIndex).add(entries.encodeEntry(rangeIndex, ++counters[rangeIndex]));
     }
     long addNanos = (getCpuNanos() - startNanos) / entryCount;
-    long processNanos = ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / entryCount;
+    long processNanos =
+        ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / entryCount;
     GarbageCollectorMXBean collector = ManagementFactory.getGarbageCollectorMXBeans().get(0);
-    String pauses = collector.getCollectionCount() + " pauses of " + collector.getCollectionTime() + " ms in all";
+    String pauses =
+        collector.getCollectionCount()
+            + " pauses of "
+            + collector.getCollectionTime()
+            + " ms in all";
     System.gc();
-    long heapBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() / entryCount;
+    long heapBytes =
+        ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() / entryCount;
 
     long totalLength = 0;
     startNanos = getCpuNanos();
@@ -119,7 +127,14 @@ public final class MemtableBenchmark {
     }
     System.out.printf(
         "%s: add %d ns (process %d ns), seek %d ns, scan %d ns, heap %d B/entry, %s, checksum %d%n",
-        String.join(" ", arguments), addNanos, processNanos, seekNanos, (getCpuNanos() - startNanos) / entryCount, heapBytes, pauses, totalLength);
+        String.join(" ", arguments),
+        addNanos,
+        processNanos,
+        seekNanos,
+        (getCpuNanos() - startNanos) / entryCount,
+        heapBytes,
+        pauses,
+        totalLength);
   }
 
   private static long getCpuNanos() {

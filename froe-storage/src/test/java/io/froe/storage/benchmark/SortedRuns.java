@@ -24,7 +24,8 @@ final class SortedRuns implements MemtableBenchmark.Design {
   }
 
   private static long getHeadWord(byte[] entry, int start) {
-    return Bytes.getPrefix(entry, Entries.ROW_OFFSET + start, Entries.getRowLength(entry, 0) - start);
+    return Bytes.getPrefix(
+        entry, Entries.ROW_OFFSET + start, Entries.getRowLength(entry, 0) - start);
   }
 
   private int compareHeads(long[] run, int index, long firstWord, long secondWord) {
@@ -98,7 +99,8 @@ final class SortedRuns implements MemtableBenchmark.Design {
       System.arraycopy(lower, start, merged, start + upperIndex, lowerIndex - start);
       System.arraycopy(upper, upperIndex, merged, lowerIndex + upperIndex, WIDTH);
     }
-    System.arraycopy(lower, lowerIndex, merged, lowerIndex + upper.length, lower.length - lowerIndex);
+    System.arraycopy(
+        lower, lowerIndex, merged, lowerIndex + upper.length, lower.length - lowerIndex);
     runs[level + 1] = merged;
     lengths[level + 1] = merged.length;
     runs[level] = level == 0 ? upper : new long[0];
@@ -114,7 +116,8 @@ final class SortedRuns implements MemtableBenchmark.Design {
       int best = -1;
       for (int level = 0; level < LEVEL_COUNT; level++) {
         if (indexes[level] < lengths[level]
-            && (best < 0 || compareSlots(runs[level], indexes[level], runs[best], indexes[best]) < 0)) {
+            && (best < 0
+                || compareSlots(runs[level], indexes[level], runs[best], indexes[best]) < 0)) {
           best = level;
         }
       }

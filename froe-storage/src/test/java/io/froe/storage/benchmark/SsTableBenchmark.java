@@ -73,13 +73,20 @@ public final class SsTableBenchmark {
     for (int i = 0; i < FILE_COUNT; i++) {
       flushNanos = Math.min(flushNanos, measureFlush(i));
     }
-    System.out.printf(" %.1f B/entry, flush %d ns,", (double) Arrays.stream(fileLengths).sum() / ENTRY_COUNT, flushNanos);
-    RowResolver uncached = openRange(simulation, settings.withValue(SsTableSettings.CACHE_FRACTION, "0"));
+    System.out.printf(
+        " %.1f B/entry, flush %d ns,",
+        (double) Arrays.stream(fileLengths).sum() / ENTRY_COUNT, flushNanos);
+    RowResolver uncached =
+        openRange(simulation, settings.withValue(SsTableSettings.CACHE_FRACTION, "0"));
     RowResolver cached = openRange(simulation, settings);
     printTime("full scan", 1, ENTRY_COUNT, () -> scanRows(uncached, UNBOUNDED, ENTRY_COUNT));
     printTime("uncached read", READ_COUNT / 20, 1, () -> readRandomRow(uncached));
     printTime("cached read", READ_COUNT, 1, () -> readRandomRow(cached));
-    printTime("cached scan of 100", READ_COUNT / 10, 1, () -> scanRows(cached, Arrays.copyOf(chooseRow(), 8), 100));
+    printTime(
+        "cached scan of 100",
+        READ_COUNT / 10,
+        1,
+        () -> scanRows(cached, Arrays.copyOf(chooseRow(), 8), 100));
     System.out.println();
   }
 
@@ -116,8 +123,10 @@ public final class SsTableBenchmark {
     Objects.requireNonNull(resolver.readRow(chooseRow(), ReadHints.ALL, ReadMode.BLOCKING));
   }
 
-  private static void scanRows(RowResolver resolver, byte[] startKey, int rowCount) throws IOException {
-    try (RowCursor rows = resolver.scanRows(startKey, UNBOUNDED, false, ReadHints.ALL, ReadMode.BLOCKING)) {
+  private static void scanRows(RowResolver resolver, byte[] startKey, int rowCount)
+      throws IOException {
+    try (RowCursor rows =
+        resolver.scanRows(startKey, UNBOUNDED, false, ReadHints.ALL, ReadMode.BLOCKING)) {
       for (int i = 0; i < rowCount; i++) {
         Objects.requireNonNull(rows.nextRow());
       }

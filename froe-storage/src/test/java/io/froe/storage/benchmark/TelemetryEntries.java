@@ -26,7 +26,8 @@ final class TelemetryEntries {
   byte[] getRow(int rangeIndex, long counter) {
     int deviceIndex =
         Math.floorMod(Hashing.murmur3_32_fixed().hashLong(counter).asInt(), DEVICES_PER_RANGE);
-    row.putLong(row.capacity() - 16, (long) rangeIndex << 53 | (deviceIndex * 0x9E3779B97F4A7C15L) >>> 11);
+    row.putLong(
+        row.capacity() - 16, (long) rangeIndex << 53 | (deviceIndex * 0x9E3779B97F4A7C15L) >>> 11);
     row.putLong(row.capacity() - 8, Long.MAX_VALUE - getTimestamp(counter));
     return row.array();
   }

@@ -1,0 +1,121 @@
+package io.froe.bench.ycsb;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.froe.bench.driver.TableDriver;
+import io.froe.bench.driver.TableDriver.FieldRow;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.Vector;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.zip.CRC32C;
+import site.ycsb.ByteArrayByteIterator;
+import site.ycsb.ByteIterator;
+import site.ycsb.DB;
+import site.ycsb.Status;
+
+/**
+ * A blocking YCSB binding over a {@link TableDriver}. A failed request throws. Thread-safe.
+ *
+ * <p>The first 4 bytes of each value become a checksum of the key, the field name and the other
+ * bytes, and every read verifies all its fields. That shows a missing, damaged or misplaced value,
+ * but not a stale one.
+ */
+final class DriverBinding extends DB {
+  private final TableDriver driver;
+  private final LongAdder wrongAnswerCount = new LongAdder();
+
+  DriverBinding(TableDriver driver) {
+    this.driver = driver;
+  }
+
+  long getWrongAnswerCount() {
+    return wrongAnswerCount.sum();
+  }
+
+  @Override
+  public Status read(
+      String table, String key, Set<String> fields, Map<String, ByteIterator> result) {
+    byte[] keyBytes = key.getBytes(UTF_8);
+    FieldRow record = driver.readRecord(keyBytes).join();
+    return checkAnswer(Arrays.equals(record.key(), keyBytes) && copyFields(record, result));
+  }
+
+  @Override
+  @SuppressWarnings({"JdkObsolete", "NonApiType"}) // The signature is YCSB's.
+  public Status scan(
+      String table,
+      String startKey,
+      int recordLimit,
+      Set<String> fields,
+      Vector<HashMap<String, ByteIterator>> result) {
+    byte[] previousKey = startKey.getBytes(UTF_8);
+    List<FieldRow> records = driver.scanRecords(previousKey, recordLimit).join();
+    boolean isCorrect = !records.isEmpty() && records.size() <= recordLimit;
+    for (int i = 0; i < records.size(); i++) {
+      int order = Arrays.compareUnsigned(previousKey, records.get(i).key());
+      HashMap<String, ByteIterator> values = new HashMap<>();
+      isCorrect &= (i == 0 ? order == 0 : order < 0) && copyFields(records.get(i), values);
+      result.add(values);
+      previousKey = records.get(i).key();
+    }
+    return checkAnswer(isCorrect);
+  }
+
+  @Override
+  public Status update(String table, String key, Map<String, ByteIterator> values) {
+    byte[] keyBytes = key.getBytes(UTF_8);
+    Map<String, byte[]> fields = new HashMap<>();
+    values.forEach(
+        (name, iterator) -> {
+          byte[] value = iterator.toArray();
+          ByteBuffer.wrap(value).putInt(computeChecksum(keyBytes, name, value));
+          fields.put(name, value);
+        });
+    driver.writeRecord(new FieldRow(keyBytes, fields)).join();
+    return Status.OK;
+  }
+
+  @Override
+  public Status insert(String table, String key, Map<String, ByteIterator> values) {
+    return update(table, key, values);
+  }
+
+  /** No core workload deletes. */
+  @Override
+  public Status delete(String table, String key) {
+    return Status.NOT_IMPLEMENTED;
+  }
+
+  /** Returns whether the record has all its fields, each with a valid checksum. */
+  private static boolean copyFields(FieldRow record, Map<String, ByteIterator> result) {
+    boolean isCorrect = record.fields().size() == CoreWorkloads.FIELD_COUNT;
+    for (Map.Entry<String, byte[]> field : record.fields().entrySet()) {
+      byte[] value = field.getValue();
+      isCorrect &=
+          value.length >= Integer.BYTES
+              && ByteBuffer.wrap(value).getInt()
+                  == computeChecksum(record.key(), field.getKey(), value);
+      result.put(field.getKey(), new ByteArrayByteIterator(value));
+    }
+    return isCorrect;
+  }
+
+  private static int computeChecksum(byte[] key, String fieldName, byte[] value) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(key);
+    checksum.update(value, Integer.BYTES, value.length - Integer.BYTES);
+    return (int) checksum.getValue() ^ fieldName.hashCode();
+  }
+
+  private Status checkAnswer(boolean isCorrect) {
+    if (!isCorrect) {
+      wrongAnswerCount.increment();
+    }
+    return isCorrect ? Status.OK : Status.UNEXPECTED_STATE;
+  }
+}
