@@ -244,6 +244,7 @@ public final class ChaosCommand implements Subcommand {
     printProgress("reading all rows");
     workload.stop(FINAL_TIMEOUT);
     workload.readAllRows(FINAL_TIMEOUT);
+    workload.recordUnansweredWrites();
   }
 
   private static void checkCatalog(LocalCluster cluster, History history) {

@@ -14,9 +14,11 @@ import io.froe.runtime.Failures;
 import io.froe.testing.history.RowSlot.TrackedRow;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +37,6 @@ final class Recorder {
     final long id;
     final long expectedRegister;
     final long startNanos;
-    private boolean isFinished;
 
     private Write(TrackedRow row, OperationKind kind, long id, long startNanos) {
       this.row = row;
@@ -52,7 +53,9 @@ final class Recorder {
   private final RowCodec codec;
   private final History history;
   private final NavigableMap<String, TrackedRow> writtenRows = new TreeMap<>();
+  private final Set<Write> pendingWrites = new LinkedHashSet<>();
   private long lastWriteId;
+  private boolean isEnded;
 
   Recorder(Environment environment, long originNanos, WorkloadOptions options, History history) {
     this.environment = environment;
@@ -78,7 +81,9 @@ final class Recorder {
     }
     row.pendingWriteCount++;
     writtenRows.put(row.key, row);
-    return new Write(row, kind, ++lastWriteId, getNowNanos());
+    Write write = new Write(row, kind, ++lastWriteId, getNowNanos());
+    pendingWrites.add(write);
+    return write;
   }
 
   MutateRowRequest createRequest(Write write) {
@@ -154,11 +159,13 @@ final class Recorder {
   }
 
   synchronized void finishWrite(Write write, String endpoint, Outcome outcome, long result) {
-    if (write.isFinished) {
+    if (isEnded) {
+      return;
+    }
+    if (!pendingWrites.remove(write)) {
       history.addViolation(Violation.Kind.MALFORMED_RESULT, "id=" + write.id + " has two statuses");
       return;
     }
-    write.isFinished = true;
     write.row.pendingWriteCount--;
     if (outcome == Outcome.UNKNOWN) {
       write.row.unknownWriteCount++;
@@ -178,6 +185,12 @@ final class Recorder {
             outcome,
             result,
             null));
+  }
+
+  /** Adds the writes in flight to the history as unknown. Later responses are ignored. */
+  synchronized void recordUnansweredWrites() {
+    List.copyOf(pendingWrites).forEach(write -> finishWrite(write, "", Outcome.UNKNOWN, 0));
+    isEnded = true;
   }
 
   /** Records a violation for an error that a valid request must never get. */
@@ -247,6 +260,9 @@ final class Recorder {
       String startKey,
       String endKey,
       Map<String, RowState> states) {
+    if (isEnded) {
+      return;
+    }
     long endNanos = getNowNanos();
     for (TrackedRow row : writtenRows.subMap(startKey, endKey).values()) {
       RowState found = states.remove(row.key);

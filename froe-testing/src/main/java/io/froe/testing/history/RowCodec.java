@@ -33,11 +33,11 @@ import java.util.SplittableRandom;
  * written with an arbitrary timestamp, so the tombstone must not mask it.
  */
 public final class RowCodec {
+  public static final String SUM_FAMILY = "sum";
   private static final String FIXED_FAMILY = "fixed";
   private static final String REWRITTEN_FAMILY = "rewritten";
   private static final String STAMPED_FAMILY = "stamped";
   private static final String COUNTER_FAMILY = "counter";
-  private static final String SUM_FAMILY = "sum";
   private static final ByteString QUALIFIER = ByteString.copyFromUtf8("v");
   private static final long FIXED_TIMESTAMP = 1000;
 
@@ -80,18 +80,24 @@ public final class RowCodec {
     return request.build();
   }
 
+  /** Returns mutations that replace one cell by {@code value}, and add one to the sum. */
+  public static List<Mutation> createCountedPut(ByteString value) {
+    return List.of(createSetCell(FIXED_FAMILY, FIXED_TIMESTAMP, value), createAddition(1));
+  }
+
   /** Returns the mutations of a blind write. */
   List<Mutation> createMutations(OperationKind kind, long id) {
+    long amount = RowState.computeAmount(id);
     return switch (kind) {
       case PUT ->
           List.of(
               createSetCell(FIXED_FAMILY, FIXED_TIMESTAMP, encodeId(id)),
               createColumnDeletion(),
               createSetCell(
-                  REWRITTEN_FAMILY, RowState.computeAmount(id) % 64 * 1000, encodePaddedId(id)),
-              createAddition(id));
+                  REWRITTEN_FAMILY, amount % 64 * 1000, encodePaddedId(id)),
+              createAddition(amount));
       case PUT_WITH_SERVER_TIME ->
-          List.of(createSetCell(STAMPED_FAMILY, -1, encodePaddedId(id)), createAddition(id));
+          List.of(createSetCell(STAMPED_FAMILY, -1, encodePaddedId(id)), createAddition(amount));
       case DELETE_CELLS ->
           List.of(
               Mutation.newBuilder()
@@ -99,7 +105,7 @@ public final class RowCodec {
                       Mutation.DeleteFromFamily.newBuilder().setFamilyName(FIXED_FAMILY))
                   .build(),
               createColumnDeletion(),
-              createAddition(id));
+              createAddition(amount));
       case DELETE_ROW ->
           List.of(
               Mutation.newBuilder()
@@ -212,14 +218,14 @@ public final class RowCodec {
         .build();
   }
 
-  private static Mutation createAddition(long id) {
+  private static Mutation createAddition(long amount) {
     return Mutation.newBuilder()
         .setAddToCell(
             Mutation.AddToCell.newBuilder()
                 .setFamilyName(SUM_FAMILY)
                 .setColumnQualifier(Value.newBuilder().setRawValue(QUALIFIER))
                 .setTimestamp(Value.newBuilder().setRawTimestampMicros(FIXED_TIMESTAMP))
-                .setInput(Value.newBuilder().setIntValue(RowState.computeAmount(id))))
+                .setInput(Value.newBuilder().setIntValue(amount)))
         .build();
   }
 }

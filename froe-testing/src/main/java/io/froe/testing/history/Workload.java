@@ -172,6 +172,11 @@ public final class Workload implements AutoCloseable {
     }
   }
 
+  /** Ends the history: the writes that are still in flight have an unknown outcome. */
+  public void recordUnansweredWrites() {
+    recorder.recordUnansweredWrites();
+  }
+
   @Override
   public void close() {
     isClosed = true;

@@ -1,0 +1,290 @@
+package io.froe.testing.simulation;
+
+import com.google.protobuf.ByteString;
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.DrainServerRequest;
+import io.froe.protocol.FenceServerRequest;
+import io.froe.protocol.MoveRangeRequest;
+import io.froe.protocol.RangeSelection;
+import io.froe.protocol.SplitRangeRequest;
+import io.froe.simulation.SimulatedHdfs;
+import io.froe.simulation.SimulatedProcess;
+import io.froe.simulation.Simulation;
+import io.froe.simulation.StorageNode;
+import io.froe.testing.history.WorkloadOptions;
+import io.grpc.MethodDescriptor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/**
+ * The single faults and operator actions from which random runs are composed. None blocks, and each
+ * returns its repair. None destroys the last intact replica of a file, which P1 does not cover.
+ */
+final class FaultActions {
+  static final Runnable NO_REPAIR = () -> {};
+
+  /** Two clocks then differ by less than the window of idempotency tokens. */
+  private static final long MAX_CLOCK_OFFSET_MILLIS = Duration.ofMinutes(5).toMillis();
+
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+  private final SimulatedHdfs hdfs;
+  private final WorkloadOptions options;
+  private final SplittableRandom random;
+
+  FaultActions(SimulatedCluster cluster, WorkloadOptions options) {
+    this.cluster = cluster;
+    this.options = options;
+    simulation = cluster.getSimulation();
+    hdfs = cluster.getHdfs();
+    random = simulation.getRandom().split();
+  }
+
+  <T> T drawElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  String drawServer() {
+    return drawElement(cluster.getServerNames());
+  }
+
+  String drawCoordinator() {
+    return cluster
+        .findActiveCoordinator()
+        .map(SimulatedProcess::getName)
+        .orElseGet(() -> drawElement(cluster.getCoordinatorNames()));
+  }
+
+  String drawNode() {
+    return random.nextInt(3) == 0 ? drawCoordinator() : drawServer();
+  }
+
+  Runnable crashNode(String name) {
+    cluster.getProcess(name).crash();
+    return () -> {
+      if (!cluster.getProcess(name).isAlive()) {
+        cluster.startNode(name);
+      }
+    };
+  }
+
+  Runnable pauseNode(String name) {
+    SimulatedProcess process = cluster.getProcess(name);
+    process.pause();
+    return process::resume;
+  }
+
+  Runnable isolateNode(String name) {
+    cluster.setNodeIsolated(name, true);
+    return () -> cluster.setNodeIsolated(name, false);
+  }
+
+  /** Makes the node useless in one of four ways: crash, pause, isolation or power loss. */
+  Runnable failNode(String name) {
+    return switch (random.nextInt(5)) {
+      case 0, 1 -> crashNode(name);
+      case 2 -> pauseNode(name);
+      case 3 -> isolateNode(name);
+      default -> combineRepairs(List.of(isolateNode(name), crashNode(name)));
+    };
+  }
+
+  /** Leaves a server that clients and HDFS still reach, and that nothing tells of its death. */
+  Runnable cutControlPlane(String name) {
+    cluster.setControlPlaneReachable(name, false);
+    return () -> cluster.setControlPlaneReachable(name, true);
+  }
+
+  /** Leaves a server that only clients reach, so that only its read lease stops its reads. */
+  Runnable cutAllButClients(String name) {
+    return combineRepairs(List.of(cutControlPlane(name), cutFileStore(name)));
+  }
+
+  Runnable cutFileStore(String name) {
+    hdfs.setHostReachable(name, false);
+    return () -> hdfs.setHostReachable(name, true);
+  }
+
+  Runnable cutLockService(String name) {
+    cluster.getLockService().setHostReachable(name, false);
+    return () -> cluster.getLockService().setHostReachable(name, true);
+  }
+
+  Runnable blockLink() {
+    String source = random.nextInt(4) == 0 ? SimulatedCluster.CLIENT_HOST : drawNode();
+    String destination = drawNode();
+    switch (random.nextInt(3)) {
+      case 0 -> cluster.getNetwork().blockLink(source, destination);
+      case 1 -> cluster.getNetwork().blockLink(destination, source);
+      default -> cluster.setLinkOpen(source, destination, false);
+    }
+    return () -> cluster.setLinkOpen(source, destination, true);
+  }
+
+  Runnable resetConnections() {
+    cluster.getNetwork().resetConnections(drawNode());
+    return NO_REPAIR;
+  }
+
+  Runnable failDataNode(StorageNode node) {
+    switch (random.nextInt(4)) {
+      case 0 -> node.kill();
+      case 1 -> node.pause();
+      case 2 -> node.cutPower();
+      default -> destroyDisk(node);
+    }
+    return node::restart;
+  }
+
+  Runnable slowDataNode() {
+    StorageNode node = drawElement(hdfs.getNodes());
+    node.setDiskDelay(Duration.ofMillis(simulation.drawLogUniform(5, 2000)));
+    return () -> node.setDiskDelay(Duration.ZERO);
+  }
+
+  /** Corrupts one replica of a closed file that has three. */
+  Runnable corruptReplica() {
+    try {
+      for (String path : hdfs.listFiles("/")) {
+        int length = hdfs.getFileBytes(path).length;
+        if (random.nextInt(4) == 0
+            && length > 0
+            && hdfs.connectDirectly().isFileClosed(path)
+            && hdfs.countIntactReplicas(path, Set.of()) == 3) {
+          hdfs.corruptReplica(path, random.nextInt(3), random.nextInt(length), random.nextBoolean());
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return NO_REPAIR;
+  }
+
+  Runnable stopNameNode() {
+    hdfs.setNameNodeAvailable(false);
+    return () -> hdfs.setNameNodeAvailable(true);
+  }
+
+  Runnable stopLockService() {
+    cluster.getLockService().setAvailable(false);
+    if (random.nextBoolean()) {
+      cluster.getLockService().wipe();
+    }
+    return () -> cluster.getLockService().setAvailable(true);
+  }
+
+  Runnable expireSession() {
+    cluster.getLockService().expireSession(cluster.getProcess(drawNode()));
+    return NO_REPAIR;
+  }
+
+  Runnable delayNotifications() {
+    String name = drawNode();
+    cluster
+        .getLockService()
+        .setNotificationDelay(name, Duration.ofMillis(simulation.drawLogUniform(100, 8000)));
+    return () -> cluster.getLockService().setNotificationDelay(name, Duration.ZERO);
+  }
+
+  Runnable offsetClock() {
+    long millis = simulation.drawLogUniform(1, MAX_CLOCK_OFFSET_MILLIS);
+    cluster.setClockOffset(drawNode(), Duration.ofMillis(random.nextBoolean() ? millis : -millis));
+    return NO_REPAIR;
+  }
+
+  Runnable failScratchDisk() {
+    var scratch = cluster.getScratchStore(drawServer());
+    scratch.setFull(random.nextBoolean());
+    scratch.setErrorProbability(0.1);
+    scratch.setCorruptionProbability(0.3);
+    return () -> {
+      scratch.setFull(false);
+      scratch.setErrorProbability(0);
+      scratch.setCorruptionProbability(0);
+    };
+  }
+
+  /** Cuts the power of a rack's servers, coordinators and DataNodes. */
+  Runnable cutRackPower(int rackIndex) {
+    return cutPower(
+        cluster.getNodeNames().stream()
+            .filter(name -> SimulatedCluster.getRackIndex(name) == rackIndex)
+            .toList(),
+        hdfs.getNodes().stream().filter(node -> node.getRackIndex() == rackIndex).toList());
+  }
+
+  Runnable cutAllPower() {
+    return cutPower(cluster.getNodeNames(), hdfs.getNodes());
+  }
+
+  /** Moves, splits, flushes, compacts, fences or drains. The outcome of the call is ignored. */
+  Runnable sendAdminCall() {
+    String table = options.tableName();
+    ByteString key =
+        ByteString.copyFromUtf8(WorkloadOptions.formatSlotKey(random.nextInt(options.slotCount())));
+    RangeSelection selection = RangeSelection.newBuilder().setTable(table).setRowKey(key).build();
+    String server = drawServer();
+    switch (random.nextInt(9)) {
+      case 0, 1, 2 ->
+          startCall(
+              AdminServiceGrpc.getMoveRangeMethod(),
+              MoveRangeRequest.newBuilder().setTable(table).setRowKey(key).setServer(server).build());
+      case 3, 4 ->
+          startCall(
+              AdminServiceGrpc.getSplitRangeMethod(),
+              SplitRangeRequest.newBuilder().setTable(table).setSplitKey(key).build());
+      case 5 -> startCall(AdminServiceGrpc.getFlushRangesMethod(), selection);
+      case 6 -> startCall(AdminServiceGrpc.getCompactRangesMethod(), selection);
+      case 7 ->
+          startCall(
+              AdminServiceGrpc.getFenceServerMethod(),
+              FenceServerRequest.newBuilder().setServer(server).build());
+      default -> {
+        DrainServerRequest drain = DrainServerRequest.newBuilder().setServer(server).build();
+        startCall(AdminServiceGrpc.getDrainServerMethod(), drain);
+        return () ->
+            startCall(
+                AdminServiceGrpc.getDrainServerMethod(), drain.toBuilder().setCancel(true).build());
+      }
+    }
+    return NO_REPAIR;
+  }
+
+  static Runnable combineRepairs(List<Runnable> repairs) {
+    return () -> repairs.forEach(Runnable::run);
+  }
+
+  private <Q> void startCall(MethodDescriptor<Q, ?> method, Q request) {
+    var unused = cluster.getAdmin().startCall(method, request);
+  }
+
+  private Runnable cutPower(List<String> names, List<StorageNode> dataNodes) {
+    List<Runnable> isolations = names.stream().map(this::isolateNode).toList();
+    List<Runnable> crashes = names.stream().map(this::crashNode).toList();
+    dataNodes.forEach(StorageNode::cutPower);
+    return () -> {
+      dataNodes.forEach(StorageNode::restart);
+      combineRepairs(isolations).run();
+      combineRepairs(crashes).run();
+    };
+  }
+
+  private void destroyDisk(StorageNode node) {
+    try {
+      for (String path : hdfs.listFiles("/")) {
+        if (hdfs.countIntactReplicas(path, Set.of(node)) == 0) {
+          simulation.countProbe("fault.last-replica-spared");
+          node.kill();
+          return;
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    node.destroyDisk();
+  }
+}

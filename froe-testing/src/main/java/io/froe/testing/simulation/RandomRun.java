@@ -1,0 +1,205 @@
+package io.froe.testing.simulation;
+
+import com.google.common.base.Throwables;
+import io.froe.simulation.Simulation;
+import io.froe.testing.history.CheckReport;
+import io.froe.testing.history.FaultInterval;
+import io.froe.testing.history.Violation;
+import io.froe.testing.history.Workload;
+import io.froe.testing.history.WorkloadOptions;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One simulated run: random settings, workload and faults, all of them a function of the seed.
+ *
+ * <p>After the faults are repaired the cluster has to serve within the limit of P4 and retire its
+ * recoveries. All rows are then read, and in some runs again after a power loss on all machines.
+ */
+public final class RandomRun {
+  /** gRPC never repeats a call, but the callers of these methods do. */
+  private static final Pattern REPEATABLE_METHODS =
+      Pattern.compile("froe\\.(Coordinator|SplitQueue|Piece|Routing|Maintenance)Service/.*");
+
+  /** Longer than the slowest injected delay, with the retries that it causes. */
+  private static final Duration HEALTHY_PAUSE_LIMIT = Duration.ofSeconds(10);
+
+  private static final Duration SUPERVISOR_INTERVAL = Duration.ofMillis(700);
+
+  /**
+   * The result of a run.
+   *
+   * @param failure the violations or the exception, or null if the run passed
+   * @param traceHash equal for two runs only if their events were
+   */
+  public record Result(
+      long seed,
+      @Nullable String failure,
+      long traceHash,
+      long eventCount,
+      Duration virtualTime,
+      long acknowledgedWriteCount,
+      SortedMap<String, Long> probeCounts) {}
+
+  private final SplittableRandom random;
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+  private final WorkloadOptions options;
+  private final Workload workload;
+  private final FaultActions actions;
+
+  private RandomRun(long seed, Map<String, String> overrides, boolean isTraced) {
+    random = new SplittableRandom(~seed);
+    SimulatedCluster.Builder builder =
+        SimulatedCluster.createBuilder(seed)
+            .setServerCount(2 + random.nextInt(3))
+            .setCoordinatorCount(1 + random.nextInt(4) / 3 + (random.nextInt(5) > 0 ? 1 : 0))
+            .setDataNodeCount(4 + random.nextInt(3));
+    RandomSettings.drawSettings(random).forEach(builder::putSetting);
+    overrides.forEach(builder::putSetting);
+    cluster = (isTraced ? builder.enableTrace() : builder).build();
+    simulation = cluster.getSimulation();
+    int slotCount = (int) simulation.drawLogUniform(8, 200);
+    options =
+        new WorkloadOptions(
+            "projects/froe/instances/simulation/tables/history",
+            seed,
+            slotCount,
+            /* rangeCount= */ 1 + random.nextInt(6),
+            /* requestsPerSecond= */ (double) simulation.drawLogUniform(8, 50),
+            /* maxBatchRows= */ 2 + random.nextInt(16),
+            /* maxPaddingBytes= */ (int) simulation.drawLogUniform(4, 700),
+            /* requestTimeout= */ Duration.ofMillis(simulation.drawLogUniform(500, 12_000)),
+            /* probeInterval= */ Duration.ofMillis(800),
+            /* usesIdempotencyField= */ true);
+    workload =
+        new Workload(
+            cluster.getClientProcess(),
+            cluster.getClientTransport(),
+            cluster.getSettings(),
+            cluster.getServerEndpoints(),
+            options,
+            cluster.getClientProcess().getMonotonicNanos());
+    actions = new FaultActions(cluster, options);
+    simulation.writeTrace(() -> options + " " + cluster.getSettings().getExplicitValues());
+  }
+
+  /** Runs one seed. {@code overrides} replace the drawn settings. */
+  public static Result runSeed(long seed, Map<String, String> overrides, boolean isTraced) {
+    if (!isTraced) {
+      SimulationLogging.disableLogging();
+    }
+    RandomRun run = new RandomRun(seed, overrides, isTraced);
+    try (SimulatedCluster unused = run.cluster) {
+      return run.runAndCheck();
+    }
+  }
+
+  private Result runAndCheck() {
+    String failure = null;
+    try {
+      runPhases();
+    } catch (AssertionError | IOException | RuntimeException e) {
+      failure = Throwables.getStackTraceAsString(e);
+    }
+    workload.recordUnansweredWrites();
+    CheckReport report =
+        CheckReport.checkHistory(workload.getHistory(), CheckReport.HEAL_LIMIT, HEALTHY_PAUSE_LIMIT);
+    if (!report.violations().isEmpty()) {
+      failure = report.formatSummary() + (failure == null ? "" : "\n" + failure);
+    }
+    return new Result(
+        simulation.getSeed(),
+        failure,
+        simulation.getTraceHash(),
+        simulation.getEventCount(),
+        Duration.ofNanos(simulation.getNowNanos()),
+        report.acknowledgedWriteCount(),
+        simulation.getProbeCounts());
+  }
+
+  private void runPhases() throws IOException {
+    cluster.startStoppedNodes();
+    if (random.nextInt(8) == 0) {
+      injectOverlappingFaults(Duration.ofSeconds(2));
+    }
+    awaitStableCluster();
+    workload.createTable();
+    workload.start();
+    simulation.runFor(Duration.ofMillis(random.nextInt(4000)));
+    if (random.nextInt(4) == 0) {
+      injectToleratedFaults();
+    } else {
+      injectOverlappingFaults(Duration.ofMillis(simulation.drawLogUniform(4000, 30_000)));
+    }
+    workload.setRequestRate(options.requestsPerSecond() / 2);
+    awaitStableCluster();
+    workload.stop(CheckReport.HEAL_LIMIT);
+    workload.readAllRows(CheckReport.HEAL_LIMIT);
+    if (random.nextInt(3) == 0) {
+      cluster.restartAfterPowerLoss();
+      workload.readAllRows(CheckReport.HEAL_LIMIT);
+    }
+    runSupervised(cluster.getAdmin()::awaitRecoveriesRetired);
+    for (String problem : cluster.getAdmin().findCatalogProblems()) {
+      workload.getHistory().addViolation(Violation.Kind.CLUSTER_FAILURE, problem);
+    }
+  }
+
+  private void injectToleratedFaults() {
+    for (int count = 1 + random.nextInt(2); count > 0; count--) {
+      cluster.getHdfs().setStuckRecoveryProbability(random.nextInt(4) == 0 ? 0.5 : 0);
+      new ToleratedFaults(cluster, actions, workload).injectFault();
+      awaitStableCluster();
+      // HDFS restores the replicas that the fault destroyed.
+      simulation.runFor(Duration.ofSeconds(count > 1 ? 8 : 0));
+    }
+  }
+
+  private void injectOverlappingFaults(Duration duration) {
+    long startNanos = workload.getNowNanos();
+    setBackgroundFaults(true);
+    new OverlappingFaults(cluster, actions).injectFaults(duration);
+    setBackgroundFaults(false);
+    long endNanos = workload.getNowNanos();
+    workload
+        .getHistory()
+        .addFault(
+            new FaultInterval("overlapping", startNanos, endNanos, endNanos, false, false, Set.of()));
+  }
+
+  private void setBackgroundFaults(boolean isEnabled) {
+    simulation.setTaskStallProbability(drawProbability(isEnabled, 0.02));
+    cluster.getHdfs().setFaultProbability(drawProbability(isEnabled, 0.05));
+    cluster.getHdfs().setStuckRecoveryProbability(drawProbability(isEnabled, 0.5));
+    cluster
+        .getHdfs()
+        .setLeaseRecoveryDelay(Duration.ofMillis((long) drawProbability(isEnabled, 4000)));
+    cluster
+        .getNetwork()
+        .setFaultProbability(drawProbability(isEnabled, 0.1), REPEATABLE_METHODS.asMatchPredicate());
+  }
+
+  private double drawProbability(boolean isEnabled, double maximum) {
+    return isEnabled && random.nextBoolean() ? maximum * random.nextDouble() * random.nextDouble() : 0;
+  }
+
+  private void awaitStableCluster() {
+    runSupervised(cluster.getAdmin()::awaitServing);
+  }
+
+  /** Restarts nodes meanwhile, as a supervisor does: a fenced server halts when it finds out. */
+  private void runSupervised(Runnable wait) {
+    cluster.startStoppedNodes();
+    var supervisor =
+        cluster.getClientProcess().scheduleRepeatedly(SUPERVISOR_INTERVAL, cluster::startStoppedNodes);
+    wait.run();
+    supervisor.cancel();
+  }
+}

@@ -1,0 +1,74 @@
+package io.froe.testing.simulation;
+
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/** Draws the settings of a run. No combination may break a promise. */
+final class RandomSettings {
+  /** Each line is a key and its candidate values. A repeated value is likelier. */
+  private static final List<String> CHOICES =
+      """
+      api.page-size 100B 2KB 512KB
+      assignment.recovery-size-per-owner 1KB 16KB 100MB
+      assignment.startup-wait 500ms 5s
+      balancer.delay 1s 5s
+      balancer.enabled true false
+      balancer.min-load 5 2000
+      catalog.preload-interval 1s 5s
+      catalog.snapshot-log-size 1KB 8KB 4MB
+      client.attempt-timeout 1s 3s 10s
+      client.batch-size 500B 512KB
+      client.idempotency-tokens true true true false
+      client.max-concurrent-batches 1 16
+      compaction.idle-delay 3s 10m
+      compaction.max-files 3 16
+      compaction.min-files 2 3 6
+      compaction.min-interval 2s 30s
+      flush.recovered-deferral 100ms 5s
+      flush.size 4KB 32KB 256MB 256MB
+      gc.delete-delay 0 1s 5s
+      gc.scan-interval 2s 10s 10m
+      lock.session-timeout 1s 4s 4s
+      log.batch-size 300B 2KB 128KB
+      log.codec lz4 none
+      log.directory-check-interval 200ms 500ms
+      log.directory-check-validity 5s 20s
+      log.file-size 2KB 8KB 32KB 200MB
+      log.max-files 3 8 30
+      log.max-sync-size 2KB 4MB
+      log.read-lease 0 200ms 200ms 2s
+      log.slow-sync-timeout 30ms 300ms 300ms
+      range.auto-merge true false
+      range.auto-split true false
+      range.early-writes true false
+      range.merge-delay 2s 10m
+      range.split-size 6KB 24KB 6GB
+      server.coordinator-timeout 1s 10s
+      server.memory 512KB 2MB 8MB
+      split.claim-timeout 5ms 200ms 1500ms
+      split.fetch-size 500B 2MB
+      split.replay-memory-fraction 0.001 0.02 0.4 0.4
+      split.task-size 1KB 4KB 32MB
+      split.worker-memory-fraction 0.002 0.1
+      split.worker-threads 1 2 4
+      sstable.block-size 64B 1KB 16KB
+      sstable.blocks-per-partition 1 4 128
+      sstable.cache-fraction 0 1000 1000
+      sstable.read-ahead 1KB 2MB
+      """
+          .lines()
+          .toList();
+
+  private RandomSettings() {}
+
+  static Map<String, String> drawSettings(SplittableRandom random) {
+    Map<String, String> values = new TreeMap<>();
+    for (String line : CHOICES) {
+      String[] words = line.split(" ", -1);
+      values.put(words[0], words[1 + random.nextInt(words.length - 1)]);
+    }
+    return values;
+  }
+}

@@ -1,0 +1,394 @@
+package io.froe.testing.simulation;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.froe.cli.config.SettingsCatalog;
+import io.froe.client.FroeClient;
+import io.froe.coordinator.Coordinator;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import io.froe.server.TableServer;
+import io.froe.simulation.SimulatedHdfs;
+import io.froe.simulation.SimulatedLockService;
+import io.froe.simulation.SimulatedNetwork;
+import io.froe.simulation.SimulatedProcess;
+import io.froe.simulation.SimulatedScratchStore;
+import io.froe.simulation.Simulation;
+import io.froe.testing.history.CheckReport;
+import io.froe.transport.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Real coordinators, servers and a client on simulated machines.
+ *
+ * <p>Nodes are named {@code server-N} and {@code coordinator-N}; each has a host of its name, and
+ * {@code client} is the client's host. The test thread calls all methods, and the simulation runs
+ * while one of them blocks. A node that halts because of a runtime exception fails the test.
+ *
+ * <pre>{@code
+ * try (SimulatedCluster cluster = SimulatedCluster.createBuilder(17).startCluster()) {
+ *   SimulatedTable table = cluster.createTable("g", "p");
+ *   table.putRow("a", "1");
+ *   cluster.getProcess(table.findOwner("a")).crash();
+ *   table.verifyRows();
+ * }
+ * }</pre>
+ */
+public final class SimulatedCluster implements AutoCloseable {
+  public static final String CLIENT_HOST = "client";
+  private static final int RACK_COUNT = 3;
+
+  /** The shipped timeouts, with small sizes. Nothing moves, splits or merges by itself. */
+  private static final Map<String, String> DEFAULT_SETTINGS =
+      Map.of(
+          "server.memory", "8MB",
+          "log.file-size", "16KB",
+          "split.task-size", "4KB",
+          "assignment.recovery-size-per-owner", "8KB",
+          "sstable.block-size", "512B",
+          // Eviction from the block cache is random, so the cache is empty or never full.
+          "sstable.cache-fraction", "0",
+          "balancer.enabled", "false",
+          "range.auto-split", "false",
+          "range.auto-merge", "false");
+
+  private record Node(
+      SimulatedProcess process, SimulatedScratchStore scratch, @Nullable Coordinator coordinator) {}
+
+  private final Simulation simulation;
+  private final Settings settings;
+  private final SimulatedHdfs hdfs;
+  private final SimulatedNetwork network;
+  private final SimulatedLockService lockService;
+  private final List<String> serverNames;
+  private final List<String> coordinatorNames;
+  private final Map<String, Node> nodesByName = new LinkedHashMap<>();
+  private final Map<String, Duration> clockOffsetsByName = new HashMap<>();
+  private final SimulatedProcess clientProcess;
+  private final Transport clientTransport;
+  private final SimulatedAdmin admin;
+  private @Nullable FroeClient client;
+  private int tableCount;
+
+  private SimulatedCluster(Builder builder) {
+    simulation = builder.simulation;
+    settings = Settings.createFrom(builder.values);
+    hdfs = new SimulatedHdfs(simulation, builder.dataNodeCount, RACK_COUNT);
+    network = new SimulatedNetwork(simulation);
+    lockService =
+        new SimulatedLockService(simulation, settings.get(RuntimeSettings.LOCK_SESSION_TIMEOUT));
+    serverNames = new ArrayList<>(createNames("server", builder.serverCount));
+    coordinatorNames = createNames("coordinator", builder.coordinatorCount);
+    clientProcess = simulation.createProcess(CLIENT_HOST);
+    clientTransport = network.connect(clientProcess);
+    admin = new SimulatedAdmin(this);
+  }
+
+  /** Starts from three servers, two coordinators and six DataNodes. */
+  public static Builder createBuilder(long seed) {
+    return new Builder(new Simulation(seed));
+  }
+
+  public static String getEndpoint(String name) {
+    return name + ":" + RuntimeSettings.NODE_PORT.defaultValue();
+  }
+
+  public static int getRackIndex(String name) {
+    return Integer.parseInt(name.substring(name.indexOf('-') + 1)) % RACK_COUNT;
+  }
+
+  public Simulation getSimulation() {
+    return simulation;
+  }
+
+  public Settings getSettings() {
+    return settings;
+  }
+
+  public SimulatedHdfs getHdfs() {
+    return hdfs;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public SimulatedLockService getLockService() {
+    return lockService;
+  }
+
+  public SimulatedAdmin getAdmin() {
+    return admin;
+  }
+
+  public List<String> getServerNames() {
+    return List.copyOf(serverNames);
+  }
+
+  public List<String> getCoordinatorNames() {
+    return coordinatorNames;
+  }
+
+  public List<String> getNodeNames() {
+    List<String> names = new ArrayList<>(coordinatorNames);
+    names.addAll(serverNames);
+    return names;
+  }
+
+  public List<String> getServerEndpoints() {
+    return serverNames.stream().map(SimulatedCluster::getEndpoint).toList();
+  }
+
+  /** Returns the node's latest process, through which it is crashed, paused and resumed. */
+  public SimulatedProcess getProcess(String name) {
+    return getNode(name).process;
+  }
+
+  public SimulatedScratchStore getScratchStore(String name) {
+    return getNode(name).scratch;
+  }
+
+  public SimulatedProcess getClientProcess() {
+    return clientProcess;
+  }
+
+  public Transport getClientTransport() {
+    return clientTransport;
+  }
+
+  /** Returns a client whose futures the test thread waits for with {@link Simulation#await}. */
+  public FroeClient getClient() {
+    if (client == null) {
+      client = FroeClient.create(clientProcess, settings, clientTransport, getServerEndpoints());
+    }
+    return client;
+  }
+
+  /** Returns a running coordinator that believes it is active; the elected one if there are two. */
+  public Optional<SimulatedProcess> findActiveCoordinator() {
+    return nodesByName.values().stream()
+        .filter(node -> node.coordinator != null && node.coordinator.isActive())
+        .map(Node::process)
+        .filter(process -> process.isAlive() && !process.isPaused())
+        .reduce((first, second) -> second == lockService.getElectedProcess() ? second : first);
+  }
+
+  /** Runs until a coordinator is active, and returns it. */
+  public SimulatedProcess awaitActiveCoordinator() {
+    runUntil(() -> findActiveCoordinator().isPresent());
+    return findActiveCoordinator().orElseThrow();
+  }
+
+  /** Runs until {@code condition}, which must not block, holds; for the heal limit at most. */
+  public void runUntil(BooleanSupplier condition) {
+    simulation.runUntil(condition, CheckReport.HEAL_LIMIT);
+  }
+
+  /** Runs until {@code probe} has been reached once more. */
+  public void runUntilProbe(String probe) {
+    long count = simulation.getProbeCount(probe);
+    runUntil(() -> simulation.getProbeCount(probe) > count);
+  }
+
+  /** Starts a new process for a node whose last one has ended, and returns at once. */
+  @CanIgnoreReturnValue
+  public SimulatedProcess startNode(String name) {
+    checkState(!nodesByName.containsKey(name) || !getProcess(name).isAlive(), "%s runs", name);
+    SimulatedProcess process = simulation.createProcess(name);
+    process.setClockOffset(clockOffsetsByName.getOrDefault(name, Duration.ZERO));
+    process.addCrashListener(() -> checkHaltCause(process));
+    Settings nodeSettings =
+        settings.withValues(
+            Map.of(
+                RuntimeSettings.NODE_NAME.key(), name,
+                RuntimeSettings.NODE_HOST.key(), name,
+                RuntimeSettings.NODE_RACK.key(), "rack-" + getRackIndex(name)));
+    SimulatedScratchStore scratch = new SimulatedScratchStore(process);
+    Coordinator coordinator = null;
+    if (serverNames.contains(name)) {
+      TableServer.start(
+          process,
+          nodeSettings,
+          hdfs.connect(process),
+          scratch,
+          lockService.connect(process),
+          network.connect(process));
+    } else {
+      coordinator = startCoordinator(process, nodeSettings);
+    }
+    nodesByName.put(name, new Node(process, scratch, coordinator));
+    return process;
+  }
+
+  /** Starts every node that has crashed or halted. */
+  public void startStoppedNodes() {
+    getNodeNames().stream()
+        .filter(name -> !nodesByName.containsKey(name) || !getProcess(name).isAlive())
+        .forEach(this::startNode);
+  }
+
+  /** Adds and starts a server, and returns its name. */
+  public String addServer() {
+    String name = "server-" + serverNames.size();
+    serverNames.add(name);
+    startNode(name);
+    return name;
+  }
+
+  /** Cuts the node off from the other nodes, the client, HDFS and ZooKeeper, or reconnects it. */
+  public void setNodeIsolated(String name, boolean isIsolated) {
+    network.setHostIsolated(name, isIsolated);
+    hdfs.setHostReachable(name, !isIsolated);
+    lockService.setHostReachable(name, !isIsolated);
+  }
+
+  /** Cuts a server off from ZooKeeper and the other nodes. It still reaches HDFS and the client. */
+  public void setControlPlaneReachable(String name, boolean isReachable) {
+    lockService.setHostReachable(name, isReachable);
+    getNodeNames().forEach(other -> setLinkOpen(name, other, isReachable));
+  }
+
+  /** Opens or blocks both directions between two hosts. */
+  public void setLinkOpen(String firstHost, String secondHost, boolean isOpen) {
+    if (isOpen) {
+      network.unblockLink(firstHost, secondHost);
+      network.unblockLink(secondHost, firstHost);
+    } else {
+      network.blockLink(firstHost, secondHost);
+      network.blockLink(secondHost, firstHost);
+    }
+  }
+
+  /** Sets the wall clock of the node's machine, for its later processes too. */
+  public void setClockOffset(String name, Duration offset) {
+    clockOffsetsByName.put(name, offset);
+    getProcess(name).setClockOffset(offset);
+  }
+
+  /** Crashes all nodes and DataNodes, drops their unsynced data, and starts them again. */
+  public void restartAfterPowerLoss() {
+    getNodeNames().forEach(name -> getProcess(name).crash());
+    hdfs.getNodes()
+        .forEach(
+            node -> {
+              node.cutPower();
+              node.restart();
+            });
+    startStoppedNodes();
+  }
+
+  /** Creates a table with one range more than {@code splitKeys}, and waits until it serves. */
+  public SimulatedTable createTable(String... splitKeys) throws IOException {
+    SimulatedTable table = SimulatedTable.createTable(this, "t" + tableCount++, List.of(splitKeys));
+    admin.awaitServing();
+    return table;
+  }
+
+  @Override
+  public void close() {
+    simulation.close();
+  }
+
+  private Coordinator startCoordinator(SimulatedProcess process, Settings nodeSettings) {
+    try {
+      return Coordinator.start(
+          process,
+          nodeSettings,
+          hdfs.connect(process),
+          lockService.connect(process),
+          network.connect(process));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void checkHaltCause(SimulatedProcess process) {
+    Throwable cause = process.getHaltCause();
+    if (cause != null && !(cause instanceof IOException)) {
+      simulation.reportFailure(
+          new AssertionError(process + " halted: " + process.getHaltReason(), cause));
+    }
+  }
+
+  private Node getNode(String name) {
+    Node node = nodesByName.get(name);
+    checkArgument(node != null, "unknown node %s; expected %s", name, nodesByName.keySet());
+    return node;
+  }
+
+  private static List<String> createNames(String role, int count) {
+    return IntStream.range(0, count).mapToObj(index -> role + "-" + index).toList();
+  }
+
+  /** The shape and the settings of a cluster. */
+  public static final class Builder {
+    private final Simulation simulation;
+    private final Map<String, String> values = new HashMap<>(DEFAULT_SETTINGS);
+    private int serverCount = 3;
+    private int coordinatorCount = 2;
+    private int dataNodeCount = 6;
+
+    private Builder(Simulation simulation) {
+      this.simulation = simulation;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setServerCount(int count) {
+      serverCount = count;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setCoordinatorCount(int count) {
+      coordinatorCount = count;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setDataNodeCount(int count) {
+      dataNodeCount = count;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder putSetting(String key, String value) {
+      values.put(key, value);
+      return this;
+    }
+
+    /** Prints every probe, call, file operation and log message with its virtual time. */
+    @CanIgnoreReturnValue
+    public Builder enableTrace() {
+      simulation.enableTrace(System.out::println);
+      SimulationLogging.redirectToTrace(simulation);
+      return this;
+    }
+
+    /** Returns a cluster without processes. {@link #startStoppedNodes} starts them. */
+    public SimulatedCluster build() {
+      SettingsCatalog.validateSettings(Settings.createFrom(values));
+      return new SimulatedCluster(this);
+    }
+
+    /** Starts all nodes, and waits until every server has registered. */
+    public SimulatedCluster startCluster() {
+      SimulatedCluster cluster = build();
+      cluster.startStoppedNodes();
+      cluster.admin.awaitServing();
+      return cluster;
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.froe.testing.simulation;
+
+import io.froe.simulation.Simulation;
+import io.froe.simulation.StorageNode;
+import io.froe.testing.history.CheckReport;
+import io.froe.testing.history.FaultInterval;
+import io.froe.testing.history.Workload;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+
+/**
+ * Fails one server, and with it or during its recovery other nodes that P4 covers. Nothing is
+ * repaired until every range serves again.
+ */
+final class ToleratedFaults {
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+  private final FaultActions actions;
+  private final Workload workload;
+  private final SplittableRandom random;
+
+  ToleratedFaults(SimulatedCluster cluster, FaultActions actions, Workload workload) {
+    this.cluster = cluster;
+    this.actions = actions;
+    this.workload = workload;
+    simulation = cluster.getSimulation();
+    random = simulation.getRandom().split();
+  }
+
+  /** Injects one combination, waits until it has healed or P4 is violated, and repairs it. */
+  void injectFault() {
+    long startNanos = workload.getNowNanos();
+    String server = actions.drawServer();
+    Set<String> servers = new TreeSet<>(Set.of(server));
+    List<Runnable> repairs = new ArrayList<>();
+    repairs.add(
+        switch (random.nextInt(8)) {
+          case 0 -> actions.cutFileStore(server);
+          case 1 -> actions.cutAllButClients(server);
+          default -> actions.failNode(server);
+        });
+    List<StorageNode> dataNodes = new ArrayList<>(cluster.getHdfs().getNodes());
+    int dataNodeFaultCount = Math.min(random.nextInt(3), dataNodes.size() - 3);
+    for (int index = 0; index < dataNodeFaultCount; index++) {
+      waitAtRandom();
+      repairs.add(actions.failDataNode(dataNodes.remove(random.nextInt(dataNodes.size()))));
+    }
+    if (random.nextInt(3) == 0 && cluster.getCoordinatorNames().size() > 1) {
+      waitAtRandom();
+      repairs.add(actions.failNode(actions.drawCoordinator()));
+    }
+    if (random.nextInt(3) == 0 && cluster.getServerNames().size() > 2) {
+      waitAtRandom();
+      String worker = actions.drawServer();
+      if (servers.add(worker)) {
+        repairs.add(actions.failNode(worker));
+      }
+    }
+    long injectedNanos = workload.getNowNanos();
+    workload.awaitServing(CheckReport.HEAL_LIMIT.plusSeconds(5));
+    FaultActions.combineRepairs(repairs).run();
+    workload
+        .getHistory()
+        .addFault(
+            new FaultInterval(
+                "server-loss", startNanos, injectedNanos, workload.getNowNanos(), true, true, servers));
+  }
+
+  private void waitAtRandom() {
+    if (random.nextInt(3) > 0) {
+      simulation.runFor(Duration.ofMillis(simulation.drawLogUniform(10, 6000)));
+    }
+  }
+}
