@@ -93,8 +93,7 @@ public final class RowCodec {
           List.of(
               createSetCell(FIXED_FAMILY, FIXED_TIMESTAMP, encodeId(id)),
               createColumnDeletion(),
-              createSetCell(
-                  REWRITTEN_FAMILY, amount % 64 * 1000, encodePaddedId(id)),
+              createSetCell(REWRITTEN_FAMILY, amount % 64 * 1000, encodePaddedId(id)),
               createAddition(amount));
       case PUT_WITH_SERVER_TIME ->
           List.of(createSetCell(STAMPED_FAMILY, -1, encodePaddedId(id)), createAddition(amount));

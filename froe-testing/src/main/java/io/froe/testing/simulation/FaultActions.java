@@ -155,7 +155,8 @@ final class FaultActions {
             && length > 0
             && hdfs.connectDirectly().isFileClosed(path)
             && hdfs.countIntactReplicas(path, Set.of()) == 3) {
-          hdfs.corruptReplica(path, random.nextInt(3), random.nextInt(length), random.nextBoolean());
+          hdfs.corruptReplica(
+              path, random.nextInt(3), random.nextInt(length), random.nextBoolean());
         }
       }
     } catch (IOException e) {
@@ -232,7 +233,11 @@ final class FaultActions {
       case 0, 1, 2 ->
           startCall(
               AdminServiceGrpc.getMoveRangeMethod(),
-              MoveRangeRequest.newBuilder().setTable(table).setRowKey(key).setServer(server).build());
+              MoveRangeRequest.newBuilder()
+                  .setTable(table)
+                  .setRowKey(key)
+                  .setServer(server)
+                  .build());
       case 3, 4 ->
           startCall(
               AdminServiceGrpc.getSplitRangeMethod(),

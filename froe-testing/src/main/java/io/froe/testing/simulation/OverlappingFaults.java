@@ -7,6 +7,7 @@ import io.froe.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -16,8 +17,8 @@ import java.util.function.Supplier;
  * Injects overlapping faults of any kind, at random times and at random probes. The run checks
  * safety throughout, and P4 only after all of them are repaired.
  *
- * <p>Each run enables a random subset of the kinds and of the probes, so that some runs repeat a few
- * faults many times instead of diluting them among all.
+ * <p>Each run enables a random subset of the kinds and of the probes, so that some runs repeat a
+ * few faults many times instead of diluting them among all.
  */
 final class OverlappingFaults {
   private static final int MAX_PROBE_FAULTS = 6;
@@ -27,10 +28,11 @@ final class OverlappingFaults {
   private final FaultActions actions;
   private final SplittableRandom random;
   private final List<Supplier<Runnable>> enabledFaults = new ArrayList<>();
-  private final List<Runnable> pendingRepairs = new ArrayList<>();
+  private final Map<Object, Runnable> pendingRepairs = new LinkedHashMap<>();
   private final Map<String, Integer> countsByProbe = new HashMap<>();
   private final int probeSalt;
   private int remainingProbeFaults;
+  private boolean isEnded;
 
   OverlappingFaults(SimulatedCluster cluster, FaultActions actions) {
     this.cluster = cluster;
@@ -62,9 +64,9 @@ final class OverlappingFaults {
       }
     }
     probeListener.cancel();
-    while (!pendingRepairs.isEmpty()) {
-      pendingRepairs.remove(0).run();
-    }
+    isEnded = true;
+    pendingRepairs.values().forEach(Runnable::run);
+    pendingRepairs.clear();
   }
 
   private List<Supplier<Runnable>> listFaults() {
@@ -124,21 +126,20 @@ final class OverlappingFaults {
   }
 
   private void injectUnlessEnded() {
-    if (!pendingRepairs.isEmpty()) {
+    if (!isEnded) {
       scheduleRepair(actions.drawElement(enabledFaults).get());
     }
   }
 
   private void scheduleRepair(Runnable repair) {
-    // A distinct object, because equal repairs of separate faults are removed separately.
-    Runnable pending = repair::run;
-    pendingRepairs.add(pending);
+    Object key = new Object();
+    pendingRepairs.put(key, repair);
     long millis = simulation.drawLogUniform(50, random.nextInt(6) == 0 ? 40_000 : 12_000);
     simulation.schedule(
         Duration.ofMillis(millis),
         () -> {
-          if (pendingRepairs.remove(pending)) {
-            pending.run();
+          if (pendingRepairs.remove(key) != null) {
+            repair.run();
           }
         });
   }

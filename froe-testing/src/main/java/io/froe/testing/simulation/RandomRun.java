@@ -110,7 +110,8 @@ public final class RandomRun {
     }
     workload.recordUnansweredWrites();
     CheckReport report =
-        CheckReport.checkHistory(workload.getHistory(), CheckReport.HEAL_LIMIT, HEALTHY_PAUSE_LIMIT);
+        CheckReport.checkHistory(
+            workload.getHistory(), CheckReport.HEAL_LIMIT, HEALTHY_PAUSE_LIMIT);
     if (!report.violations().isEmpty()) {
       failure = report.formatSummary() + (failure == null ? "" : "\n" + failure);
     }
@@ -171,7 +172,8 @@ public final class RandomRun {
     workload
         .getHistory()
         .addFault(
-            new FaultInterval("overlapping", startNanos, endNanos, endNanos, false, false, Set.of()));
+            new FaultInterval(
+                "overlapping", startNanos, endNanos, endNanos, false, false, Set.of()));
   }
 
   private void setBackgroundFaults(boolean isEnabled) {
@@ -183,11 +185,14 @@ public final class RandomRun {
         .setLeaseRecoveryDelay(Duration.ofMillis((long) drawProbability(isEnabled, 4000)));
     cluster
         .getNetwork()
-        .setFaultProbability(drawProbability(isEnabled, 0.1), REPEATABLE_METHODS.asMatchPredicate());
+        .setFaultProbability(
+            drawProbability(isEnabled, 0.1), REPEATABLE_METHODS.asMatchPredicate());
   }
 
   private double drawProbability(boolean isEnabled, double maximum) {
-    return isEnabled && random.nextBoolean() ? maximum * random.nextDouble() * random.nextDouble() : 0;
+    return isEnabled && random.nextBoolean()
+        ? maximum * random.nextDouble() * random.nextDouble()
+        : 0;
   }
 
   private void awaitStableCluster() {
@@ -198,7 +203,9 @@ public final class RandomRun {
   private void runSupervised(Runnable wait) {
     cluster.startStoppedNodes();
     var supervisor =
-        cluster.getClientProcess().scheduleRepeatedly(SUPERVISOR_INTERVAL, cluster::startStoppedNodes);
+        cluster
+            .getClientProcess()
+            .scheduleRepeatedly(SUPERVISOR_INTERVAL, cluster::startStoppedNodes);
     wait.run();
     supervisor.cancel();
   }

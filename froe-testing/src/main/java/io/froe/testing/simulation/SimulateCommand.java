@@ -78,7 +78,8 @@ public final class SimulateCommand implements Subcommand {
       long seed = firstSeed + index;
       RandomRun.Result result = RandomRun.runSeed(seed, overrides, isTraced);
       boolean isReproduced =
-          !repeatsSeeds || RandomRun.runSeed(seed, overrides, false).traceHash() == result.traceHash();
+          !repeatsSeeds
+              || RandomRun.runSeed(seed, overrides, false).traceHash() == result.traceHash();
       addResult(result, isReproduced);
     }
   }
@@ -106,6 +107,11 @@ public final class SimulateCommand implements Subcommand {
   private synchronized void printTotals() {
     System.out.printf(
         "seeds=%d failed=%s events=%d virtual_seconds=%d acknowledged_writes=%d probes=%d%n",
-        finishedCount, failedSeeds, eventCount, virtualSeconds, writeCount, seedCountsByProbe.size());
+        finishedCount,
+        failedSeeds,
+        eventCount,
+        virtualSeconds,
+        writeCount,
+        seedCountsByProbe.size());
   }
 }

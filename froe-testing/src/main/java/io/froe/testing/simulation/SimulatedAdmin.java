@@ -74,7 +74,8 @@ public final class SimulatedAdmin {
     long deadlineNanos = computeDeadline();
     while (!condition.getAsBoolean()) {
       if (isPast(deadlineNanos)) {
-        throw new AssertionError("timeout of the wait until " + description + ": " + describeState());
+        throw new AssertionError(
+            "timeout of the wait until " + description + ": " + describeState());
       }
       cluster.getSimulation().runFor(POLL_INTERVAL);
     }
@@ -143,7 +144,9 @@ public final class SimulatedAdmin {
 
   private boolean isServing() {
     CoordinatorStatus status =
-        call(AdminServiceGrpc.getGetCoordinatorStatusMethod(), CoordinatorQuery.getDefaultInstance());
+        call(
+            AdminServiceGrpc.getGetCoordinatorStatusMethod(),
+            CoordinatorQuery.getDefaultInstance());
     long runningCount =
         cluster.getServerNames().stream()
             .map(cluster::getProcess)
@@ -163,7 +166,9 @@ public final class SimulatedAdmin {
       text.append(
           String.format(
               "%n  %s incarnation=%d %s",
-              server.getAddress().getName(), server.getAddress().getIncarnation(), server.getState()));
+              server.getAddress().getName(),
+              server.getAddress().getIncarnation(),
+              server.getState()));
     }
     for (RangeStatus range : listRanges("")) {
       text.append(

@@ -44,7 +44,10 @@ public final class SimulatedTable {
   private final Map<String, Content> expectedRows;
 
   private SimulatedTable(
-      SimulatedCluster cluster, String name, TableAccess access, Map<String, Content> expectedRows) {
+      SimulatedCluster cluster,
+      String name,
+      TableAccess access,
+      Map<String, Content> expectedRows) {
     this.cluster = cluster;
     this.name = name;
     this.access = access;
@@ -84,7 +87,8 @@ public final class SimulatedTable {
 
   /** Enters a put into the model that was applied without an acknowledgment. */
   public void addExpectedPut(String key, String value) {
-    expectedRows.merge(key, new Content(value, 1), (old, put) -> new Content(value, old.putCount + 1));
+    expectedRows.merge(
+        key, new Content(value, 1), (old, put) -> new Content(value, old.putCount + 1));
   }
 
   public void putRow(String key, String value) throws IOException {
@@ -99,7 +103,9 @@ public final class SimulatedTable {
       cluster.getSimulation().getRandom().ints(100, '!', '~').forEach(value::appendCodePoint);
       puts.add(startPut(prefix + "-" + index, value.toString()));
       if (puts.size() == 20 || index == rowCount - 1) {
-        cluster.getSimulation().await(CompletableFuture.allOf(puts.toArray(CompletableFuture[]::new)));
+        cluster
+            .getSimulation()
+            .await(CompletableFuture.allOf(puts.toArray(CompletableFuture[]::new)));
         puts.clear();
       }
     }
@@ -201,7 +207,10 @@ public final class SimulatedTable {
   }
 
   public RangeSelection createSelection(String key) {
-    return RangeSelection.newBuilder().setTable(name).setRowKey(ByteString.copyFromUtf8(key)).build();
+    return RangeSelection.newBuilder()
+        .setTable(name)
+        .setRowKey(ByteString.copyFromUtf8(key))
+        .build();
   }
 
   private MutateRowRequest createRequest(String key, List<Mutation> mutations) {

@@ -67,7 +67,13 @@ final class ToleratedFaults {
         .getHistory()
         .addFault(
             new FaultInterval(
-                "server-loss", startNanos, injectedNanos, workload.getNowNanos(), true, true, servers));
+                "server-loss",
+                startNanos,
+                injectedNanos,
+                workload.getNowNanos(),
+                true,
+                true,
+                servers));
   }
 
   private void waitAtRandom() {
