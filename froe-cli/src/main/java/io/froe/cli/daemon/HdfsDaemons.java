@@ -10,6 +10,7 @@ import io.froe.cli.config.DaemonSettings;
 import io.froe.cli.config.Role;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
+import io.froe.storage.filestore.DiskRollbackGuard;
 import io.froe.storage.filestore.HdfsDefaults;
 import io.froe.storage.filestore.HdfsSettings;
 import java.io.IOException;
@@ -24,6 +25,8 @@ import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.apache.hadoop.hdfs.server.namenode.ha.BootstrapStandby;
 import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
+import org.apache.hadoop.security.SecurityUtil;
+import org.apache.hadoop.security.UserGroupInformation;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -161,6 +164,17 @@ final class HdfsDaemons {
     DefaultMetricsSystem.initialize("DataNode");
     // A DataNode that finds no NameNode sleeps for 5 s before its next attempt.
     awaitPeers("NameNodes", nameNodes, 1);
+    UserGroupInformation.setConfiguration(configuration);
+    SecurityUtil.login(
+        configuration,
+        "dfs.datanode.keytab.file",
+        "dfs.datanode.kerberos.principal",
+        configuration.get("dfs.datanode.hostname"));
+    DiskRollbackGuard.protectDirectories(
+        settings,
+        DataNode.getStorageLocations(configuration).stream()
+            .map(location -> Path.of(location.getUri()))
+            .toList());
     DataNode dataNode = DataNode.createDataNode(new String[0], configuration);
     while (dataNode.isDatanodeUp()) {
       Thread.sleep(LIVENESS_INTERVAL_MILLIS);

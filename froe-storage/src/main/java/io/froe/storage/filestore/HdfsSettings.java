@@ -34,6 +34,11 @@ public final class HdfsSettings {
           "Silence of a DataNode after which reads and new files use other DataNodes.");
   public static final Setting<Long> DATA_BLOCK_SIZE =
       Setting.defineSize("store.data-block-size", "256MB", "HDFS block size of data files.");
+  public static final Setting<Duration> DISK_COUNTER_INTERVAL =
+      Setting.defineDuration(
+          "store.disk-counter-interval",
+          "500ms",
+          "Interval at which a DataNode advances the counter that reveals a rolled-back disk.");
 
   private HdfsSettings() {}
 }

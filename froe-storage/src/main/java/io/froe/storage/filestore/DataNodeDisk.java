@@ -1,0 +1,128 @@
+package io.froe.storage.filestore;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Properties;
+import java.util.UUID;
+
+/** One data directory of a DataNode, and the counter that Froe keeps on it. Not thread-safe. */
+final class DataNodeDisk {
+  private static final String COUNTER_FILE_NAME = "froe-disk-counter";
+  private static final String FORMAT_VERSION = "1";
+
+  private final Path directory;
+  private final String id;
+  private long counter;
+
+  private DataNodeDisk(Path directory, String id, long counter) {
+    this.directory = directory;
+    this.id = id;
+    this.counter = counter;
+  }
+
+  /** Reads the counter. A directory without one gets a new id. */
+  static DataNodeDisk openDirectory(Path directory) throws IOException {
+    Path file = Files.createDirectories(directory).resolve(COUNTER_FILE_NAME);
+    if (!Files.exists(file)) {
+      return new DataNodeDisk(directory, UUID.randomUUID().toString(), 0);
+    }
+    Properties values = readProperties(file);
+    String id = values.getProperty("id", "");
+    String counter = values.getProperty("counter", "");
+    if (!FORMAT_VERSION.equals(values.getProperty("version"))
+        || !id.matches("[0-9a-f-]{36}")
+        || !counter.matches("[0-9]{1,18}")) {
+      throw new IOException("counterFile=" + file + " is damaged, so its disk cannot be trusted");
+    }
+    return new DataNodeDisk(directory, id, Long.parseLong(counter));
+  }
+
+  Path getDirectory() {
+    return directory;
+  }
+
+  String getId() {
+    return id;
+  }
+
+  long getCounter() {
+    return counter;
+  }
+
+  /** Returns after {@code value} is fsynced. */
+  void storeCounter(long value) throws IOException {
+    Properties values = new Properties();
+    values.setProperty("version", FORMAT_VERSION);
+    values.setProperty("id", id);
+    values.setProperty("counter", Long.toString(value));
+    replaceProperties(directory.resolve(COUNTER_FILE_NAME), values);
+    counter = value;
+  }
+
+  /** Moves the replicas of open files out of the DataNode's sight. Finalized replicas stay valid. */
+  void quarantineOpenReplicas() throws IOException {
+    Path current = directory.resolve("current");
+    if (!Files.isDirectory(current)) {
+      return;
+    }
+    try (DirectoryStream<Path> blockPools = Files.newDirectoryStream(current, "BP-*")) {
+      for (Path blockPool : blockPools) {
+        Path poolCurrent = blockPool.resolve("current");
+        if (Files.isDirectory(poolCurrent.resolve("rbw"))) {
+          Path destination = directory.resolve("rolled-back-" + UUID.randomUUID());
+          Files.move(poolCurrent.resolve("rbw"), destination, ATOMIC_MOVE);
+          Files.deleteIfExists(poolCurrent.resolve("replicas"));
+          syncDirectory(poolCurrent);
+        }
+      }
+    }
+  }
+
+  /** Makes this directory a new storage of the DataNode {@code dataNodeUuid}. */
+  void replaceIdentity(String dataNodeUuid) throws IOException {
+    Path file = directory.resolve("current").resolve("VERSION");
+    if (Files.exists(file)) {
+      Properties values = readProperties(file);
+      values.setProperty("datanodeUuid", dataNodeUuid);
+      values.setProperty("storageID", "DS-" + UUID.randomUUID());
+      replaceProperties(file, values);
+    }
+  }
+
+  private static Properties readProperties(Path file) throws IOException {
+    Properties values = new Properties();
+    try (InputStream input = Files.newInputStream(file)) {
+      values.load(input);
+    }
+    return values;
+  }
+
+  private static void replaceProperties(Path file, Properties values) throws IOException {
+    Path temporary = file.resolveSibling(file.getFileName() + ".new");
+    try (FileChannel channel = FileChannel.open(temporary, CREATE, WRITE, TRUNCATE_EXISTING);
+        OutputStream output = Channels.newOutputStream(channel)) {
+      values.store(output, null);
+      channel.force(/* metaData= */ false);
+    }
+    Files.move(temporary, file, ATOMIC_MOVE);
+    syncDirectory(file.resolveSibling("."));
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, READ)) {
+      channel.force(/* metaData= */ true);
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package io.froe.storage.filestore;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.runtime.Settings;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.XAttrSetFlag;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a DataNode from rejoining with an old disk image. Lease recovery would truncate an open log
+ * file to that image's replica once all its DataNodes had restarted.
+ *
+ * <p>Each data directory has a counter that grows while the DataNode runs. Invariant: a value is
+ * fsynced on the disk before the NameNode stores it, so a disk whose value is below the NameNode's
+ * has been rolled back. Such a DataNode sets its replicas of open files aside and takes a new
+ * identity, so that lease recovery no longer counts on it.
+ */
+public final class DiskRollbackGuard {
+  private static final Logger logger = LoggerFactory.getLogger(DiskRollbackGuard.class);
+
+  /** Outside {@link HdfsSettings#ROOT}, because several clusters may share one HDFS. */
+  private static final String COUNTER_DIRECTORY = "/froe-disk-counters";
+
+  private static final String COUNTER_ATTRIBUTE = "user.counter";
+  private static final Duration READ_RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final DFSClient client;
+  private final DataNodeDisk disk;
+  private final String counterPath;
+  private boolean isFailing;
+
+  private DiskRollbackGuard(DFSClient client, DataNodeDisk disk) {
+    this.client = client;
+    this.disk = disk;
+    counterPath = COUNTER_DIRECTORY + "/" + disk.getId();
+  }
+
+  /**
+   * Checks and repairs {@code dataDirectories}, then advances their counters for the life of the
+   * process. Blocks until the active NameNode answers. The DataNode must start afterwards.
+   */
+  public static void protectDirectories(Settings settings, List<Path> dataDirectories)
+      throws IOException {
+    Configuration configuration = HdfsDefaults.createClientConfiguration(settings);
+    DFSClient client = new DFSClient(FileSystem.getDefaultUri(configuration), configuration);
+    List<DiskRollbackGuard> guards = new ArrayList<>();
+    for (Path directory : dataDirectories) {
+      guards.add(new DiskRollbackGuard(client, DataNodeDisk.openDirectory(directory)));
+    }
+    for (DiskRollbackGuard guard : guards) {
+      guard.repairIfRolledBack(guards);
+    }
+    ScheduledExecutorService timer =
+        Executors.newScheduledThreadPool(
+            guards.size(),
+            new ThreadFactoryBuilder().setDaemon(true).setNameFormat("froe-disk-%d").build());
+    long intervalNanos = settings.get(HdfsSettings.DISK_COUNTER_INTERVAL).toNanos();
+    for (DiskRollbackGuard guard : guards) {
+      timer.scheduleWithFixedDelay(guard::advanceCounter, 0, intervalNanos, NANOSECONDS);
+    }
+  }
+
+  /** The counter is corrected last, so a crash in between repeats the repair. */
+  private void repairIfRolledBack(List<DiskRollbackGuard> allGuards) throws IOException {
+    long publishedCounter = readPublishedCounter();
+    if (disk.getCounter() >= publishedCounter) {
+      return;
+    }
+    logger.warn(
+        "dataDirectory={} has been rolled back: counter={}, publishedCounter={}. Its replicas of"
+            + " open files move to rolled-back-*, and this DataNode rejoins with a new identity",
+        disk.getDirectory(),
+        disk.getCounter(),
+        publishedCounter);
+    disk.quarantineOpenReplicas();
+    String dataNodeUuid = UUID.randomUUID().toString();
+    for (DiskRollbackGuard guard : allGuards) {
+      guard.disk.replaceIdentity(dataNodeUuid);
+    }
+    disk.storeCounter(publishedCounter);
+  }
+
+  private long readPublishedCounter() {
+    while (true) {
+      try {
+        byte[] value = client.getXAttrs(counterPath).get(COUNTER_ATTRIBUTE);
+        return value == null ? 0 : Longs.fromByteArray(value);
+      } catch (FileNotFoundException e) {
+        return 0;
+      } catch (IOException e) {
+        logger.warn("Cannot check dataDirectory={} yet: {}", disk.getDirectory(), e.toString());
+        Uninterruptibles.sleepUninterruptibly(READ_RETRY_DELAY);
+      }
+    }
+  }
+
+  private void advanceCounter() {
+    try {
+      disk.storeCounter(disk.getCounter() + 1);
+      try {
+        publishCounter();
+      } catch (FileNotFoundException e) {
+        client.mkdirs(counterPath, /* permission= */ null, /* createParent= */ true);
+        publishCounter();
+      }
+      isFailing = false;
+    } catch (IOException e) {
+      if (!isFailing) {
+        logger.warn("Cannot advance the counter of {}: {}", disk.getDirectory(), e.toString());
+      }
+      isFailing = true;
+    }
+  }
+
+  private void publishCounter() throws IOException {
+    client.setXAttr(
+        counterPath,
+        COUNTER_ATTRIBUTE,
+        Longs.toByteArray(disk.getCounter()),
+        EnumSet.of(XAttrSetFlag.CREATE, XAttrSetFlag.REPLACE));
+  }
+}

@@ -1,0 +1,307 @@
+package io.froe.testing.filestore;
+
+import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.froe.cli.cluster.Node;
+import io.froe.cli.command.Polling;
+import io.froe.cli.config.Role;
+import io.froe.protocol.LogExtent;
+import io.froe.protocol.SealedLog;
+import io.froe.runtime.Environment;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.ReadableFile;
+import io.froe.runtime.filestore.WritableFile;
+import io.froe.testing.filestore.HdfsFixture.CountingLog;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The file store contract, and the log under DataNode faults, on a real HDFS of four DataNodes. */
+class HdfsFileStoreIT extends FileStoreContract {
+  private static HdfsFixture hdfs;
+
+  @BeforeAll
+  static void startHdfs(@TempDir Path directory) throws IOException {
+    hdfs = new HdfsFixture(directory, 4, /* isHighlyAvailable= */ false);
+  }
+
+  @AfterAll
+  static void stopHdfs() throws IOException {
+    hdfs.close();
+  }
+
+  @AfterEach
+  void startStoppedNodes() throws IOException {
+    hdfs.startNodes(hdfs.cluster.getNodes());
+  }
+
+  @Override
+  FileStore getStore() {
+    return hdfs.store;
+  }
+
+  @Override
+  Environment getEnvironment() {
+    return hdfs.environment;
+  }
+
+  @Test
+  void readsAcrossTheBlocksOfADataFile() throws IOException {
+    byte[] megabyte = createBytes(1 << 20);
+    for (int megabyteCount : new int[] {64, 66}) {
+      WritableFile output = hdfs.store.createDataFile("/blocks");
+      for (int index = 0; index < megabyteCount; index++) {
+        output.write(megabyte, 0, megabyte.length);
+      }
+      output.close();
+      try (ReadableFile file = hdfs.store.openFile("/blocks")) {
+        byte[] actual = new byte[3 << 20];
+        file.readFully(file.getLength() - actual.length, actual, 0, actual.length);
+        assertThat(actual).startsWith(megabyte).endsWith(megabyte);
+      }
+      hdfs.store.delete("/blocks");
+    }
+  }
+
+  @Test
+  void readsTheOnlyIntactReplica() throws IOException {
+    byte[] bytes = writeDataFile("/two-corrupt");
+    for (Node node : hdfs.findReplicaNodes("/two-corrupt").subList(0, 2)) {
+      corruptReplica(node, "/two-corrupt");
+    }
+
+    for (int readCount = 0; readCount < 10; readCount++) {
+      assertThat(readFile("/two-corrupt")).isEqualTo(bytes);
+    }
+  }
+
+  @Test
+  void replacesACorruptReplicaThatAReadFinds() throws IOException {
+    byte[] bytes = writeDataFile("/corrupt");
+    corruptReplica(hdfs.findReplicaNodes("/corrupt").get(0), "/corrupt");
+
+    Polling.waitUntil(
+        "each replica is intact",
+        TIMEOUT,
+        () -> {
+          assertThat(readFile("/corrupt")).isEqualTo(bytes);
+          return isEachReplicaReadable("/corrupt");
+        });
+  }
+
+  @Test
+  void writesAndReadsWhileADataNodeIsPaused() throws IOException {
+    byte[] bytes = writeDataFile("/paused-data");
+    CountingLog log = hdfs.startLog("/paused");
+    log.writeRecords(100);
+    Node node = hdfs.findReplicaNodes(log.getCurrentPath()).get(0);
+    hdfs.cluster.pauseNode(node.name());
+    try {
+      log.writeRecords(100);
+      writeDataFile("/paused-new-data");
+      assertThat(hdfs.findReplicaNodes("/paused-new-data")).doesNotContain(node);
+      for (int readCount = 0; readCount < 10; readCount++) {
+        assertThat(readFile("/paused-data")).isEqualTo(bytes);
+      }
+      log.stopWriterTasks();
+      log.assertRecovered(log.startSeal());
+    } finally {
+      hdfs.cluster.resumeNode(node.name());
+    }
+  }
+
+  @Test
+  void acknowledgesNothingWithTwoDataNodes() throws IOException {
+    CountingLog log = hdfs.startLog("/two-nodes");
+    log.writeRecords(100);
+    List<Node> killedNodes = hdfs.findReplicaNodes(log.getCurrentPath()).subList(0, 2);
+    hdfs.killNodes(killedNodes);
+    CompletableFuture<Void> write = log.submitRecords(100);
+    hdfs.environment.sleep(Duration.ofSeconds(2));
+
+    assertThat(write).isNotDone();
+    assertThatThrownBy(() -> hdfs.store.createDataFile("/two-nodes/data"))
+        .hasMessageContaining("three DataNodes are required");
+    hdfs.startNodes(killedNodes);
+    assertThat(write).succeedsWithin(TIMEOUT);
+    log.stopWriterTasks();
+    log.assertRecovered(log.startSeal());
+  }
+
+  @Test
+  void fencesAWriterThatKeepsSyncing() throws IOException {
+    CountingLog log = hdfs.startLog("/zombie");
+    log.writeRecords(100);
+    CompletableFuture<SealedLog> seal = log.startSeal();
+    while (!seal.isDone()) {
+      log.submitRecords(100);
+      hdfs.environment.sleep(Duration.ofMillis(1));
+    }
+
+    assertThat(log.submitRecords(1)).failsWithin(TIMEOUT);
+    log.assertRecovered(seal);
+    for (LogExtent extent : seal.join().getExtentsList()) {
+      Polling.waitUntil(
+          "three replicas exist", TIMEOUT, () -> isEachReplicaReadable(extent.getPath()));
+    }
+  }
+
+  @Test
+  @Tag("full")
+  void keepsAcknowledgedRecordsWhenADataNodeReturnsWithAnOldDisk(@TempDir Path image)
+      throws IOException {
+    CountingLog log = hdfs.startLog("/rollback");
+    log.writeRecords(100);
+    String path = log.getCurrentPath();
+    List<Node> nodes = hdfs.findReplicaNodes(path);
+    Path blocks = nodes.get(0).dataDirectory().resolve("blocks");
+    copyDirectory(blocks, image.resolve("blocks"));
+    log.writeRecords(100);
+    log.stopWriterTasks();
+    String counter = Files.readString(blocks.resolve("froe-disk-counter"));
+    for (int tickCount = 0; tickCount < 2; tickCount++) {
+      String oldCounter = counter;
+      Polling.waitUntil(
+          "the counter advances",
+          TIMEOUT,
+          () -> !Files.readString(blocks.resolve("froe-disk-counter")).equals(oldCounter));
+      counter = Files.readString(blocks.resolve("froe-disk-counter"));
+    }
+    hdfs.killNodes(nodes);
+    MoreFiles.deleteRecursively(blocks, RecursiveDeleteOption.ALLOW_INSECURE);
+    Files.move(image.resolve("blocks"), blocks);
+    hdfs.startNodes(nodes);
+
+    log.assertRecovered(log.startSeal());
+    assertThat(hdfs.cluster.getLogFile(nodes.get(0).name())).content().contains("rolled back");
+  }
+
+  @Test
+  @Tag("full")
+  void postponesLeaseRecoveryWhileOnlyAnEmptiedDataNodeAnswers() throws IOException {
+    CountingLog log = hdfs.startLog("/emptied");
+    log.writeRecords(100);
+    log.stopWriterTasks();
+    String path = log.getCurrentPath();
+    List<Node> nodes = hdfs.findReplicaNodes(path);
+    Path openReplicas = hdfs.findBlockFile(nodes.get(0), path).getParent();
+    hdfs.killNodes(nodes);
+    MoreFiles.deleteDirectoryContents(openReplicas, RecursiveDeleteOption.ALLOW_INSECURE);
+    hdfs.startNodes(nodes.subList(0, 1));
+
+    assertThatThrownBy(() -> hdfs.store.recoverLease(path)).hasMessageContaining("postponed");
+    CompletableFuture<SealedLog> seal = log.startSeal();
+    hdfs.environment.sleep(Duration.ofSeconds(3));
+    assertThat(seal).isNotDone();
+    hdfs.startNodes(nodes);
+    log.assertRecovered(seal);
+  }
+
+  @Test
+  @Tag("full")
+  void sealsFromOneReplicaAndRestoresThree() throws IOException {
+    CountingLog log = hdfs.startLog("/one-replica");
+    log.writeRecords(10_000);
+    log.writeRecords(100);
+    log.stopWriterTasks();
+    List<Node> nodes = hdfs.findReplicaNodes(log.getCurrentPath());
+    for (Node node : nodes.subList(0, 2)) {
+      hdfs.cluster.destroyNode(node.name());
+    }
+    hdfs.startNodes(nodes);
+    CompletableFuture<SealedLog> seal = log.startSeal();
+
+    log.assertRecovered(seal);
+    assertThat(seal.join().getExtentsList()).singleElement().asString().contains(".copy-");
+  }
+
+  @Test
+  @Tag("full")
+  void keepsWritingThroughANameNodeRestart() throws IOException {
+    CountingLog log = hdfs.startLog("/restart");
+    log.writeRecords(100);
+    List<Node> nameNodes = hdfs.cluster.getNodes(Role.NAMENODE);
+    hdfs.killNodes(nameNodes);
+    log.writeRecords(100);
+    CompletableFuture<Boolean> call =
+        Environment.submitTask(
+            hdfs.environment.createExecutor("call", 1), () -> hdfs.store.exists("/restart"));
+    hdfs.startNodes(nameNodes);
+
+    assertThat(call).succeedsWithin(TIMEOUT).isEqualTo(true);
+    assertThat(log.writer.roll()).succeedsWithin(TIMEOUT);
+    log.writeRecords(100);
+    log.stopWriterTasks();
+    log.assertRecovered(log.startSeal());
+  }
+
+  private static void corruptReplica(Node node, String path) throws IOException {
+    try (FileChannel block = FileChannel.open(hdfs.findBlockFile(node, path), WRITE)) {
+      block.write(ByteBuffer.allocate(100), 5000);
+    }
+  }
+
+  private static void copyDirectory(Path source, Path destination) throws IOException {
+    // The running DataNode replaces its counter file, which can fail one attempt.
+    Polling.waitUntil(
+        "the directory is copied",
+        TIMEOUT,
+        () -> {
+          try {
+            FileUtils.copyDirectory(source.toFile(), destination.toFile());
+            return true;
+          } catch (IOException | IllegalArgumentException e) {
+            return false;
+          }
+        });
+  }
+
+  private static byte[] writeDataFile(String path) throws IOException {
+    byte[] bytes = createBytes(100_000);
+    WritableFile file = hdfs.store.createDataFile(path);
+    file.write(bytes, 0, bytes.length);
+    file.close();
+    Polling.waitUntil(
+        "three replicas are reported", TIMEOUT, () -> hdfs.store.getReplicaHosts(path).size() == 3);
+    return bytes;
+  }
+
+  private static byte[] readFile(String path) throws IOException {
+    try (ReadableFile file = hdfs.store.openFile(path)) {
+      byte[] bytes = new byte[(int) file.getLength()];
+      file.readFully(0, bytes, 0, bytes.length);
+      return bytes;
+    }
+  }
+
+  private static boolean isEachReplicaReadable(String path) throws IOException {
+    try (ReadableFile file = hdfs.store.openFile(path)) {
+      byte[] bytes = new byte[(int) file.getLength()];
+      for (int replicaIndex = 0; replicaIndex < FileStore.REPLICA_COUNT; replicaIndex++) {
+        try {
+          file.readFullyFromReplica(replicaIndex, 0, bytes, 0, bytes.length);
+        } catch (IOException e) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
+}

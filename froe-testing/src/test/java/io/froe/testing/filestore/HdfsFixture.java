@@ -1,0 +1,185 @@
+package io.froe.testing.filestore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.froe.cli.cluster.ClusterSpec;
+import io.froe.cli.cluster.LocalCluster;
+import io.froe.cli.cluster.Node;
+import io.froe.cli.config.Role;
+import io.froe.protocol.SealedLog;
+import io.froe.runtime.Settings;
+import io.froe.runtime.SystemEnvironment;
+import io.froe.storage.filestore.HdfsFileStore;
+import io.froe.storage.wal.LogFileNames;
+import io.froe.storage.wal.LogReader;
+import io.froe.storage.wal.LogSealer;
+import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.WriterState;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import io.froe.storage.filestore.HdfsDefaults;
+import io.froe.storage.filestore.HdfsSettings;
+
+/** A real HDFS without Froe's servers, and clients of it in this JVM. */
+final class HdfsFixture implements AutoCloseable {
+  /** Only a hang reaches it. */
+  static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  final LocalCluster cluster;
+  final Settings settings;
+  final HdfsFileStore store;
+  final SystemEnvironment environment = SystemEnvironment.createEmbedded();
+  private final DFSClient inspector;
+
+  HdfsFixture(Path directory, int dataNodeCount, boolean isHighlyAvailable) throws IOException {
+    cluster =
+        LocalCluster.startCluster(
+            ClusterSpec.createBuilder(directory)
+                .setServerCount(0)
+                .setCoordinatorCount(0)
+                .setDataNodeCount(dataNodeCount)
+                .setHighAvailability(isHighlyAvailable)
+                .build());
+    settings = cluster.getSettings().withValue(HdfsSettings.DATA_BLOCK_SIZE, "64MB");
+    store = HdfsFileStore.connect(settings);
+    Configuration configuration = HdfsDefaults.createConfiguration(settings);
+    inspector = new DFSClient(FileSystem.getDefaultUri(configuration), configuration);
+  }
+
+  /** Returns the DataNodes that the NameNode lists for the file's last block. */
+  List<Node> findReplicaNodes(String path) throws IOException {
+    return Stream.of(getLastBlock(path).getLocations())
+        .map(
+            location ->
+                cluster.getNodes(Role.DATANODE).stream()
+                    .filter(node -> node.getEndpoint().equals(location.getXferAddr()))
+                    .findFirst()
+                    .orElseThrow())
+        .toList();
+  }
+
+  /** Returns the local file in which {@code node} stores the last block of {@code path}. */
+  Path findBlockFile(Node node, String path) throws IOException {
+    String name = getLastBlock(path).getBlock().getBlockName();
+    try (Stream<Path> files = Files.walk(node.dataDirectory().resolve("blocks/current"))) {
+      return files.filter(file -> file.endsWith(name)).findFirst().orElseThrow();
+    }
+  }
+
+  void killNodes(List<Node> nodes) throws IOException {
+    cluster.killNodes(nodes.stream().map(Node::name).toList());
+  }
+
+  /** Starts the stopped nodes among {@code nodes}, and waits until all running nodes serve. */
+  void startNodes(List<Node> nodes) throws IOException {
+    for (Node node : nodes) {
+      if (!cluster.isRunning(node.name())) {
+        cluster.startNode(node.name());
+      }
+    }
+    cluster.awaitServing(TIMEOUT);
+  }
+
+  CountingLog startLog(String directory) throws IOException {
+    return new CountingLog(directory);
+  }
+
+  @Override
+  public void close() throws IOException {
+    environment.close();
+    cluster.close();
+    inspector.close();
+  }
+
+  private LocatedBlock getLastBlock(String path) throws IOException {
+    return inspector
+        .getLocatedBlocks(settings.get(HdfsSettings.ROOT) + path, 0)
+        .getLastLocatedBlock();
+  }
+
+  /** A log whose records hold consecutive numbers. */
+  final class CountingLog {
+    private final String directory;
+    private final SystemEnvironment writerEnvironment = SystemEnvironment.createEmbedded();
+    final LogWriter writer;
+    private final AtomicLong acknowledgedCount = new AtomicLong();
+    private long appendedCount;
+
+    private CountingLog(String directory) throws IOException {
+      this.directory = directory;
+      store.createDirectories(directory);
+      writer = LogWriter.create(writerEnvironment, store, settings, directory, failure -> {});
+    }
+
+    String getCurrentPath() {
+      return LogFileNames.getPath(directory, writer.getCurrentFileNumber());
+    }
+
+    CompletableFuture<Void> submitRecords(int count) {
+      long position = 0;
+      for (int index = 0; index < count; index++) {
+        position =
+            writer.append(ByteBuffer.allocate(136).putLong(appendedCount++).array(), 0, 136);
+      }
+      long endCount = appendedCount;
+      return writer.awaitDurable(position).thenRun(() -> acknowledgedCount.set(endCount));
+    }
+
+    void writeRecords(int count) {
+      assertThat(submitRecords(count)).succeedsWithin(TIMEOUT);
+    }
+
+    /** Stops the writer's tasks and timers, and leaves its files open, as a crash would. */
+    void stopWriterTasks() {
+      writerEnvironment.close();
+    }
+
+    /** Repeats a failed attempt, as the coordinator does. */
+    CompletableFuture<SealedLog> startSeal() {
+      LogSealer sealer = new LogSealer(environment, store, settings);
+      CompletableFuture<SealedLog> result = new CompletableFuture<>();
+      environment
+          .createExecutor("seal", 1)
+          .execute(
+              () -> {
+                for (int attemptCount = 1; !result.isDone(); attemptCount++) {
+                  try {
+                    result.complete(
+                        sealer.seal(
+                            directory, directory + "-sealed", 1, WriterState.EXITED, extent -> {}));
+                  } catch (IOException e) {
+                    if (attemptCount == 20) {
+                      result.completeExceptionally(e);
+                    }
+                  }
+                }
+              });
+      return result;
+    }
+
+    /** Checks that the sealed log holds every acknowledged record, once and in order. */
+    void assertRecovered(CompletableFuture<SealedLog> seal) throws IOException {
+      assertThat(seal).succeedsWithin(TIMEOUT);
+      AtomicLong count = new AtomicLong();
+      LogReader.readAll(
+          store,
+          seal.join(),
+          (bytes, offset, length) ->
+              assertThat(ByteBuffer.wrap(bytes).getLong(offset))
+                  .isEqualTo(count.getAndIncrement()));
+      assertThat(count.get()).isBetween(acknowledgedCount.get(), appendedCount);
+      writerEnvironment.close();
+    }
+  }
+}
