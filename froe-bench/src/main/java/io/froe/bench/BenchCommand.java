@@ -1,5 +1,6 @@
 package io.froe.bench;
 
+import io.froe.bench.log.LogCommand;
 import io.froe.bench.read.ReadCommand;
 import io.froe.bench.read.ScanCommand;
 import io.froe.bench.recovery.RecoveryCommand;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Spec;
     name = "bench",
     description = "Measures Froe or HBase on a fresh local cluster.",
     subcommands = {
+      LogCommand.class,
       RecoveryCommand.class,
       WriteCommand.class,
       ReadCommand.class,

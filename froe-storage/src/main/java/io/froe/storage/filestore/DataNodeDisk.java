@@ -71,7 +71,9 @@ final class DataNodeDisk {
     counter = value;
   }
 
-  /** Moves the replicas of open files out of the DataNode's sight. Finalized replicas stay valid. */
+  /**
+   * Moves the replicas of open files out of the DataNode's sight. Finalized replicas stay valid.
+   */
   void quarantineOpenReplicas() throws IOException {
     Path current = directory.resolve("current");
     if (!Files.isDirectory(current)) {

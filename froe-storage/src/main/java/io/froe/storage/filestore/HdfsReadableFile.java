@@ -141,6 +141,9 @@ final class HdfsReadableFile implements ReadableFile {
           corruptNodes.add(node);
           failures.add(e);
         } catch (IOException e) {
+          if (!context.prober().isSuspect(node)) {
+            logger.warn("Cannot read file={} from node={}: {}", path, node, e.toString());
+          }
           context.prober().suspectNode(node);
           failures.add(e);
         }

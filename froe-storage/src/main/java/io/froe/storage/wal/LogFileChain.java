@@ -208,7 +208,11 @@ final class LogFileChain {
       storedBytes.increment((double) (file.getWrittenPrefix().length() - oldLength));
       sync.result().complete(file.getWrittenPrefix());
     } catch (IOException e) {
-      logger.warn("Leaving logFile={} after a failed sync: {}", file.getPath(), e.toString());
+      logger.warn(
+          "A sync of logFile={} on nodes={} failed: {}",
+          file.getPath(),
+          file.getOutput().getPipelineNodes(),
+          e.toString());
       sync.result().completeExceptionally(e);
     }
     synchronized (lock) {
@@ -243,8 +247,9 @@ final class LogFileChain {
     }
     environment.reachProbe("wal.switch-after-slow-sync");
     logger.warn(
-        "Leaving logFile={}: a sync has been outstanding for {} ms",
+        "Leaving logFile={} on nodes={}: a sync has been outstanding for {} ms",
         sync.file().getPath(),
+        sync.file().getOutput().getPipelineNodes(),
         Duration.ofNanos(nowNanos - sync.startNanos()).toMillis());
     syncTimeout.recordSwitch(nowNanos);
     supplier.retireFileAfterSync(sync.file(), sync.result());

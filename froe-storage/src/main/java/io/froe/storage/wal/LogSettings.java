@@ -14,6 +14,18 @@ public final class LogSettings {
   public static final Setting<Long> MAX_SYNC_SIZE =
       Setting.defineSize(
           "log.max-sync-size", "4MB", "Uncompressed size of the batches written by one sync.");
+
+  /**
+   * Saves DataNode CPU by making syncs fewer and larger. Off by default, because it adds latency to
+   * every write. Turn it on when DataNode CPU or disk operations limit the cluster. See {@code
+   * journal/log-group-commit.md}.
+   */
+  public static final Setting<Duration> MIN_SYNC_INTERVAL =
+      Setting.defineDuration(
+          "log.min-sync-interval",
+          "0",
+          "Minimum time between the starts of two syncs. It trades write latency for DataNode CPU.");
+
   public static final Setting<LogCodec> CODEC =
       Setting.defineEnum("log.codec", LogCodec.LZ4, "Compression of log batches.");
   public static final Setting<Duration> READ_LEASE =

@@ -36,6 +36,8 @@ public final class LogWriter implements AutoCloseable {
   private final String directory;
   private final Consumer<Exception> onFenced;
   private final long leaseNanos;
+  private final long minSyncIntervalNanos;
+  private final long maxSyncSize;
   private final AppendQueue queue;
   private final DirectoryMonitor directoryMonitor;
 
@@ -48,6 +50,8 @@ public final class LogWriter implements AutoCloseable {
   private boolean isCompletingWaiters;
   private long requestedFileNumber;
   private long idleCheckOrdinal;
+  private long earliestSyncNanos;
+  private boolean isSyncDelayed;
   private @Nullable Cancellable idleTimer;
 
   private volatile long durablePosition;
@@ -66,6 +70,9 @@ public final class LogWriter implements AutoCloseable {
     this.onFenced = onFenced;
     leaseNanos = settings.get(LogSettings.READ_LEASE).toNanos();
     leaseExpiryNanos = environment.getMonotonicNanos();
+    minSyncIntervalNanos = settings.get(LogSettings.MIN_SYNC_INTERVAL).toNanos();
+    maxSyncSize = settings.get(LogSettings.MAX_SYNC_SIZE);
+    earliestSyncNanos = environment.getMonotonicNanos();
     queue = new AppendQueue(environment, settings);
     files = new LogFileChain(environment, fileStore, settings, directory, lock, this::advanceState);
     directoryMonitor =
@@ -224,8 +231,22 @@ public final class LogWriter implements AutoCloseable {
             || waitersBySyncOrdinal.hasWaiters()
             || isLeaseRenewalRequested
             || (waitersByFileNumber.hasWaiters() && (!isRollRequested || files.hasStandby()));
-    if (isNeeded && failure == null) {
+    if (!isNeeded || failure != null || isSyncDelayed) {
+      return;
+    }
+    long delayNanos = earliestSyncNanos - environment.getMonotonicNanos();
+    if (delayNanos > 0 && getBufferedBytes() < maxSyncSize) {
+      isSyncDelayed = true;
+      environment.schedule(Duration.ofNanos(delayNanos), this::startDelayedSync);
+    } else {
       files.startSync(queue, isRollRequested);
+    }
+  }
+
+  private void startDelayedSync() {
+    synchronized (lock) {
+      isSyncDelayed = false;
+      startSyncIfNeeded();
     }
   }
 
@@ -255,6 +276,7 @@ public final class LogWriter implements AutoCloseable {
     durablePosition = sync.endPosition();
     leaseExpiryNanos = sync.startNanos() + leaseNanos;
     isLeaseRenewalRequested = false;
+    earliestSyncNanos = sync.startNanos() + minSyncIntervalNanos;
     waitersByPosition.removeWaitersThrough(sync.endPosition(), satisfiedWaiters);
     waitersBySyncOrdinal.removeWaitersThrough(sync.ordinal(), satisfiedWaiters);
     waitersByFileNumber.removeWaitersThrough(sync.file().getNumber(), satisfiedWaiters);

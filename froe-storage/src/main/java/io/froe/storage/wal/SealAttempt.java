@@ -93,12 +93,15 @@ final class SealAttempt {
       closedFiles.put(
           number, Environment.submitTask(executor, () -> readClosedFile(number, closedNumbers)));
     }
+    Duration listedTime = getElapsedTime();
+    Duration fencedTime = listedTime;
     try {
       if (writerState == WriterState.POSSIBLY_ALIVE && !recoveriesByFileNumber.isEmpty()) {
         environment.sleep(addClockMargin(settings.get(LogSettings.DIRECTORY_CHECK_INTERVAL)));
       }
       for (long number : numbers.descendingSet()) {
         FileLink link = awaitPreamble(number).link();
+        fencedTime = getElapsedTime();
         if (link != null) {
           addLastFile(number);
           addLinkedFiles(link, firstFileNumber);
@@ -115,6 +118,13 @@ final class SealAttempt {
       environment.sleep(addClockMargin(extraLease));
     }
     environment.reachProbe("wal.seal-finished");
+    logger.info(
+        "Sealed logDirectory={} with fileCount={}: listed after {} ms, fenced {} ms, finished {} ms",
+        directory,
+        numbers.size(),
+        listedTime.toMillis(),
+        fencedTime.toMillis(),
+        getElapsedTime().toMillis());
     return SealedLog.newBuilder().addAllExtents(extents).build();
   }
 
@@ -187,7 +197,7 @@ final class SealAttempt {
       if (isClosed(number)) {
         return retryStep(() -> getFile(number).readPreamble(/* isClosed= */ true));
       }
-      Duration elapsed = Duration.ofNanos(environment.getMonotonicNanos() - startNanos);
+      Duration elapsed = getElapsedTime();
       if (elapsed.compareTo(Comparators.max(fallbackDelay, nextFallback)) >= 0) {
         FencedFile.Preamble preamble = tryReadOpenFile(number, elapsed);
         if (preamble != null) {
@@ -295,6 +305,10 @@ final class SealAttempt {
         environment.sleep(STEP_RETRY_DELAY.multipliedBy(attemptCount));
       }
     }
+  }
+
+  private Duration getElapsedTime() {
+    return Duration.ofNanos(environment.getMonotonicNanos() - startNanos);
   }
 
   private FencedFile getFile(long number) {

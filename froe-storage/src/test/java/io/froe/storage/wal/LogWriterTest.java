@@ -65,6 +65,15 @@ class LogWriterTest {
   }
 
   @Test
+  void keepsTheMinimumIntervalBetweenSyncs() throws IOException {
+    log.setValue(LogSettings.MIN_SYNC_INTERVAL, "50ms");
+    log.startWriter();
+
+    assertThat(log.measureWrite()).isLessThan(ofMillis(10));
+    assertThat(log.measureWrite()).isBetween(ofMillis(40), ofMillis(60));
+  }
+
+  @Test
   void sealsFromTheFileNumberOfAnyPosition() throws IOException {
     log.setValue(LogSettings.FILE_SIZE, "10KB");
     log.startWriter();

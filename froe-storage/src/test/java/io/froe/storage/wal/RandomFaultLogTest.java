@@ -34,6 +34,7 @@ class RandomFaultLogTest {
       log.setValue(LogSettings.BATCH_SIZE, log.simulation.drawLogUniform(10, 5000) + "B");
       log.setValue(LogSettings.MAX_SYNC_SIZE, log.simulation.drawLogUniform(2000, 50_000) + "B");
       log.setValue(LogSettings.DIRECTORY_CHECK_VALIDITY, "3s");
+      log.setValue(LogSettings.MIN_SYNC_INTERVAL, seed % 4 == 0 ? "10ms" : "0");
       if (Boolean.getBoolean("log.trace")) {
         log.simulation.enableTrace(System.out::println);
       }

@@ -130,7 +130,9 @@ abstract class FileStoreContract {
     assertThatThrownBy(() -> store.rename(path, directory + "/taken"))
         .isInstanceOf(FileAlreadyExistsException.class);
     store.rename(path, directory + "/free");
-    assertThat(store.listDirectory(directory)).map(FileEntry::name).containsExactly("free", "taken");
+    assertThat(store.listDirectory(directory))
+        .map(FileEntry::name)
+        .containsExactly("free", "taken");
   }
 
   @Test

@@ -9,7 +9,9 @@ import io.froe.cli.config.Role;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
+import io.froe.storage.filestore.HdfsDefaults;
 import io.froe.storage.filestore.HdfsFileStore;
+import io.froe.storage.filestore.HdfsSettings;
 import io.froe.storage.wal.LogFileNames;
 import io.froe.storage.wal.LogReader;
 import io.froe.storage.wal.LogSealer;
@@ -24,12 +26,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
-import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
-import io.froe.storage.filestore.HdfsDefaults;
-import io.froe.storage.filestore.HdfsSettings;
 
 /** A real HDFS without Froe's servers, and clients of it in this JVM. */
 final class HdfsFixture implements AutoCloseable {
@@ -129,8 +129,7 @@ final class HdfsFixture implements AutoCloseable {
     CompletableFuture<Void> submitRecords(int count) {
       long position = 0;
       for (int index = 0; index < count; index++) {
-        position =
-            writer.append(ByteBuffer.allocate(136).putLong(appendedCount++).array(), 0, 136);
+        position = writer.append(ByteBuffer.allocate(136).putLong(appendedCount++).array(), 0, 136);
       }
       long endCount = appendedCount;
       return writer.awaitDurable(position).thenRun(() -> acknowledgedCount.set(endCount));

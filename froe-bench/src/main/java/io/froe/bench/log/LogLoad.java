@@ -1,0 +1,113 @@
+package io.froe.bench.log;
+
+import io.froe.bench.load.LatencyLog;
+import io.froe.protocol.SealedLog;
+import io.froe.runtime.Settings;
+import io.froe.runtime.SystemEnvironment;
+import io.froe.storage.filestore.HdfsFileStore;
+import io.froe.storage.wal.LogFileNames;
+import io.froe.storage.wal.LogReader;
+import io.froe.storage.wal.LogSealer;
+import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.WriterState;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+
+/** Writes numbered records to one log, then seals and checks it. One thread uses it at a time. */
+final class LogLoad {
+  private static final int RECORD_BYTES = 136;
+
+  /** After the number: a hashed key and half of the value. The rest is constant. */
+  private static final int RANDOM_END = 72;
+
+  private final Settings settings;
+  private final String directory;
+  private final HdfsFileStore store;
+  private final SystemEnvironment writerEnvironment;
+  private final LogWriter writer;
+  private long recordCount;
+  private long readCount;
+
+  LogLoad(Settings settings, MeterRegistry meters, String directory) throws IOException {
+    this.settings = settings;
+    this.directory = directory;
+    store = HdfsFileStore.connect(settings);
+    store.createDirectories(directory);
+    writerEnvironment = SystemEnvironment.createForProcess(meters);
+    writer = LogWriter.create(writerEnvironment, store, settings, directory, failure -> {});
+  }
+
+  /**
+   * Writes until {@code endNanos}, and returns when all records are acknowledged.
+   *
+   * @param intervalNanos the time between two requests, or 0 for a closed loop
+   */
+  long writeRecords(
+      int batchSize, int concurrency, long intervalNanos, long endNanos, LatencyLog latencies) {
+    SplittableRandom random = new SplittableRandom();
+    ByteBuffer record = ByteBuffer.allocate(RECORD_BYTES);
+    Semaphore permits = new Semaphore(concurrency);
+    for (long dueNanos = System.nanoTime(); dueNanos - endNanos < 0; dueNanos += intervalNanos) {
+      while (dueNanos - System.nanoTime() > 0) {
+        LockSupport.parkNanos(dueNanos - System.nanoTime());
+      }
+      permits.acquireUninterruptibly();
+      if (intervalNanos == 0) {
+        dueNanos = System.nanoTime();
+      }
+      long position = 0;
+      for (int index = 0; index < batchSize; index++) {
+        record.clear().putLong(recordCount++);
+        while (record.position() < RANDOM_END) {
+          record.putLong(random.nextLong());
+        }
+        position = writer.append(record.array(), 0, RECORD_BYTES);
+      }
+      long startNanos = dueNanos;
+      writer
+          .awaitDurable(position)
+          .whenComplete(
+              (unused, failure) -> {
+                latencies.recordRequest(startNanos, batchSize, failure == null ? 0 : batchSize);
+                permits.release();
+              });
+    }
+    permits.acquireUninterruptibly(concurrency);
+    return recordCount;
+  }
+
+  /** Stops the writer without closing its files, and seals its log. */
+  SealedLog sealLog() throws IOException {
+    writerEnvironment.close();
+    try (SystemEnvironment environment = SystemEnvironment.createEmbedded()) {
+      return new LogSealer(environment, store, settings)
+          .seal(
+              directory,
+              directory + "-sealed",
+              LogFileNames.FIRST_FILE_NUMBER,
+              WriterState.EXITED,
+              extent -> {});
+    }
+  }
+
+  /** Throws unless {@code log} holds every record once and in order. Returns their number. */
+  long verifyLog(SealedLog log) throws IOException {
+    LogReader.readAll(
+        store,
+        log,
+        (bytes, offset, length) -> {
+          long number = ByteBuffer.wrap(bytes).getLong(offset);
+          if (number != readCount++ || length != RECORD_BYTES) {
+            throw new IOException(directory + " has record " + number + " at " + (readCount - 1));
+          }
+        });
+    if (readCount != recordCount) {
+      throw new IOException(directory + " has " + readCount + " of " + recordCount + " records");
+    }
+    return readCount;
+  }
+}
