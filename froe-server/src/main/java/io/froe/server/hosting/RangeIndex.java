@@ -35,7 +35,9 @@ final class RangeIndex {
     Arrays.setAll(endKeys, index -> ranges[index].getDescriptor().getEndKey().toByteArray());
     startPrefixes = Arrays.stream(startKeys).mapToLong(RangeIndex::getPrefix).toArray();
     endPrefixes =
-        Arrays.stream(endKeys).mapToLong(key -> key.length == 0 ? Long.MAX_VALUE : getPrefix(key)).toArray();
+        Arrays.stream(endKeys)
+            .mapToLong(key -> key.length == 0 ? Long.MAX_VALUE : getPrefix(key))
+            .toArray();
   }
 
   @Nullable Range findRange(ByteString key) {

@@ -84,11 +84,8 @@ final class RangeCompactor {
   }
 
   private @Nullable Selection selectFiles() {
-    List<Candidate> candidates = toCandidates(core.layers.getFiles());
-    Selection selection =
-        context.compactionPolicy.selectFiles(
-            candidates, core.getSchema(), getCompactionTime(), isIdle());
-    return selection != null && hasRepeatedFile() ? new Selection(0, candidates.size()) : selection;
+    return context.compactionPolicy.selectFiles(
+        toCandidates(core.layers.getFiles()), core.getSchema(), getCompactionTime(), isIdle());
   }
 
   private static List<Candidate> toCandidates(List<FileReference> files) {
@@ -100,13 +97,6 @@ final class RangeCompactor {
                     file.hasBounds(),
                     file.getDescriptor().getStatistics()))
         .toList();
-  }
-
-  /** Returns whether a merge left two references to a file, which a commit cannot tell apart. */
-  private boolean hasRepeatedFile() {
-    List<FileReference> files = core.layers.getFiles();
-    return files.stream().map(file -> file.getDescriptor().getId()).distinct().count()
-        < files.size();
   }
 
   /** Returns a time that precedes every time-range delete that is not in the committed files. */

@@ -92,13 +92,13 @@ final class FakeCatalog {
       private long lastFileNumber;
 
       @Override
-      public FileAttempt allocateFile() {
+      public synchronized FileAttempt allocateFile() {
         return new Attempt(
             FileId.newBuilder().setIncarnation(incarnation).setNumber(++lastFileNumber).build());
       }
 
       @Override
-      public boolean commit(CommitRequest request) {
+      public synchronized boolean commit(CommitRequest request) {
         if (rejectionCount > 0) {
           rejectionCount--;
           return false;
@@ -111,7 +111,7 @@ final class FakeCatalog {
       }
 
       @Override
-      public void releaseFiles(List<FileId> files) {
+      public synchronized void releaseFiles(List<FileId> files) {
         releasedFiles.addAll(files);
       }
     };

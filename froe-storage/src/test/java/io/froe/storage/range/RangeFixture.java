@@ -60,24 +60,26 @@ final class RangeFixture implements AutoCloseable {
   private final List<Server> servers = new ArrayList<>();
   private final Map<Long, SealedLog> sealedLogsByIncarnation = new HashMap<>();
   private Settings settings = Settings.createFrom(Map.of("server.memory", "64MB"));
-  private TableDescriptor table;
+  private TableDescriptor table = createTable();
 
   RangeFixture(long seed) {
     simulation = new Simulation(seed);
     hdfs = new SimulatedHdfs(simulation);
+  }
+
+  static TableDescriptor createTable() {
     Type sum =
         Type.newBuilder()
             .setAggregateType(
                 Type.Aggregate.newBuilder().setSum(Type.Aggregate.Sum.getDefaultInstance()))
             .build();
-    table =
-        TableDescriptor.newBuilder()
-            .setId(1)
-            .setName("projects/p/instances/i/tables/t")
-            .setSchemaVersion(1)
-            .addFamilies(FamilyDescriptor.newBuilder().setId(1).setName("data"))
-            .addFamilies(FamilyDescriptor.newBuilder().setId(2).setName("sum").setValueType(sum))
-            .build();
+    return TableDescriptor.newBuilder()
+        .setId(1)
+        .setName("projects/p/instances/i/tables/t")
+        .setSchemaVersion(1)
+        .addFamilies(FamilyDescriptor.newBuilder().setId(1).setName("data"))
+        .addFamilies(FamilyDescriptor.newBuilder().setId(2).setName("sum").setValueType(sum))
+        .build();
   }
 
   /** Changes a setting of the servers that start later. */
