@@ -1,0 +1,227 @@
+package io.froe.testing.compatibility;
+
+import static io.froe.testing.compatibility.ClientTools.ENDPOINT_VARIABLE;
+import static io.froe.testing.compatibility.ClientTools.JAVA;
+import static io.froe.testing.compatibility.ClientTools.REPOSITORY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.net.HostAndPort;
+import io.froe.cli.cluster.ClusterSpec;
+import io.froe.cli.cluster.LocalCluster;
+import io.froe.cli.cluster.PortRange;
+import io.froe.cli.daemon.Role;
+import io.froe.runtime.Settings;
+import io.froe.transport.GrpcTransport;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Google's clients, tests and emulator against one cluster. Each client is a child process. */
+@Tag("full")
+final class GoogleClientsIT {
+  private static final int SAMPLE_COUNT = 120;
+
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster =
+        LocalCluster.startCluster(
+            ClusterSpec.createBuilder(directory.resolve("cluster"))
+                .setServerCount(3)
+                .setDataNodeCount(3)
+                .setCoordinatorCount(1)
+                .putSetting("server.memory", "1GB")
+                .build());
+  }
+
+  @AfterAll
+  static void deleteCluster() throws IOException {
+    cluster.deleteCluster();
+  }
+
+  @BeforeEach
+  void restartKilledServers() throws IOException {
+    for (var server : cluster.getNodes(Role.SERVER)) {
+      if (!cluster.isRunning(server.name())) {
+        cluster.startNode(server.name());
+      }
+    }
+    cluster.awaitServing(LocalCluster.START_TIMEOUT);
+  }
+
+  @Test
+  void javaClientSurvivesDeathOfItsServer() throws IOException {
+    try (LoadBalancer balancer = startLoadBalancer()) {
+      checkExample(
+          balancer,
+          createJavaCommand(ClientTools.readClassPath("java"), getJavaExample("java")),
+          Map.of(ENDPOINT_VARIABLE, balancer.getEndpoint()));
+    }
+  }
+
+  @Test
+  void hbaseAdapterSurvivesDeathOfItsServer() throws IOException {
+    try (LoadBalancer balancer = startLoadBalancer()) {
+      checkExample(
+          balancer,
+          createJavaCommand(
+              ClientTools.readClassPath("hbase"), getJavaExample("hbase"), balancer.getEndpoint()),
+          Map.of());
+    }
+  }
+
+  @Test
+  void pythonClientSurvivesDeathOfItsServer() throws IOException {
+    try (LoadBalancer balancer = startLoadBalancer()) {
+      checkExample(
+          balancer,
+          List.of(
+              ClientTools.getTool("python") + "/bin/python",
+              REPOSITORY + "/examples/python/telemetry.py"),
+          Map.of(ENDPOINT_VARIABLE, balancer.getEndpoint()));
+    }
+  }
+
+  @Test
+  void nodeClientSurvivesDeathOfItsServer() throws IOException {
+    try (LoadBalancer balancer = startLoadBalancer()) {
+      checkExample(
+          balancer,
+          List.of("node", REPOSITORY + "/examples/node/telemetry.js"),
+          Map.of(
+              ENDPOINT_VARIABLE,
+              balancer.getEndpoint(),
+              "NODE_PATH",
+              ClientTools.getTool("node") + "/node_modules"));
+    }
+  }
+
+  @Test
+  void interceptorMakesRetriedWritesApplyOnce() throws IOException {
+    try (ChildProcess program =
+        new ChildProcess(
+            directory,
+            "lost-responses",
+            createJavaCommand(
+                System.getProperty("java.class.path"), LostResponseProgram.class.getName()),
+            Map.of(ENDPOINT_VARIABLE, getServerEndpoint()))) {
+      assertThat(program.waitForSuccess()).containsSubsequence("plain 8", "tokens 4");
+    }
+  }
+
+  @Test
+  void passesIntegrationTestsOfJavaClient() throws IOException {
+    // The tests start an "emulator" with the arguments -host H -port P; this one is a proxy.
+    Path configuration = directory.resolve("emulator.cfg");
+    Files.writeString(
+        configuration,
+        LoadBalancer.createConfiguration("\"127.0.0.1:${PORT}\"", cluster.getNodes(Role.SERVER)));
+    Path script = directory.resolve("emulator");
+    Files.writeString(
+        script,
+        String.format(
+            "#!/bin/sh\nPORT=$4 exec '%s' -f '%s'\n", ClientTools.getTool("haproxy"), configuration));
+    Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwx------"));
+
+    try (ChildProcess tests =
+        new ChildProcess(
+            directory,
+            "google-tests",
+            createJavaCommand(
+                ClientTools.readClassPath("google-tests"),
+                "-Dbigtable.env=emulator",
+                "-Dbigtable.emulator-path=" + script,
+                REPOSITORY + "/froe-testing/src/test/google-tests/RunGoogleTests.java",
+                Integer.toString(HostAndPort.fromString(getServerEndpoint()).getPort())),
+            Map.of())) {
+      assertThat(tests.waitForSuccess())
+          .as(tests.describeFailure())
+          .endsWith("passed=19 failed=0");
+    }
+  }
+
+  @Test
+  @SuppressWarnings("try") // The emulator is used through its port.
+  void answersRandomRequestsAsTheEmulatorDoes() throws IOException {
+    String executable = ClientTools.getTool("emulator").toString();
+    try (PortRange port = PortRange.reservePorts(1);
+        ChildProcess unusedEmulator =
+            new ChildProcess(
+                directory,
+                "emulator",
+                List.of(executable, "-host", "127.0.0.1", "-port", "" + port.getFirstPort()),
+                Map.of());
+        GrpcTransport transport = GrpcTransport.create(Settings.DEFAULTS)) {
+      LoadBalancer.waitForPort(port.getFirstPort());
+      EmulatorComparison comparison =
+          new EmulatorComparison(
+              transport.getChannel(getServerEndpoint()),
+              transport.getChannel("127.0.0.1:" + port.getFirstPort()));
+      for (int seed = 1; seed <= Integer.getInteger("froe.comparison.seeds", 2); seed++) {
+        comparison.compareAnswers(seed, 600);
+      }
+      assertThat(comparison.getNonEmptyReadCount()).isGreaterThan(300);
+    }
+  }
+
+  /** Feeds samples to an example, and kills the server that it is connected to in their middle. */
+  private static void checkExample(
+      LoadBalancer balancer, List<String> command, Map<String, String> variables)
+      throws IOException {
+    List<String> samples = new ArrayList<>();
+    for (int index = 0; index < SAMPLE_COUNT; index++) {
+      samples.add(index % 10 + "-device-" + index + " value-" + index);
+    }
+    try (ChildProcess example = new ChildProcess(directory, "example", command, variables)) {
+      try (Writer input = example.getInput()) {
+        writeLines(input, samples.subList(0, SAMPLE_COUNT - 20));
+        example.waitForOutput(lines -> lines.size() >= 20);
+        String server = balancer.findLatestServer();
+        cluster.killNode(server);
+        writeLines(input, samples.subList(SAMPLE_COUNT - 20, SAMPLE_COUNT));
+        example.waitForOutput(lines -> lines.size() >= SAMPLE_COUNT);
+        assertThat(balancer.findLatestServer()).as("server after reconnect").isNotEqualTo(server);
+      }
+      samples.add("rows " + SAMPLE_COUNT);
+      assertThat(example.waitForSuccess()).isEqualTo(samples);
+    }
+  }
+
+  private static void writeLines(Writer input, List<String> lines) throws IOException {
+    input.write(String.join("\n", lines) + "\n");
+    input.flush();
+  }
+
+  private static LoadBalancer startLoadBalancer() throws IOException {
+    return new LoadBalancer(directory, cluster.getNodes(Role.SERVER));
+  }
+
+  private static String getServerEndpoint() {
+    return cluster.getServerEndpoints().get(0);
+  }
+
+  private static String getJavaExample(String name) {
+    return REPOSITORY + "/examples/" + name + "/src/main/java/Telemetry.java";
+  }
+
+  private static List<String> createJavaCommand(String classPath, String... arguments) {
+    return Stream.concat(
+            Stream.of(JAVA, "-Xmx1g", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", classPath),
+            Stream.of(arguments))
+        .toList();
+  }
+}
