@@ -18,7 +18,7 @@ async function main() {
   if (!exists) {
     await table.create({
       splits: ['2', '4', '6', '8'].map(key => Buffer.from(key)),
-      families: [{name: 'samples', rule: {maxNumVersions: 10}}],
+      families: [{name: 'samples', rule: {versions: 10}}],
     });
   }
 

@@ -1,23 +1,35 @@
 package io.froe.client;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.Idempotency;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.bigtable.v2.MutateRowsResponse;
 import com.google.common.collect.MapMaker;
-import com.google.protobuf.ByteString;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.Timestamp;
 import com.google.protobuf.UnsafeByteOperations;
+import com.google.rpc.Code;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -25,80 +37,134 @@ import java.util.concurrent.atomic.AtomicLong;
  * Gives the MutateRow and MutateRows calls of Google's Java Bigtable client idempotency tokens, so
  * that Froe applies a write once however often that client retries it.
  *
- * <p>That client retries with the same request or entry object, and numbers its attempts in a
- * header. A first attempt gets a new token, and a retry gets the token of its object. One {@code
- * BulkMutation} object must therefore not be in two calls at the same time.
- *
  * <p>Thread-safe. All channels of a client must share one instance.
  */
 public final class IdempotencyTokenInterceptor implements ClientInterceptor {
-  private static final Metadata.Key<String> ATTEMPT_HEADER =
-      Metadata.Key.of("bigtable-attempt", Metadata.ASCII_STRING_MARSHALLER);
-
+  private final CallOptions.Key<?> operationKey;
   private final long instanceId = new SecureRandom().nextLong();
-  private final AtomicLong nextTokenNumber = new AtomicLong();
-  // Weak keys are compared by identity, and vanish when the client has finished with a write.
-  private final Map<Object, Idempotency> tokensByMessage = new MapMaker().weakKeys().makeMap();
+  private final AtomicLong nextOperationNumber = new AtomicLong();
+  // Weak keys are compared by identity, and vanish when the client has finished an operation.
+  private final Map<Object, OperationTokens> tokensByOperation = new MapMaker().weakKeys().makeMap();
+
+  /**
+   * Creates the interceptor.
+   *
+   * @param operationKey {@code GrpcCallContext.TRACER_KEY} of Google's library: a call option whose
+   *     value is one object in all attempts of an operation, and in no other call
+   */
+  public IdempotencyTokenInterceptor(CallOptions.Key<?> operationKey) {
+    this.operationKey = operationKey;
+  }
 
   @Override
   public <Q, R> ClientCall<Q, R> interceptCall(
       MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-    ClientCall<Q, R> call = next.newCall(method, options);
     String name = method.getFullMethodName();
     if (!name.equals(BigtableGrpc.getMutateRowMethod().getFullMethodName())
         && !name.equals(BigtableGrpc.getMutateRowsMethod().getFullMethodName())) {
-      return call;
+      return next.newCall(method, options);
     }
-    return new SimpleForwardingClientCall<>(call) {
-      private boolean isRetry;
-
+    Object operation = options.getOption(operationKey);
+    checkState(operation != null, "call=%s has no option=%s to identify it", name, operationKey);
+    OperationTokens tokens =
+        tokensByOperation.computeIfAbsent(operation, unused -> new OperationTokens());
+    return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
       @Override
       public void start(Listener<R> listener, Metadata headers) {
-        String attempt = headers.get(ATTEMPT_HEADER);
-        isRetry = attempt != null && !attempt.equals("0");
-        super.start(listener, headers);
+        super.start(
+            new SimpleForwardingClientCallListener<>(listener) {
+              @Override
+              public void onMessage(R message) {
+                if (message instanceof MutateRowsResponse response) {
+                  tokens.recordResponse(response);
+                }
+                super.onMessage(message);
+              }
+            },
+            headers);
       }
 
       @Override
-      @SuppressWarnings("unchecked") // addTokens returns the type of its argument.
-      public void sendMessage(Q request) {
-        super.sendMessage((Q) addTokens(request, isRetry));
+      @SuppressWarnings("unchecked") // The result has the type of the request.
+      public void sendMessage(Q message) {
+        super.sendMessage(
+            (Q)
+                (message instanceof MutateRowsRequest request
+                    ? tokens.addTokens(request)
+                    : tokens.addToken((MutateRowRequest) message)));
       }
     };
   }
 
-  private Object addTokens(Object message, boolean isRetry) {
-    if (message instanceof MutateRowRequest request && !request.hasIdempotency()) {
-      return request.toBuilder().setIdempotency(getToken(request, isRetry)).build();
+  /**
+   * The tokens of one operation. A retry has copies of some of the previous attempt's entries, so
+   * entries are recognized by content. Of equal entries, the unacknowledged ones are retried first.
+   */
+  private final class OperationTokens {
+    private final long operationNumber = nextOperationNumber.getAndIncrement();
+    private final Timestamp startTime =
+        Timestamp.newBuilder().setSeconds(Instant.now().getEpochSecond()).build();
+
+    // Guarded by this. A token is an index into entryHashes.
+    private final List<HashCode> entryHashes = new ArrayList<>(0);
+    private final BitSet isAcknowledgedByToken = new BitSet(0);
+    private final List<Integer> attemptTokens = new ArrayList<>(0);
+
+    MutateRowRequest addToken(MutateRowRequest request) {
+      return request.hasIdempotency()
+          ? request
+          : request.toBuilder().setIdempotency(createIdempotency(0)).build();
     }
-    if (message instanceof MutateRowsRequest request) {
+
+    synchronized MutateRowsRequest addTokens(MutateRowsRequest request) {
+      Map<HashCode, Deque<Integer>> tokensByHash = new HashMap<>();
+      for (int token = 0; token < entryHashes.size(); token++) {
+        Deque<Integer> tokens =
+            tokensByHash.computeIfAbsent(entryHashes.get(token), hash -> new ArrayDeque<>(1));
+        if (isAcknowledgedByToken.get(token)) {
+          tokens.addLast(token);
+        } else {
+          tokens.addFirst(token);
+        }
+      }
+      attemptTokens.clear();
       MutateRowsRequest.Builder result = request.toBuilder().clearEntries();
       for (MutateRowsRequest.Entry entry : request.getEntriesList()) {
+        HashCode hash = Hashing.murmur3_128().hashBytes(entry.toByteArray());
+        Deque<Integer> earlierTokens = tokensByHash.get(hash);
+        int token = entryHashes.size();
+        if (earlierTokens == null || earlierTokens.isEmpty()) {
+          entryHashes.add(hash);
+        } else {
+          token = earlierTokens.remove();
+        }
+        attemptTokens.add(token);
         result.addEntries(
             entry.hasIdempotency()
                 ? entry
-                : entry.toBuilder().setIdempotency(getToken(entry, isRetry)).build());
+                : entry.toBuilder().setIdempotency(createIdempotency(token)).build());
       }
       return result.build();
     }
-    return message;
-  }
 
-  private Idempotency getToken(Object message, boolean isRetry) {
-    return tokensByMessage.compute(
-        message, (key, token) -> isRetry && token != null ? token : createToken());
-  }
+    synchronized void recordResponse(MutateRowsResponse response) {
+      for (MutateRowsResponse.Entry entry : response.getEntriesList()) {
+        if (entry.getStatus().getCode() == Code.OK_VALUE) {
+          isAcknowledgedByToken.set(attemptTokens.get((int) entry.getIndex()));
+        }
+      }
+    }
 
-  private Idempotency createToken() {
-    ByteString token =
-        UnsafeByteOperations.unsafeWrap(
-            ByteBuffer.allocate(2 * Long.BYTES)
-                .putLong(instanceId)
-                .putLong(nextTokenNumber.getAndIncrement())
-                .array());
-    return Idempotency.newBuilder()
-        .setToken(token)
-        .setStartTime(Timestamp.newBuilder().setSeconds(Instant.now().getEpochSecond()))
-        .build();
+    private Idempotency createIdempotency(int token) {
+      ByteBuffer bytes =
+          ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES)
+              .putLong(instanceId)
+              .putLong(operationNumber)
+              .putInt(token);
+      return Idempotency.newBuilder()
+          .setToken(UnsafeByteOperations.unsafeWrap(bytes.array()))
+          .setStartTime(startTime)
+          .build();
+    }
   }
 }

@@ -8,6 +8,7 @@ import com.google.bigtable.admin.v2.CreateTableRequest;
 import com.google.bigtable.admin.v2.DropRowRangeRequest;
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.BigtableGrpc.BigtableBlockingStub;
+import com.google.bigtable.v2.FeatureFlags;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.ReadRowsRequest;
@@ -15,7 +16,11 @@ import com.google.bigtable.v2.ReadRowsResponse.CellChunk;
 import com.google.common.collect.Streams;
 import com.google.protobuf.TextFormat;
 import io.grpc.Channel;
+import io.grpc.ClientInterceptors;
+import io.grpc.Metadata;
+import io.grpc.stub.MetadataUtils;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -34,7 +39,14 @@ final class EmulatorComparison {
 
   EmulatorComparison(Channel froe, Channel emulator) {
     this.froe = froe;
-    this.emulator = emulator;
+    // Google's servers reverse a scan only for a client that declares support for it.
+    Metadata headers = new Metadata();
+    headers.put(
+        Metadata.Key.of("bigtable-features", Metadata.ASCII_STRING_MARSHALLER),
+        Base64.getUrlEncoder()
+            .encodeToString(FeatureFlags.newBuilder().setReverseScans(true).build().toByteArray()));
+    this.emulator =
+        ClientInterceptors.intercept(emulator, MetadataUtils.newAttachHeadersInterceptor(headers));
   }
 
   int getNonEmptyReadCount() {

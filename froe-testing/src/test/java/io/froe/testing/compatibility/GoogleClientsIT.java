@@ -9,7 +9,7 @@ import com.google.common.net.HostAndPort;
 import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.cli.cluster.PortRange;
-import io.froe.cli.daemon.Role;
+import io.froe.cli.config.Role;
 import io.froe.runtime.Settings;
 import io.froe.transport.GrpcTransport;
 import java.io.IOException;
@@ -119,7 +119,7 @@ final class GoogleClientsIT {
             createJavaCommand(
                 System.getProperty("java.class.path"), LostResponseProgram.class.getName()),
             Map.of(ENDPOINT_VARIABLE, getServerEndpoint()))) {
-      assertThat(program.waitForSuccess()).containsSubsequence("plain 8", "tokens 4");
+      assertThat(program.waitForSuccess()).containsSubsequence("plain 12", "tokens 6");
     }
   }
 

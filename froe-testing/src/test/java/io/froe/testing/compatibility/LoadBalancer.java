@@ -2,7 +2,7 @@ package io.froe.testing.compatibility;
 
 import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
-import io.froe.cli.Polling;
+import io.froe.cli.command.Polling;
 import io.froe.cli.cluster.Node;
 import io.froe.cli.cluster.PortRange;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package io.froe.testing.compatibility;
 
+import com.google.api.gax.grpc.GrpcCallContext;
 import com.google.api.gax.grpc.InstantiatingGrpcChannelProvider;
 import com.google.cloud.bigtable.admin.v2.BigtableTableAdminClient;
 import com.google.cloud.bigtable.admin.v2.models.CreateTableRequest;
@@ -25,7 +26,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Adds 1 to a sum four times with Google's Java client while every first response is lost, without
+ * Adds 1 to a sum six times with Google's Java client while every first response is lost, without
  * and with the token interceptor, and prints both sums.
  */
 final class LostResponseProgram {
@@ -38,7 +39,7 @@ final class LostResponseProgram {
       admin.createTable(CreateTableRequest.of("sums").addFamily("f", Type.int64Sum()));
     }
     printSum("plain", List.of(new ResponseDropper()));
-    printSum("tokens", List.of(new ResponseDropper(), new IdempotencyTokenInterceptor()));
+    printSum("tokens", List.of(new ResponseDropper(), new IdempotencyTokenInterceptor(GrpcCallContext.TRACER_KEY)));
   }
 
   private static void printSum(String rowKey, List<ClientInterceptor> interceptors)
@@ -54,7 +55,7 @@ final class LostResponseProgram {
     try (BigtableDataClient client = BigtableDataClient.create(settings.build())) {
       Mutation addition = Mutation.create().addToCell("f", "q", 1000, 1);
       RowMutation single = RowMutation.create(TABLE, rowKey, addition);
-      BulkMutation bulk = BulkMutation.create(TABLE).add(rowKey, addition);
+      BulkMutation bulk = BulkMutation.create(TABLE).add(rowKey, addition).add(rowKey, addition);
       // The second use of an object is a new write, and not a retry.
       for (int index = 0; index < 2; index++) {
         client.mutateRow(single);
