@@ -31,7 +31,8 @@ public final class Telemetry {
     try (BigtableDataClient client = BigtableDataClient.create("froe", "examples")) {
       for (Scanner input = new Scanner(System.in); input.hasNext(); ) {
         String device = input.next();
-        client.mutateRow(RowMutation.create(table, device).setCell("samples", "value", input.next()));
+        client.mutateRow(
+            RowMutation.create(table, device).setCell("samples", "value", input.next()));
         Row row = client.readRow(table, device, FILTERS.limit().cellsPerColumn(1));
         System.out.println(device + " " + row.getCells().get(0).getValue().toStringUtf8());
       }

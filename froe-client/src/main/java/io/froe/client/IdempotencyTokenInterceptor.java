@@ -44,7 +44,8 @@ public final class IdempotencyTokenInterceptor implements ClientInterceptor {
   private final long instanceId = new SecureRandom().nextLong();
   private final AtomicLong nextOperationNumber = new AtomicLong();
   // Weak keys are compared by identity, and vanish when the client has finished an operation.
-  private final Map<Object, OperationTokens> tokensByOperation = new MapMaker().weakKeys().makeMap();
+  private final Map<Object, OperationTokens> tokensByOperation =
+      new MapMaker().weakKeys().makeMap();
 
   /**
    * Creates the interceptor.

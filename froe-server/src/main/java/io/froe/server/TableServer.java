@@ -148,10 +148,10 @@ public final class TableServer {
     RoutingTable routingTable = new RoutingTable();
     AdminProxy adminProxy = new AdminProxy(locator);
 
-    List<ServerServiceDefinition> services =
-        new ArrayList<>(
-            DataApi.create(environment, settings, transport, routingTable, hosting).getServices());
-    services.add(UnsupportedCalls.bindService(new TableAdminService(adminProxy)));
+    DataApi dataApi = DataApi.create(environment, settings, transport, routingTable, hosting);
+    List<ServerServiceDefinition> services = new ArrayList<>(dataApi.getServices());
+    services.add(
+        UnsupportedCalls.bindService(new TableAdminService(adminProxy, dataApi.getRowDropper())));
     services.add(adminProxy.createService());
     services.add(hosting.createMaintenanceService());
     services.add(worker.getService());

@@ -101,7 +101,7 @@ final class Destination {
       releaseMemory(request.getMemoryBytes());
       return;
     }
-    if (tokenSession != null && request.isWrite()) {
+    if (tokenSession != null && request.acceptsToken()) {
       WriteBatches.assignTokens(operations, tokenSession);
     }
     trackRpc(connection.executeRequest(request.createMessage()))

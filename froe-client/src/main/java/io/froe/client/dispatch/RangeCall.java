@@ -9,7 +9,7 @@ import io.froe.protocol.RangeRoute;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A read or a conditional write, which has an RPC of its own. */
+/** A read, a conditional write or a drop of rows, which has an RPC of its own. */
 final class RangeCall extends Call {
   final CompletableFuture<RangeResponse> result = createFuture();
   final Request operation;
@@ -36,6 +36,10 @@ final class RangeCall extends Call {
       this.message = message;
     }
 
+    boolean acceptsToken() {
+      return message.hasCheckAndMutate() || message.hasReadModifyWrite();
+    }
+
     /** Returns the message of the current attempt. */
     RangeRequest createMessage() {
       if (tokenBlock != null) {
@@ -57,6 +61,9 @@ final class RangeCall extends Call {
     @Nullable RangeRoute findRoute(TableRoutes table) {
       if (message.hasCheckAndMutate()) {
         return table.findRoute(message.getCheckAndMutate().getRowKey());
+      }
+      if (message.hasDropRows()) {
+        return table.findRoute(message.getDropRows().getStartKey());
       }
       if (message.hasReadModifyWrite()) {
         return table.findRoute(message.getReadModifyWrite().getRowKey());

@@ -43,6 +43,15 @@ public final class RemoteConnection implements OwnerConnection {
                     || cause instanceof UnknownHostException);
   }
 
+  /** Returns the method that carries {@code request}. */
+  public static MethodDescriptor<RangeRequest, RangeResponse> findMethod(RangeRequest request) {
+    return switch (request.getRequestCase()) {
+      case SCAN, REQUEST_NOT_SET -> DirectServiceGrpc.getReadPageMethod();
+      case CHECK_AND_MUTATE, READ_MODIFY_WRITE -> DirectServiceGrpc.getWriteConditionallyMethod();
+      case DROP_ROWS -> DirectServiceGrpc.getDropRowsMethod();
+    };
+  }
+
   @Override
   public CompletableFuture<WriteRowsResponse> writeRows(WriteRowsRequest request) {
     return startCall(DirectServiceGrpc.getWriteRowsMethod(), request);
@@ -50,11 +59,7 @@ public final class RemoteConnection implements OwnerConnection {
 
   @Override
   public CompletableFuture<RangeResponse> executeRequest(RangeRequest request) {
-    return startCall(
-        request.hasScan()
-            ? DirectServiceGrpc.getReadPageMethod()
-            : DirectServiceGrpc.getWriteConditionallyMethod(),
-        request);
+    return startCall(findMethod(request), request);
   }
 
   @Override

@@ -33,6 +33,19 @@ public final class RowKeys {
     return key.concat(ZERO_BYTE);
   }
 
+  /** Returns the exclusive end of the keys that start with {@code prefix}. */
+  public static ByteString getPrefixEnd(ByteString prefix) {
+    int length = prefix.size();
+    while (length > 0 && prefix.byteAt(length - 1) == (byte) 0xff) {
+      length--;
+    }
+    byte[] endKey = prefix.substring(0, length).toByteArray();
+    if (length > 0) {
+      endKey[length - 1]++;
+    }
+    return ByteString.copyFrom(endKey);
+  }
+
   /** Returns the first 8 bytes, zero-padded, as a number whose signed order is the key order. */
   static long getPrefix(ByteString key) {
     int length = Math.min(key.size(), Long.BYTES);

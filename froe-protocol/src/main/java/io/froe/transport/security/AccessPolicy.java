@@ -30,6 +30,7 @@ final class AccessPolicy {
                 "ReadPage",
                 "AwaitRange" ->
                 READ;
+            case "DropRows" -> ADMIN;
             default -> WRITE;
           };
       case "google.bigtable.admin.v2.BigtableTableAdmin",

@@ -8,18 +8,24 @@ import com.google.bigtable.admin.v2.CheckConsistencyResponse;
 import com.google.bigtable.admin.v2.ColumnFamily;
 import com.google.bigtable.admin.v2.CreateTableRequest;
 import com.google.bigtable.admin.v2.DeleteTableRequest;
+import com.google.bigtable.admin.v2.DropRowRangeRequest;
 import com.google.bigtable.admin.v2.GenerateConsistencyTokenRequest;
 import com.google.bigtable.admin.v2.GenerateConsistencyTokenResponse;
 import com.google.bigtable.admin.v2.GetTableRequest;
 import com.google.bigtable.admin.v2.ListTablesRequest;
 import com.google.bigtable.admin.v2.ListTablesResponse;
+import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
 import com.google.bigtable.admin.v2.Table;
+import com.google.bigtable.admin.v2.UpdateTableRequest;
+import com.google.longrunning.Operation;
+import com.google.protobuf.Any;
 import com.google.protobuf.Empty;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.FamilyDescriptor;
 import io.froe.protocol.TableDescriptor;
 import io.froe.protocol.TableList;
 import io.froe.protocol.TableQuery;
+import io.froe.server.api.bigtable.RowDropper;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.Comparator;
@@ -29,8 +35,10 @@ import java.util.concurrent.CompletableFuture;
 /** The Bigtable table admin API. The coordinator validates and decides every change. */
 public final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminImplBase {
   private final AdminProxy proxy;
+  private final RowDropper rowDropper;
 
-  public TableAdminService(AdminProxy proxy) {
+  public TableAdminService(AdminProxy proxy, RowDropper rowDropper) {
+    this.rowDropper = rowDropper;
     this.proxy = proxy;
   }
 
@@ -50,6 +58,39 @@ public final class TableAdminService extends BigtableTableAdminGrpc.BigtableTabl
             .forwardCall(AdminServiceGrpc.getDeleteTableMethod(), request)
             .thenApply(change -> Empty.getDefaultInstance()),
         observer);
+  }
+
+  @Override
+  public void modifyColumnFamilies(
+      ModifyColumnFamiliesRequest request, StreamObserver<Table> observer) {
+    sendResponse(
+        proxy
+            .forwardCall(AdminServiceGrpc.getModifyColumnFamiliesMethod(), request)
+            .thenApply(change -> convertTable(change.getTable(), Table.View.SCHEMA_VIEW)),
+        observer);
+  }
+
+  /** Returns an operation that is already done. */
+  @Override
+  public void updateTable(UpdateTableRequest request, StreamObserver<Operation> observer) {
+    sendResponse(
+        proxy
+            .forwardCall(AdminServiceGrpc.getUpdateTableMethod(), request)
+            .thenApply(
+                change ->
+                    Operation.newBuilder()
+                        .setName("operations/" + change.getTable().getName() + "/update")
+                        .setDone(true)
+                        .setResponse(
+                            Any.pack(convertTable(change.getTable(), Table.View.SCHEMA_VIEW)))
+                        .build()),
+        observer);
+  }
+
+  @Override
+  public void dropRowRange(DropRowRangeRequest request, StreamObserver<Empty> observer) {
+    sendResponse(
+        rowDropper.dropRows(request).thenApply(unused -> Empty.getDefaultInstance()), observer);
   }
 
   @Override

@@ -8,6 +8,8 @@ import io.froe.client.routing.RoutingTable;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.server.api.bigtable.BigtableService;
+import io.froe.server.api.bigtable.CallDeadlines;
+import io.froe.server.api.bigtable.RowDropper;
 import io.froe.server.api.bigtable.UnsupportedCalls;
 import io.froe.server.api.direct.ApiSettings;
 import io.froe.server.api.direct.DirectService;
@@ -26,8 +28,10 @@ import java.util.function.Supplier;
 /** The services of a table server through which clients read and write rows. */
 public final class DataApi {
   private final List<ServerServiceDefinition> services;
+  private final RowDropper rowDropper;
 
-  private DataApi(List<ServerServiceDefinition> services) {
+  private DataApi(RowDropper rowDropper, List<ServerServiceDefinition> services) {
+    this.rowDropper = rowDropper;
     this.services = services;
   }
 
@@ -50,11 +54,12 @@ public final class DataApi {
             routingTable,
             new CoordinatorRoutes(routingTable),
             incarnation -> incarnation == host.getIncarnation() ? owner : null);
+    CallDeadlines deadlines = new CallDeadlines(environment, settings.get(ClientSettings.TIMEOUT));
     BigtableService bigtableService =
         new BigtableService(
             environment,
             dispatcher,
-            settings.get(ClientSettings.TIMEOUT),
+            deadlines,
             ApiSettings.getBytes(settings, ApiSettings.SCAN_MEMORY_FRACTION));
     RoutingService routingService = new RoutingService(environment, routingTable);
     routingService.start();
@@ -62,6 +67,7 @@ public final class DataApi {
     registerGauge(environment, "froe.api.held.bytes", dispatcher::getHeldBytes);
     registerGauge(environment, "froe.api.stalled.scan.bytes", bigtableService::getStalledScanBytes);
     return new DataApi(
+        new RowDropper(dispatcher, deadlines),
         List.of(
             UnsupportedCalls.bindService(bigtableService),
             UnsupportedCalls.bindService(
@@ -74,6 +80,10 @@ public final class DataApi {
 
   public List<ServerServiceDefinition> getServices() {
     return services;
+  }
+
+  public RowDropper getRowDropper() {
+    return rowDropper;
   }
 
   /** A server is healthy once it has routes, and can therefore answer for any row. */

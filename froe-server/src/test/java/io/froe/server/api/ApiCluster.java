@@ -214,6 +214,7 @@ final class ApiCluster implements AutoCloseable {
     final SimulatedProcess process;
     final RoutingTable routingTable = new RoutingTable();
     final RangeContext context;
+    final DataApi dataApi;
     boolean receivesRoutes = true;
     int waitingNotificationCount;
     CompletableFuture<Void> capacity = CompletableFuture.completedFuture(null);
@@ -230,9 +231,8 @@ final class ApiCluster implements AutoCloseable {
           new RangeContext(
               process, settings, fileStore, log, new BlockCache(process, settings), this);
       Transport transport = network.connect(process);
-      transport.listen(
-          getEndpoint(index),
-          DataApi.create(process, settings, transport, routingTable, this).getServices());
+      dataApi = DataApi.create(process, settings, transport, routingTable, this);
+      transport.listen(getEndpoint(index), dataApi.getServices());
     }
 
     @Override

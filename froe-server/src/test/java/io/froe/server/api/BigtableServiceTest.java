@@ -8,7 +8,9 @@ import static io.froe.server.api.ApiCluster.toBytes;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.bigtable.admin.v2.DropRowRangeRequest;
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.CheckAndMutateRowRequest;
 import com.google.bigtable.v2.ExecuteQueryRequest;
@@ -23,6 +25,7 @@ import com.google.bigtable.v2.SampleRowKeysRequest;
 import com.google.bigtable.v2.SampleRowKeysResponse;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Timestamp;
+import io.froe.server.api.bigtable.RowDropper;
 import io.froe.simulation.NetworkFault;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -197,6 +200,32 @@ final class BigtableServiceTest {
     assertThat(stalledCalls.get(0).awaitStatus().getCode()).isEqualTo(Status.Code.UNAVAILABLE);
     assertThat(stalledCalls.get(2).awaitStatus().isOk()).isTrue();
     assertThat(countCells()).isEqualTo(20);
+  }
+
+  @Test
+  void dropsRowsInEveryCoveredRange() throws IOException {
+    List.of("a", "g", "gg", "h", "p", "z").forEach(key -> writeRow(createWrite(key)));
+    RowDropper dropper = cluster.servers.get(0).dataApi.getRowDropper();
+    DropRowRangeRequest.Builder request = DropRowRangeRequest.newBuilder().setName(TABLE);
+
+    cluster.simulation.await(dropper.dropRows(request.setRowKeyPrefix(toBytes("g")).build()));
+    assertThat(countCells()).isEqualTo(4);
+    cluster.simulation.await(dropper.dropRows(request.setDeleteAllDataFromTable(true).build()));
+    assertThat(countCells()).isZero();
+  }
+
+  @Test
+  void doesNotResendDropOfUnknownOutcome() {
+    cluster.network.injectFault("DropRows", NetworkFault.DROP_RESPONSE);
+    DropRowRangeRequest request =
+        DropRowRangeRequest.newBuilder().setName(TABLE).setRowKeyPrefix(toBytes("h")).build();
+
+    assertThatThrownBy(
+            () ->
+                cluster.simulation.await(
+                    cluster.servers.get(0).dataApi.getRowDropper().dropRows(request)))
+        .hasMessageStartingWith("UNKNOWN: only some ranges");
+    assertThat(cluster.network.getCallCount("DropRows")).isEqualTo(1);
   }
 
   @Test

@@ -136,7 +136,9 @@ final class EmulatorComparison {
       rowKey = chunk.getRowKey().isEmpty() ? rowKey : TextFormat.escapeBytes(chunk.getRowKey());
       family = chunk.hasFamilyName() ? chunk.getFamilyName().getValue() : family;
       qualifier =
-          chunk.hasQualifier() ? TextFormat.escapeBytes(chunk.getQualifier().getValue()) : qualifier;
+          chunk.hasQualifier()
+              ? TextFormat.escapeBytes(chunk.getQualifier().getValue())
+              : qualifier;
       cells.add(
           new Cell(
               family,
@@ -159,8 +161,10 @@ final class EmulatorComparison {
     for (int end = 1; end <= result.size(); end++) {
       Cell first = result.get(start);
       if (end == result.size()
-          || !result.get(end).equals(
-              new Cell(first.family, first.qualifier, first.timestamp, result.get(end).text))) {
+          || !result
+              .get(end)
+              .equals(
+                  new Cell(first.family, first.qualifier, first.timestamp, result.get(end).text))) {
         result.subList(start, end).sort(Comparator.comparing(Cell::text));
         start = end;
       }

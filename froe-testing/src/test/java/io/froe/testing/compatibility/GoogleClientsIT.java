@@ -134,7 +134,8 @@ final class GoogleClientsIT {
     Files.writeString(
         script,
         String.format(
-            "#!/bin/sh\nPORT=$4 exec '%s' -f '%s'\n", ClientTools.getTool("haproxy"), configuration));
+            "#!/bin/sh\nPORT=$4 exec '%s' -f '%s'\n",
+            ClientTools.getTool("haproxy"), configuration));
     Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwx------"));
 
     try (ChildProcess tests =
@@ -148,9 +149,7 @@ final class GoogleClientsIT {
                 REPOSITORY + "/froe-testing/src/test/google-tests/RunGoogleTests.java",
                 Integer.toString(HostAndPort.fromString(getServerEndpoint()).getPort())),
             Map.of())) {
-      assertThat(tests.waitForSuccess())
-          .as(tests.describeFailure())
-          .endsWith("passed=19 failed=0");
+      assertThat(tests.waitForSuccess()).as(tests.describeFailure()).endsWith("passed=19 failed=0");
     }
   }
 
@@ -220,7 +219,8 @@ final class GoogleClientsIT {
 
   private static List<String> createJavaCommand(String classPath, String... arguments) {
     return Stream.concat(
-            Stream.of(JAVA, "-Xmx1g", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", classPath),
+            Stream.of(
+                JAVA, "-Xmx1g", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", classPath),
             Stream.of(arguments))
         .toList();
   }

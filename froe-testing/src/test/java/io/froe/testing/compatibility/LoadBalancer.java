@@ -2,9 +2,9 @@ package io.froe.testing.compatibility;
 
 import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
-import io.froe.cli.command.Polling;
 import io.froe.cli.cluster.Node;
 import io.froe.cli.cluster.PortRange;
+import io.froe.cli.command.Polling;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -42,7 +42,8 @@ final class LoadBalancer implements AutoCloseable {
     for (Node server : servers) {
       int checkPort = HostAndPort.fromString(server.getHttpEndpoint()).getPort();
       text.append(
-          String.format("    server %s %s port %d\n", server.name(), server.getEndpoint(), checkPort));
+          String.format(
+              "    server %s %s port %d\n", server.name(), server.getEndpoint(), checkPort));
     }
     return text.toString();
   }

@@ -39,7 +39,10 @@ final class LostResponseProgram {
       admin.createTable(CreateTableRequest.of("sums").addFamily("f", Type.int64Sum()));
     }
     printSum("plain", List.of(new ResponseDropper()));
-    printSum("tokens", List.of(new ResponseDropper(), new IdempotencyTokenInterceptor(GrpcCallContext.TRACER_KEY)));
+    printSum(
+        "tokens",
+        List.of(
+            new ResponseDropper(), new IdempotencyTokenInterceptor(GrpcCallContext.TRACER_KEY)));
   }
 
   private static void printSum(String rowKey, List<ClientInterceptor> interceptors)
@@ -61,7 +64,14 @@ final class LostResponseProgram {
         client.mutateRow(single);
         client.bulkMutateRows(bulk);
       }
-      long sum = client.readRow(TABLE, rowKey).getCells().get(0).getValue().asReadOnlyByteBuffer().getLong();
+      long sum =
+          client
+              .readRow(TABLE, rowKey)
+              .getCells()
+              .get(0)
+              .getValue()
+              .asReadOnlyByteBuffer()
+              .getLong();
       System.out.println(rowKey + " " + sum);
     }
   }

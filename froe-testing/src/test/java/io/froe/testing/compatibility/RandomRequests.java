@@ -65,7 +65,8 @@ final class RandomRequests {
     Stream.generate(() -> drawBytes(ROW_KEYS))
         .limit(5)
         .distinct()
-        .forEach(key -> request.addEntriesBuilder().setRowKey(key).addAllMutations(drawMutations()));
+        .forEach(
+            key -> request.addEntriesBuilder().setRowKey(key).addAllMutations(drawMutations()));
     return request.build();
   }
 
@@ -121,8 +122,10 @@ final class RandomRequests {
     for (int count = random.nextInt(3); count > 0; count--) {
       List<ByteString> bounds = drawBounds(ROW_KEYS);
       RowRange.Builder range = request.getRowsBuilder().addRowRangesBuilder();
-      setBound(() -> range.setStartKeyClosed(bounds.get(0)), () -> range.setStartKeyOpen(bounds.get(0)));
-      setBound(() -> range.setEndKeyClosed(bounds.get(1)), () -> range.setEndKeyOpen(bounds.get(1)));
+      setBound(
+          () -> range.setStartKeyClosed(bounds.get(0)), () -> range.setStartKeyOpen(bounds.get(0)));
+      setBound(
+          () -> range.setEndKeyClosed(bounds.get(1)), () -> range.setEndKeyOpen(bounds.get(1)));
     }
     return switch (random.nextInt(6)) {
       case 0 -> request.build();
@@ -130,7 +133,8 @@ final class RandomRequests {
       case 2 ->
           request
               .setFilter(
-                  createChain(drawFilter(2), RowFilter.newBuilder().setApplyLabelTransformer("x").build()))
+                  createChain(
+                      drawFilter(2), RowFilter.newBuilder().setApplyLabelTransformer("x").build()))
               .build();
       default -> request.setFilter(drawFilter(2)).build();
     };
@@ -227,8 +231,12 @@ final class RandomRequests {
       case 6 -> {
         List<ByteString> bounds = drawBounds(VALUES);
         ValueRange.Builder range = filter.getValueRangeFilterBuilder();
-        setBound(() -> range.setStartValueClosed(bounds.get(0)), () -> range.setStartValueOpen(bounds.get(0)));
-        setBound(() -> range.setEndValueClosed(bounds.get(1)), () -> range.setEndValueOpen(bounds.get(1)));
+        setBound(
+            () -> range.setStartValueClosed(bounds.get(0)),
+            () -> range.setStartValueOpen(bounds.get(0)));
+        setBound(
+            () -> range.setEndValueClosed(bounds.get(1)),
+            () -> range.setEndValueOpen(bounds.get(1)));
       }
       case 7 -> filter.setBlockAllFilter(true);
       default -> filter.setPassAllFilter(true);
@@ -250,7 +258,11 @@ final class RandomRequests {
   }
 
   private List<ByteString> drawBounds(List<String> sortedValues) {
-    return random.ints(0, sortedValues.size()).distinct().limit(2).sorted()
+    return random
+        .ints(0, sortedValues.size())
+        .distinct()
+        .limit(2)
+        .sorted()
         .mapToObj(index -> toBytes(sortedValues.get(index)))
         .toList();
   }

@@ -25,16 +25,11 @@ import io.froe.client.scan.PageScanner;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.runtime.Environment;
-import io.grpc.Context;
-import io.grpc.Deadline;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 
 /**
  * The Bigtable v2 data API, for any row of any table.
@@ -44,26 +39,20 @@ import java.util.function.LongSupplier;
  */
 public final class BigtableService extends BigtableGrpc.BigtableImplBase {
   private static final int MAX_MUTATION_COUNT = 100_000;
-  private static final long MAX_DEADLINE_MARGIN_NANOS = Duration.ofMillis(500).toNanos();
 
   private final Environment environment;
   private final Dispatcher dispatcher;
-  private final long defaultTimeoutNanos;
+  private final CallDeadlines deadlines;
   private final StalledScans stalledScans;
 
-  /**
-   * Creates the service.
-   *
-   * @param defaultTimeout the longest wait of a write or a page, whatever the call's deadline
-   */
   public BigtableService(
       Environment environment,
       Dispatcher dispatcher,
-      Duration defaultTimeout,
+      CallDeadlines deadlines,
       long stalledScanBytes) {
     this.environment = environment;
     this.dispatcher = dispatcher;
-    defaultTimeoutNanos = defaultTimeout.toNanos();
+    this.deadlines = deadlines;
     stalledScans = new StalledScans(stalledScanBytes);
   }
 
@@ -75,7 +64,7 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
   public void mutateRow(MutateRowRequest request, StreamObserver<MutateRowResponse> observer) {
     if (checkTarget(request.getTableName(), request.getAuthorizedViewName(), observer)) {
       sendResult(
-          dispatcher.writeRow(request, createDeadlines().getAsLong(), /* isCoalesced= */ true),
+          dispatcher.writeRow(request, deadlines.computeDeadline(), /* isCoalesced= */ true),
           unused -> MutateRowResponse.getDefaultInstance(),
           !request.getIdempotency().getToken().isEmpty(),
           observer);
@@ -102,7 +91,7 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
           observer);
       return;
     }
-    long deadlineNanos = createDeadlines().getAsLong();
+    long deadlineNanos = deadlines.computeDeadline();
     CompletableFuture<Void> cancellation = new CompletableFuture<>();
     setCancelHandler(observer, () -> cancellation.complete(null));
     MutateRowsStream stream = new MutateRowsStream(environment, request, observer);
@@ -150,7 +139,7 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
       return;
     }
     try {
-      PageScanner scanner = new PageScanner(dispatcher, request, createDeadlines());
+      PageScanner scanner = new PageScanner(dispatcher, request, deadlines.createSupplier());
       new ReadRowsStream(
               environment,
               scanner,
@@ -172,7 +161,7 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
     setCancelHandler(observer, () -> {});
     runWithTable(
         request.getTableName(),
-        createDeadlines().getAsLong(),
+        deadlines.computeDeadline(),
         observer,
         table -> {
           // The samples are no larger than the routes that this server already holds.
@@ -201,7 +190,7 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
       Function<RangeResponse, R> converter,
       StreamObserver<R> observer) {
     sendResult(
-        dispatcher.executeRequest(request.build(), createDeadlines().getAsLong()),
+        dispatcher.executeRequest(request.build(), deadlines.computeDeadline()),
         converter,
         /* hasToken= */ false,
         observer);
@@ -221,22 +210,6 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
                 sendFailure(failure, observer);
               }
             });
-  }
-
-  /** Returns the deadline of work that starts when it is asked, within the current call's. */
-  private LongSupplier createDeadlines() {
-    Deadline deadline = Context.current().getDeadline();
-    if (deadline == null) {
-      return () -> environment.getMonotonicNanos() + defaultTimeoutNanos;
-    }
-    long timeoutNanos = deadline.timeRemaining(TimeUnit.NANOSECONDS);
-    // The margin lets the status reach the client, whose own timeout would hide the outcome.
-    long usableNanos = timeoutNanos - Math.min(timeoutNanos / 10, MAX_DEADLINE_MARGIN_NANOS);
-    long startNanos = environment.getMonotonicNanos();
-    return () -> {
-      long now = environment.getMonotonicNanos();
-      return now + Math.min(defaultTimeoutNanos, usableNanos - (now - startNanos));
-    };
   }
 
   /** Returns false after it has failed a call that does not address a table. */

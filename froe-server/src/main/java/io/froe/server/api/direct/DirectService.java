@@ -2,6 +2,7 @@ package io.froe.server.api.direct;
 
 import static io.froe.transport.UnaryCalls.sendResponse;
 
+import io.froe.client.dispatch.RemoteConnection;
 import io.froe.protocol.AwaitRangeRequest;
 import io.froe.protocol.AwaitRangeResponse;
 import io.froe.protocol.DirectServiceGrpc;
@@ -9,6 +10,7 @@ import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.WriteRowsRequest;
 import io.froe.protocol.WriteRowsResponse;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 
@@ -27,12 +29,17 @@ public final class DirectService extends DirectServiceGrpc.DirectServiceImplBase
 
   @Override
   public void readPage(RangeRequest request, StreamObserver<RangeResponse> observer) {
-    executeRequest(request, request.hasScan(), observer);
+    executeRequest(request, DirectServiceGrpc.getReadPageMethod(), observer);
   }
 
   @Override
   public void writeConditionally(RangeRequest request, StreamObserver<RangeResponse> observer) {
-    executeRequest(request, request.hasCheckAndMutate() || request.hasReadModifyWrite(), observer);
+    executeRequest(request, DirectServiceGrpc.getWriteConditionallyMethod(), observer);
+  }
+
+  @Override
+  public void dropRows(RangeRequest request, StreamObserver<RangeResponse> observer) {
+    executeRequest(request, DirectServiceGrpc.getDropRowsMethod(), observer);
   }
 
   @Override
@@ -41,8 +48,9 @@ public final class DirectService extends DirectServiceGrpc.DirectServiceImplBase
   }
 
   private void executeRequest(
-      RangeRequest request, boolean matchesMethod, StreamObserver<RangeResponse> observer) {
-    if (matchesMethod) {
+      RangeRequest request, MethodDescriptor<?, ?> method, StreamObserver<RangeResponse> observer) {
+    // Access is granted by method.
+    if (RemoteConnection.findMethod(request).equals(method)) {
       sendResponse(owner.executeRequest(request), observer);
     } else {
       observer.onError(

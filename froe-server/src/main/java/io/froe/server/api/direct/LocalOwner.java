@@ -106,7 +106,10 @@ public final class LocalOwner implements OwnerConnection {
 
   @Override
   public CompletableFuture<RangeResponse> executeRequest(RangeRequest request) {
-    if (request.hasScan()) {
+    if (request.hasDropRows()) {
+      return dropRows(request);
+    }
+    if (!request.hasCheckAndMutate() && !request.hasReadModifyWrite()) {
       pageCounter.increment();
       return readPage(request);
     }
@@ -163,6 +166,25 @@ public final class LocalOwner implements OwnerConnection {
         /* isWrite= */ false);
   }
 
+  private CompletableFuture<RangeResponse> dropRows(RangeRequest request) {
+    KeyInterval interval = request.getDropRows();
+    Range range = findRange(request, interval.getStartKey());
+    if (range == null) {
+      return reject(Rejections.WRONG_OWNER);
+    }
+    RangeResponse response =
+        RangeResponse.newBuilder().setDroppedRangeEndKey(range.getDescriptor().getEndKey()).build();
+    return runAttempt(
+        mode ->
+            range
+                .dropRows(interval.getStartKey(), KeyIntervals.getEndKey(interval))
+                .thenApply(unused -> response)
+                .exceptionally(Rejections::createLateResponse),
+        ReadMode.CACHED_ONLY,
+        rowPool,
+        /* isWrite= */ true);
+  }
+
   private CompletableFuture<RangeResponse> writeConditionally(RangeRequest request) {
     ByteString rowKey =
         request.hasCheckAndMutate()
@@ -180,8 +202,7 @@ public final class LocalOwner implements OwnerConnection {
               request.hasCheckAndMutate()
                   ? checkAndMutate(range, request.getCheckAndMutate(), token, mode)
                   : readModifyWrite(range, request.getReadModifyWrite(), token, mode);
-          return response.exceptionally(
-              failure -> Rejections.createResponse(Rejections.convertLateFailure(failure)));
+          return response.exceptionally(Rejections::createLateResponse);
         },
         ReadMode.CACHED_ONLY,
         rowPool,

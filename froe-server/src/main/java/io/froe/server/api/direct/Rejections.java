@@ -71,6 +71,10 @@ final class Rejections {
         : createRejection(Rejection.Reason.OUTCOME_UNKNOWN, getMessage(cause));
   }
 
+  static RangeResponse createLateResponse(Throwable failure) {
+    return createResponse(convertLateFailure(failure));
+  }
+
   static RangeResponse createResponse(Rejection rejection) {
     return RangeResponse.newBuilder().setRejection(rejection).build();
   }

@@ -1,0 +1,129 @@
+package io.froe.server.api.bigtable;
+
+import com.google.bigtable.admin.v2.DropRowRangeRequest;
+import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
+import io.froe.client.FroeException;
+import io.froe.client.dispatch.Dispatcher;
+import io.froe.client.routing.RowKeys;
+import io.froe.client.routing.TableRoutes;
+import io.froe.client.scan.KeyIntervals;
+import io.froe.protocol.KeyInterval;
+import io.froe.protocol.RangeRequest;
+import io.froe.protocol.RangeRoute;
+import io.froe.runtime.Failures;
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
+
+/**
+ * Executes DropRowRange as one logged edit in each range that it covers.
+ *
+ * <p>An edit of unknown outcome is not resent: it has no token, and a late duplicate would delete
+ * rows that were written after the call returned. Thread-safe; never blocks.
+ */
+public final class RowDropper {
+  private static final int MAX_CONCURRENT_RANGES = 256;
+
+  private final Dispatcher dispatcher;
+  private final CallDeadlines deadlines;
+
+  public RowDropper(Dispatcher dispatcher, CallDeadlines deadlines) {
+    this.dispatcher = dispatcher;
+    this.deadlines = deadlines;
+  }
+
+  /** Must be called from the service method. The future fails with a gRPC status. */
+  public CompletableFuture<Void> dropRows(DropRowRangeRequest request) {
+    ByteString prefix = request.getRowKeyPrefix();
+    if (request.hasDeleteAllDataFromTable() && !request.getDeleteAllDataFromTable()) {
+      return CompletableFuture.completedFuture(null); // The API defines false as a no-op.
+    }
+    if (prefix.isEmpty() && !request.hasDeleteAllDataFromTable()) {
+      return CompletableFuture.failedFuture(
+          Status.INVALID_ARGUMENT
+              .withDescription("expected a non-empty row_key_prefix, or delete_all_data_from_table")
+              .asException());
+    }
+    Execution execution = new Execution(request.getName(), deadlines.createSupplier());
+    KeyInterval interval =
+        KeyInterval.newBuilder()
+            .setStartKey(prefix)
+            .setEndKey(RowKeys.getPrefixEnd(prefix))
+            .build();
+    return dispatcher
+        .awaitTable(request.getName(), execution.deadlineSupplier.getAsLong())
+        .thenCompose(table -> execution.dropInAllRanges(table, interval))
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(execution.convertFailure(failure).asException()));
+  }
+
+  private final class Execution {
+    private final String tableName;
+    private final LongSupplier deadlineSupplier;
+    private final AtomicBoolean hasDroppedRows = new AtomicBoolean();
+
+    Execution(String tableName, LongSupplier deadlineSupplier) {
+      this.tableName = tableName;
+      this.deadlineSupplier = deadlineSupplier;
+    }
+
+    /** Completes only when no edit is in flight, also after a failure. */
+    CompletableFuture<Void> dropInAllRanges(TableRoutes table, KeyInterval interval) {
+      List<CompletableFuture<Void>> drops = new ArrayList<>();
+      for (RangeRoute route : table.getRoutes()) {
+        KeyInterval part =
+            KeyIntervals.clipInterval(interval, route.getStartKey(), route.getEndKey());
+        if (part != null) {
+          drops.add(
+              drops.size() < MAX_CONCURRENT_RANGES
+                  ? dropInterval(part)
+                  : drops
+                      .get(drops.size() - MAX_CONCURRENT_RANGES)
+                      .thenCompose(unused -> dropInterval(part)));
+        }
+      }
+      return CompletableFuture.allOf(drops.toArray(CompletableFuture<?>[]::new));
+    }
+
+    private CompletableFuture<Void> dropInterval(KeyInterval interval) {
+      return dispatcher
+          .executeRequest(
+              RangeRequest.newBuilder().setTableName(tableName).setDropRows(interval).build(),
+              deadlineSupplier.getAsLong())
+          .whenComplete(
+              (response, failure) -> {
+                if (failure == null
+                    || (Failures.unwrapFailure(failure) instanceof FroeException exception
+                        && exception.isOutcomeUnknown())) {
+                  hasDroppedRows.set(true);
+                }
+              })
+          .thenCompose(
+              response -> {
+                // The range ends earlier than its route said if it has split since.
+                ByteString endKey = response.getDroppedRangeEndKey();
+                KeyInterval remainder =
+                    endKey.isEmpty()
+                        ? null
+                        : KeyIntervals.clipRemainder(interval, endKey, /* isReversed= */ false);
+                return remainder == null
+                    ? CompletableFuture.completedFuture(null)
+                    : dropInterval(remainder);
+              });
+    }
+
+    Status convertFailure(Throwable failure) {
+      Status status = ApiStatuses.convertFailure(failure, /* hasToken= */ false);
+      return hasDroppedRows.get() && status.getCode().value() != Code.NOT_FOUND_VALUE
+          ? Status.UNKNOWN.withDescription(
+              "only some ranges may have dropped their rows; repeat the call: "
+                  + status.getDescription())
+          : status;
+    }
+  }
+}
