@@ -120,7 +120,7 @@ public final class FroeClient implements AutoCloseable {
             transport,
             routingTable,
             poller,
-            incarnation -> null);
+            (server, connection) -> connection);
     poller.start();
     return new FroeClient(
         environment,

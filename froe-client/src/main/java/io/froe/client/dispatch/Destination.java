@@ -63,7 +63,7 @@ final class Destination {
     this.options = options;
     this.server = server;
     this.connection = connection;
-    isLocal = !(connection instanceof RemoteConnection);
+    isLocal = connection.isLocal();
     tokenSession = options.usesTokens() && !isLocal ? new TokenSession(environment) : null;
   }
 

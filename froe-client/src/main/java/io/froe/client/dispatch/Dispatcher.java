@@ -26,7 +26,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongFunction;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +48,7 @@ public final class Dispatcher implements AutoCloseable {
   private final Transport transport;
   private final RoutingTable routingTable;
   private final RoutingSource routingSource;
-  private final LongFunction<@Nullable OwnerConnection> localConnectionFinder;
+  private final BiFunction<ServerAddress, OwnerConnection, OwnerConnection> connectionSelector;
   private final DeadlineTracker deadlineTracker;
   private final HoldQueue holdQueue;
   private final Map<Long, Destination> destinationsByIncarnation = new ConcurrentHashMap<>();
@@ -57,7 +57,7 @@ public final class Dispatcher implements AutoCloseable {
   /**
    * Creates a dispatcher.
    *
-   * @param localConnectionFinder returns the connection to an incarnation that runs in this process
+   * @param connectionSelector returns the connection to use for a server, given the remote one
    */
   public Dispatcher(
       Environment environment,
@@ -65,13 +65,13 @@ public final class Dispatcher implements AutoCloseable {
       Transport transport,
       RoutingTable routingTable,
       RoutingSource routingSource,
-      LongFunction<@Nullable OwnerConnection> localConnectionFinder) {
+      BiFunction<ServerAddress, OwnerConnection, OwnerConnection> connectionSelector) {
     this.environment = environment;
     this.options = options;
     this.transport = transport;
     this.routingTable = routingTable;
     this.routingSource = routingSource;
-    this.localConnectionFinder = localConnectionFinder;
+    this.connectionSelector = connectionSelector;
     deadlineTracker = new DeadlineTracker(environment);
     holdQueue = new HoldQueue(this, environment, options.holdBufferBytes());
     routingTable.addListener(this::applyRoutingChange);
@@ -359,9 +359,8 @@ public final class Dispatcher implements AutoCloseable {
     if (server == null) {
       return null;
     }
-    OwnerConnection local = localConnectionFinder.apply(incarnation);
     OwnerConnection connection =
-        local != null ? local : new RemoteConnection(transport, server.getEndpoint());
+        connectionSelector.apply(server, new RemoteConnection(transport, server.getEndpoint()));
     return destinationsByIncarnation.computeIfAbsent(
         incarnation, unused -> new Destination(this, environment, options, server, connection));
   }

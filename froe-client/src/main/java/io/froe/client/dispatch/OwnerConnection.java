@@ -18,4 +18,9 @@ public interface OwnerConnection {
   CompletableFuture<RangeResponse> executeRequest(RangeRequest request);
 
   CompletableFuture<AwaitRangeResponse> awaitRange(AwaitRangeRequest request);
+
+  /** Returns whether calls stay in this process, so that no response can be lost. */
+  default boolean isLocal() {
+    return false;
+  }
 }

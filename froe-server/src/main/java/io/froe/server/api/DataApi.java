@@ -53,7 +53,10 @@ public final class DataApi {
             transport,
             routingTable,
             new CoordinatorRoutes(routingTable),
-            incarnation -> incarnation == host.getIncarnation() ? owner : null);
+            (server, connection) ->
+                server.getIncarnation() == host.getIncarnation()
+                    ? owner
+                    : new ForwardingConnection(connection, host.getRangeContext().getLog()));
     CallDeadlines deadlines = new CallDeadlines(environment, settings.get(ClientSettings.TIMEOUT));
     BigtableService bigtableService =
         new BigtableService(

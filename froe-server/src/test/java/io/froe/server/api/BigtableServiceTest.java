@@ -143,6 +143,21 @@ final class BigtableServiceTest {
   }
 
   @Test
+  void fencedServerNeitherAcknowledgesNorForwardsWrites() {
+    cluster.servers.get(1).process.pause();
+    RecordedCall<?> forwardedCall =
+        startCall(BigtableGrpc.getMutateRowMethod(), createWrite("h"), 1);
+    cluster.simulation.runFor(ofSeconds(1));
+    cluster.servers.get(0).context.getLog().close();
+    cluster.servers.get(1).process.resume();
+
+    assertThat(forwardedCall.awaitStatus().getCode()).isEqualTo(Status.Code.UNKNOWN);
+    assertThat(executeCall(BigtableGrpc.getMutateRowMethod(), createWrite("p")).status.isOk())
+        .isFalse();
+    assertThat(cluster.network.getCallCount("DirectService/WriteRows")).isEqualTo(1);
+  }
+
+  @Test
   void honorsIdempotencyField() {
     writeRow(createTokenWrite("12345678", 0));
     cluster.simulation.runFor(ofSeconds(1));

@@ -89,6 +89,11 @@ public final class LocalOwner implements OwnerConnection {
   }
 
   @Override
+  public boolean isLocal() {
+    return true;
+  }
+
+  @Override
   public CompletableFuture<WriteRowsResponse> writeRows(WriteRowsRequest request) {
     entryCounter.increment(request.getEntriesCount());
     BatchWriter writer = new BatchWriter(host, request, environment.getWallMicros());
