@@ -53,6 +53,7 @@ public final class RandomRun {
   private final WorkloadOptions options;
   private final Workload workload;
   private final FaultActions actions;
+  private final boolean hasOnlyToleratedFaults;
 
   private RandomRun(long seed, Map<String, String> overrides, boolean isTraced) {
     random = new SplittableRandom(~seed);
@@ -62,6 +63,11 @@ public final class RandomRun {
             .setCoordinatorCount(1 + random.nextInt(4) / 3 + (random.nextInt(5) > 0 ? 1 : 0))
             .setDataNodeCount(4 + random.nextInt(3));
     RandomSettings.drawSettings(random).forEach(builder::putSetting);
+    hasOnlyToleratedFaults = random.nextInt(4) == 0;
+    if (hasOnlyToleratedFaults) {
+      // As with the shipped sizes, a minute without a coordinator must not throttle writes.
+      builder.putSetting("log.throttle-factor", "1000").putSetting("server.memory", "32MB");
+    }
     overrides.forEach(builder::putSetting);
     cluster = (isTraced ? builder.enableTrace() : builder).build();
     simulation = cluster.getSimulation();
@@ -134,7 +140,7 @@ public final class RandomRun {
     workload.createTable();
     workload.start();
     simulation.runFor(Duration.ofMillis(random.nextInt(4000)));
-    if (random.nextInt(4) == 0) {
+    if (hasOnlyToleratedFaults) {
       injectToleratedFaults();
     } else {
       injectOverlappingFaults(Duration.ofMillis(simulation.drawLogUniform(4000, 30_000)));
@@ -196,7 +202,12 @@ public final class RandomRun {
   }
 
   private void awaitStableCluster() {
-    runSupervised(cluster.getAdmin()::awaitServing);
+    runSupervised(
+        () -> {
+          do {
+            cluster.getAdmin().awaitServing();
+          } while (cluster.startStoppedNodes());
+        });
   }
 
   /** Restarts nodes meanwhile, as a supervisor does: a fenced server halts when it finds out. */

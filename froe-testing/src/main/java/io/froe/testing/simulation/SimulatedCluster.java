@@ -233,11 +233,15 @@ public final class SimulatedCluster implements AutoCloseable {
     return process;
   }
 
-  /** Starts every node that has crashed or halted. */
-  public void startStoppedNodes() {
-    getNodeNames().stream()
-        .filter(name -> !nodesByName.containsKey(name) || !getProcess(name).isAlive())
-        .forEach(this::startNode);
+  /** Starts every node that has crashed or halted, and returns whether there was one. */
+  @CanIgnoreReturnValue
+  public boolean startStoppedNodes() {
+    List<String> stoppedNames =
+        getNodeNames().stream()
+            .filter(name -> !nodesByName.containsKey(name) || !getProcess(name).isAlive())
+            .toList();
+    stoppedNames.forEach(this::startNode);
+    return !stoppedNames.isEmpty();
   }
 
   /** Adds and starts a server, and returns its name. */
