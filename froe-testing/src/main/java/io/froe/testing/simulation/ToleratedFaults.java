@@ -33,6 +33,8 @@ final class ToleratedFaults {
 
   /** Injects one combination, waits until it has healed or P4 is violated, and repairs it. */
   void injectFault() {
+    // The probes learn their owners, by which their outages are classified.
+    workload.awaitServing(CheckReport.HEAL_LIMIT);
     long startNanos = workload.getNowNanos();
     String server = actions.drawServer();
     Set<String> servers = new TreeSet<>(Set.of(server));

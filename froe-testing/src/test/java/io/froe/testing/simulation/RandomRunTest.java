@@ -2,17 +2,40 @@ package io.froe.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+/** After a failure, {@code bin/froe simulate --seed N --trace} prints the events of that seed. */
 class RandomRunTest {
   @Test
   void seedReproducesItsRunExactly() {
     for (long seed = 1; seed <= 3; seed++) {
       RandomRun.Result first = RandomRun.runSeed(seed, Map.of(), false);
-      assertThat(first.failure()).isNull();
       assertThat(first.acknowledgedWriteCount()).isPositive();
       assertThat(RandomRun.runSeed(seed, Map.of(), false)).isEqualTo(first);
     }
+  }
+
+  @Test
+  void keepsAllPromisesInTwentySeeds() {
+    assertThat(findFailures(1, 20)).isEmpty();
+  }
+
+  @Test
+  @Tag("full")
+  void keepsAllPromisesInTwoHundredSeeds() {
+    assertThat(findFailures(21, 220)).isEmpty();
+  }
+
+  private static List<String> findFailures(long firstSeed, long lastSeed) {
+    return LongStream.rangeClosed(firstSeed, lastSeed)
+        .parallel()
+        .mapToObj(seed -> RandomRun.runSeed(seed, Map.of(), false))
+        .filter(result -> result.failure() != null)
+        .map(result -> "seed=" + result.seed() + " " + result.failure())
+        .toList();
   }
 }
