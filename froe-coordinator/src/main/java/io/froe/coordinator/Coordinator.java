@@ -1,5 +1,7 @@
 package io.froe.coordinator;
 
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import io.froe.coordinator.admin.AdminService;
 import io.froe.coordinator.recovery.LockView;
 import io.froe.coordinator.session.CoordinatorService;
@@ -35,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator {
   private static final Logger logger = LoggerFactory.getLogger(Coordinator.class);
   private static final Duration TAKEOVER_RETRY_DELAY = Duration.ofMillis(500);
+private static final Duration PORT_CHECK_TIMEOUT = Duration.ofSeconds(1);
 
   private final ProcessResources process;
   private final Environment environment;
@@ -44,7 +47,9 @@ public final class Coordinator {
   // The only thread that uses `store`.
   private final Executor storeThread;
   private LockView lockView = LockView.UNREACHABLE;
-  private volatile boolean isElected;
+  // The last other coordinator that was elected.
+private volatile @Nullable String predecessorEndpoint;
+private volatile boolean isElected;
   // From the start of a takeover to the end of its term.
   private volatile boolean hasTerm;
   private volatile Optional<ActiveTerm> activeTerm = Optional.empty();
@@ -96,7 +101,9 @@ public final class Coordinator {
             process.splitQueue().getService()));
     gauges.registerGauges(environment.getMeterRegistry());
     lockService.watchServerLocks(holders -> eventThread.execute(() -> updateLocks(holders)));
-    lockService.joinElection(
+    lockService.watchCoordinator(elected -> {
+ if (!elected.equals(endpoint)) { predecessorEndpoint = elected; } });
+lockService.joinElection(
         endpoint,
         hasLeadership ->
             eventThread.execute(
@@ -124,8 +131,11 @@ public final class Coordinator {
 
   private void takeOver(EventLoop loop) {
     long startNanos = environment.getMonotonicNanos();
-    try {
-      CatalogLog log = store.takeOver(loop, WriterState.POSSIBLY_ALIVE);
+    String predecessor = predecessorEndpoint;
+CompletableFuture<Boolean> hasExited = predecessor == null ? CompletableFuture.completedFuture(false) :
+ process.transport().checkConnectionRefused(predecessor, PORT_CHECK_TIMEOUT).exceptionally(failure -> false);
+try {
+      CatalogLog log = store.takeOver(loop, () -> hasExited.getNow(false) ? WriterState.EXITED : WriterState.POSSIBLY_ALIVE);
       loop.execute(() -> activateTerm(log, startNanos));
     } catch (IOException e) {
       environment.reachProbe("coordinator.takeover-failed");

@@ -26,7 +26,7 @@ public final class CoordinatorService extends CoordinatorServiceGrpc.Coordinator
   private static final int MAX_SENDER_COUNT = 8;
 
   private final Supplier<Optional<ServerRequests>> activeRequests;
-  private final List<Executor> senders;
+  private final List<Sender> senders;
   private final AtomicInteger streamCount = new AtomicInteger();
 
   public CoordinatorService(
@@ -34,7 +34,7 @@ public final class CoordinatorService extends CoordinatorServiceGrpc.Coordinator
     this.activeRequests = activeRequests;
     senders =
         IntStream.range(0, Math.min(MAX_SENDER_COUNT, environment.getProcessorCount()))
-            .mapToObj(index -> environment.createExecutor("session-send-" + index, 1))
+            .mapToObj(index -> new Sender(environment.createExecutor("session-send-" + index, 1)))
             .toList();
   }
 
@@ -56,7 +56,7 @@ public final class CoordinatorService extends CoordinatorServiceGrpc.Coordinator
       observer.onError(EventLoop.createInactiveError());
       return new DiscardingObserver();
     }
-    Executor sender = senders.get(Math.floorMod(streamCount.getAndIncrement(), senders.size()));
+    Sender sender = senders.get(Math.floorMod(streamCount.getAndIncrement(), senders.size()));
     return requests
         .get()
         .openSession((ServerCallStreamObserver<CoordinatorMessage>) observer, sender);

@@ -1,5 +1,7 @@
 package io.froe.coordinator.session;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogListener;
 import io.froe.coordinator.catalog.RoutingHistory;
@@ -89,13 +91,12 @@ public final class Publisher implements CatalogListener, SessionListener {
       publishedRoutingIndex = history.getLastChangeIndex();
       changedSessions.addAll(sessions.getSessions());
     }
-    Map<Long, RoutingUpdate> updatesByBaseIndex = new HashMap<>();
+    Map<Long, UnknownFieldSet> updatesByBaseIndex = new HashMap<>();
     for (ServerSession session : changedSessions) {
       if (sessions.findSession(session.getIncarnation()) == session) {
         CoordinatorMessage.Builder builder = createMessage(session);
         if (session.needsSnapshot || session.routingIndex < publishedRoutingIndex) {
-          builder.setRouting(
-              updatesByBaseIndex.computeIfAbsent(session.routingIndex, history::createUpdate));
+          builder.setUnknownFields(updatesByBaseIndex.computeIfAbsent(session.routingIndex, this::encodeRouting));
         }
         session.routingIndex = publishedRoutingIndex;
         session.needsSnapshot = false;
@@ -108,7 +109,13 @@ public final class Publisher implements CatalogListener, SessionListener {
     changedSessions.clear();
   }
 
-  private void markChanged(ServerSession session) {
+  /** Returns the bytes of the routing field, so that it is serialized once for all servers. */
+private UnknownFieldSet encodeRouting(long baseIndex) {
+ ByteString update = catalog.getRoutingHistory().createUpdate(baseIndex).toByteString();
+ return UnknownFieldSet.newBuilder().addField(CoordinatorMessage.ROUTING_FIELD_NUMBER, UnknownFieldSet.Field.newBuilder().addLengthDelimited(update).build()).build();
+}
+
+private void markChanged(ServerSession session) {
     changedSessions.add(session);
     log.openBatch();
   }

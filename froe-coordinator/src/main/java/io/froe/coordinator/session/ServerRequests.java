@@ -48,7 +48,7 @@ public final class ServerRequests {
   }
 
   StreamObserver<ServerMessage> openSession(
-      ServerCallStreamObserver<CoordinatorMessage> call, Executor sender) {
+      ServerCallStreamObserver<CoordinatorMessage> call, Sender sender) {
     return sessions.openStream(call, sender);
   }
 

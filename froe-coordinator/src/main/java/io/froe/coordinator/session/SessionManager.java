@@ -61,12 +61,11 @@ public final class SessionManager implements CatalogListener {
     return sessionsByIncarnation.get(incarnation);
   }
 
-  /** Accepts a new stream on a network thread. {@code sender} has one thread. */
+  /** Accepts a new stream on a network thread.  */
   StreamObserver<ServerMessage> openStream(
-      ServerCallStreamObserver<CoordinatorMessage> call, Executor sender) {
+      ServerCallStreamObserver<CoordinatorMessage> call, Sender sender) {
     Receiver receiver = new Receiver(call, sender);
-    call.disableAutoRequest();
-    call.setOnCancelHandler(receiver::onCompleted);
+    
     call.request(1);
     return receiver;
   }
@@ -142,7 +141,7 @@ public final class SessionManager implements CatalogListener {
     private final CompletableFuture<Void> openCall = log.getLoop().openCall();
     private @Nullable ServerSession session;
 
-    Receiver(ServerCallStreamObserver<CoordinatorMessage> call, Executor sender) {
+    Receiver(ServerCallStreamObserver<CoordinatorMessage> call, Sender sender) {
       SessionStream newStream = new SessionStream(call, sender, this::onCompleted);
       openCall.whenComplete((unused, failure) -> newStream.closeStream("the session has ended"));
       stream = newStream;

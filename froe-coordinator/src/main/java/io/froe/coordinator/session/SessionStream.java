@@ -3,57 +3,90 @@ package io.froe.coordinator.session;
 import io.froe.protocol.CoordinatorMessage;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
-import java.util.concurrent.Executor;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /**
- * The sending side of one server's stream. Messages are serialized on a single-threaded executor,
- * which keeps their order and keeps that work off the event thread.
+ * The sending side of one server's stream. Messages wait as objects, which share their routes,
+ * until the call is ready. A server that stops reading loses its stream, and catches up by a
+ * reconnect.
  *
- * <p>A server that stops reading loses its stream instead of filling the coordinator's heap.
+ * <p>Its methods are thread-safe; its state is confined to the sender's thread.
  */
 final class SessionStream {
-  private static final long MAX_BACKLOG_BYTES = 4 << 20;
+  private static final int MAX_QUEUED_MESSAGE_COUNT = 1000;
 
   private final ServerCallStreamObserver<CoordinatorMessage> call;
-  private final Executor sender;
+  private final Sender sender;
   private final Runnable onClosed;
-  // Both are confined to `sender`.
-  private long backlogBytes;
+  private final Queue<CoordinatorMessage> queue = new ArrayDeque<>();
+  private long reservedBytes;
+  private boolean isAwaitingBudget;
   private boolean isClosed;
 
+  /** Must be called while the call's service method runs. */
   SessionStream(
-      ServerCallStreamObserver<CoordinatorMessage> call, Executor sender, Runnable onClosed) {
+      ServerCallStreamObserver<CoordinatorMessage> call, Sender sender, Runnable onClosed) {
     this.call = call;
     this.sender = sender;
     this.onClosed = onClosed;
+    call.disableAutoRequest();
+    call.setOnReadyHandler(() -> sender.execute(this::sendQueuedMessages));
+    call.setOnCancelHandler(onClosed);
   }
 
   void sendMessage(CoordinatorMessage message) {
     sender.execute(
         () -> {
-          if (call.isCancelled() || (backlogBytes > MAX_BACKLOG_BYTES && !call.isReady())) {
-            closeCall("the server has not read backlogBytes=" + backlogBytes);
-          }
-          if (!isClosed) {
-            backlogBytes = call.isReady() ? 0 : backlogBytes + message.getSerializedSize();
-            call.onNext(message);
+          if (queue.size() == MAX_QUEUED_MESSAGE_COUNT) {
+            closeCall("the server has not read " + MAX_QUEUED_MESSAGE_COUNT + " messages");
+          } else if (!isClosed) {
+            queue.add(message);
+            sendQueuedMessages();
           }
         });
   }
 
-  /** Ends the stream after the messages that were sent before. May be repeated. */
+  /** Ends the stream, and drops the messages that are still queued. May be repeated. */
   void closeStream(String reason) {
     sender.execute(() -> closeCall(reason));
   }
 
-  /** Lets the server's next message in. Thread-safe. */
+  /** Lets the server's next message in. */
   void requestMessage() {
     call.request(1);
+  }
+
+  private void sendQueuedMessages() {
+    while (!isClosed && !isAwaitingBudget && call.isReady()) {
+      releaseBudget();
+      if (queue.isEmpty()) {
+        return;
+      }
+      int byteCount = queue.element().getSerializedSize();
+      isAwaitingBudget = !sender.tryReserve(byteCount, this::resumeSending);
+      if (!isAwaitingBudget) {
+        reservedBytes = byteCount;
+        call.onNext(queue.remove());
+      }
+    }
+  }
+
+  private void resumeSending() {
+    isAwaitingBudget = false;
+    sendQueuedMessages();
+  }
+
+  private void releaseBudget() {
+    sender.releaseBytes(reservedBytes);
+    reservedBytes = 0;
   }
 
   private void closeCall(String reason) {
     if (!isClosed) {
       isClosed = true;
+      queue.clear();
+      releaseBudget();
       call.onError(Status.UNAVAILABLE.withDescription(reason).asRuntimeException());
       onClosed.run();
     }

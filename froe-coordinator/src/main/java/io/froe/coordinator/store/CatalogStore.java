@@ -1,5 +1,6 @@
 package io.froe.coordinator.store;
 
+import java.util.function.Supplier;
 import static io.froe.coordinator.store.CatalogDirectory.LOG_PREFIX;
 import static io.froe.coordinator.store.CatalogDirectory.ROOT;
 import static io.froe.coordinator.store.CatalogDirectory.SNAPSHOT_PREFIX;
@@ -74,7 +75,7 @@ public final class CatalogStore {
    * Starts the next term, and returns once its first record is durable. {@code loop} is stopped
    * when a successor fences the term; if this method throws, the caller stops it.
    */
-  public CatalogLog takeOver(EventLoop loop, WriterState predecessorState) throws IOException {
+  public CatalogLog takeOver(EventLoop loop, Supplier<WriterState> predecessorState) throws IOException {
     formatIfMissing();
     CatalogDirectory previous = CatalogDirectory.findCurrent(fileStore);
     long term = previous.term() + 1;
@@ -90,7 +91,7 @@ public final class CatalogStore {
     loop.addStopListener(() -> newWriter.thenAccept(LogWriter::close));
     LoadedSnapshot snapshot = loadSnapshot(directory, entries);
     preloaded = null;
-    List<LogExtent> extents = replayLogs(directory, entries, snapshot, predecessorState);
+    List<LogExtent> extents = replayLogs(directory, entries, snapshot, predecessorState.get());
     environment.reachProbe("catalog.takeover-loaded");
 
     TermStarted start =

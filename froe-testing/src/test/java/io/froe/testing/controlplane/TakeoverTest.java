@@ -1,0 +1,263 @@
+package io.froe.testing.controlplane;
+
+import static io.froe.testing.controlplane.ControlPlane.getProcess;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.bigtable.admin.v2.DeleteTableRequest;
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.AllocateIncarnationRequest;
+import io.froe.protocol.CommitResponse;
+import io.froe.protocol.CoordinatorServiceGrpc;
+import io.froe.protocol.RangeStatus;
+import io.froe.protocol.ServerState;
+import io.froe.protocol.TableQuery;
+import io.froe.simulation.Breakpoint;
+import io.froe.simulation.FileFault;
+import io.froe.simulation.FileOperation;
+import io.froe.simulation.SimulatedProcess;
+import io.froe.simulation.StorageNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Coordinators that fail, pause and compete, at each step of a recovery and of a takeover. */
+final class TakeoverTest {
+  private static final Map<String, String> SETTINGS =
+      Map.of("catalog.snapshot-log-size", "1KB", "gc.scan-interval", "1s", "gc.delete-delay", "0");
+
+  private final ControlPlane cluster = ControlPlane.startCluster(2, 3, 6, SETTINGS);
+  private final StubServer server = cluster.getServer(0);
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  /** F36, and F31: the collector scans throughout. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "liveness.port-refused",
+        "recovery.fencing-durable",
+        "wal.seal-renamed",
+        "wal.seal-listed",
+        "recovery.log-sealed",
+        "recovery.death-appended",
+        "recovery.death-durable",
+        "recovery.log-retired"
+      })
+  void finishesRecoveryAfterCoordinatorCrash(String probe) {
+    cluster.writeLog(server, 3);
+    CompletableFuture<SimulatedProcess> crash =
+        cluster.simulation.triggerOnProbe(probe, SimulatedProcess::crash);
+
+    getProcess(server).crash();
+    cluster.await(crash);
+
+    cluster.assertConverged();
+    assertThat(cluster.getState(server)).isEqualTo(ServerState.DEAD);
+    assertThat(cluster.listRanges()).allMatch(range -> range.getPendingLogsCount() == 0);
+    cluster.waitUntil(() -> cluster.hdfs.listFiles("/logs").isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"catalog.takeover-renamed", "catalog.takeover-loaded", "catalog.takeover-adopted"})
+  void keepsCommitsWhenTakeoverIsOvertaken(String probe) {
+    flushFiles(15);
+    CompletableFuture<SimulatedProcess> pause =
+        cluster.simulation.triggerOnProbe(probe, SimulatedProcess::pause);
+    cluster.awaitActiveCoordinator().crash();
+    SimulatedProcess overtaken = cluster.await(pause);
+
+    SimulatedProcess successor = cluster.startCoordinator("coordinator-2");
+    flushFiles(15);
+    overtaken.resume();
+    flushFiles(15);
+    cluster.runSeconds(2);
+
+    assertThat(cluster.awaitActiveCoordinator()).isSameAs(successor);
+    successor.crash();
+    assertFileCount(45);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"catalog.snapshot-written", "catalog.snapshot-renamed", "catalog.log-trimmed"})
+  void keepsCommitsAfterCrashInSnapshot(String probe) {
+    CompletableFuture<SimulatedProcess> crash =
+        cluster.simulation.triggerOnProbe(probe, SimulatedProcess::crash);
+
+    flushFiles(40);
+
+    assertThat(crash).isDone();
+    assertFileCount(40);
+  }
+
+  /** F38. */
+  @Test
+  void rejectsSupersededCoordinatorAfterCleanup() {
+    SimulatedProcess old = cluster.awaitActiveCoordinator();
+    old.pause();
+    flushFiles(60);
+    cluster.runSeconds(1);
+    assertThat(cluster.hdfs.listFiles("/catalog")).noneMatch(path -> path.contains("/log-1/"));
+
+    List<CompletableFuture<?>> calls =
+        List.of(
+            cluster.startCall(
+                old,
+                AdminServiceGrpc.getDeleteTableMethod(),
+                DeleteTableRequest.newBuilder().setName(ControlPlane.TABLE).build()),
+            cluster.startCall(
+                old, AdminServiceGrpc.getListTablesMethod(), TableQuery.getDefaultInstance()),
+            cluster.startCall(
+                old,
+                CoordinatorServiceGrpc.getAllocateIncarnationMethod(),
+                AllocateIncarnationRequest.getDefaultInstance()));
+    old.resume();
+
+    for (CompletableFuture<?> call : calls) {
+      assertThatThrownBy(() -> cluster.await(call)).hasMessageContaining("UNAVAILABLE");
+    }
+    cluster.runSeconds(3);
+    cluster.awaitActiveCoordinator().crash();
+    assertThat(cluster.awaitActiveCoordinator()).isSameAs(old);
+    assertFileCount(60);
+  }
+
+  /** F38: the directory of a term's log must not bring back the name that a successor removed. */
+  @Test
+  void rejectsLogDirectoryOfOvertakenTakeover() throws IOException {
+    Breakpoint creation = cluster.hdfs.addBreakpoint(FileOperation.CREATE_DIRECTORIES, "");
+    cluster.awaitActiveCoordinator().crash();
+    cluster.waitUntil(creation::isReached);
+    cluster.locks.setHostReachable(creation.getProcess().getHost(), false);
+    cluster.startCoordinator("coordinator-2");
+    flushFiles(5);
+
+    creation.resume();
+    cluster.runSeconds(5);
+
+    assertThat(cluster.hdfs.connectDirectly().listDirectory("/catalog")).hasSize(1);
+  }
+
+  /** F50: election results and locks that arrive late cost time, and no record. */
+  @Test
+  void keepsCommitsWithLaggingLockService() {
+    for (int round = 0; round < 3; round++) {
+      SimulatedProcess active = cluster.awaitActiveCoordinator();
+      cluster.locks.setNotificationDelay(active.getHost(), Duration.ofSeconds(6));
+      cluster.locks.expireSession(active);
+      flushFiles(5);
+      cluster.runSeconds(3);
+      flushFiles(5);
+      cluster.runSeconds(15);
+    }
+
+    assertFileCount(30);
+    assertThat(cluster.simulation.getProbeCount("coordinator.superseded")).isGreaterThan(3);
+  }
+
+  @Test
+  void revealsNothingBeforeItsSync() {
+    cluster.hdfs.getNodes().forEach(StorageNode::pause);
+    long messageCount = cluster.getServer(1).session.messageCount.get();
+
+    CompletableFuture<CommitResponse> commit =
+        cluster.getServer(1).flushRange(cluster.getServer(1).getRanges().iterator().next(), List.of());
+    getProcess(server).crash();
+    cluster.runSeconds(3);
+
+    assertThat(commit).isNotDone();
+    assertThat(cluster.getServer(1).session.messageCount).hasValue(messageCount);
+    assertThat(cluster.simulation.getProbeCount("recovery.fencing-durable")).isZero();
+    cluster.hdfs.getNodes().forEach(StorageNode::restart);
+    assertThat(cluster.await(commit).getIsAccepted()).isTrue();
+    cluster.assertConverged();
+  }
+
+  @Test
+  void takesOverWithPreloadedSnapshotAndSendsOnlyDeltas() {
+    flushFiles(40);
+    cluster.runSeconds(6);
+    long loadCount = cluster.simulation.getProbeCount("catalog.snapshot-loaded");
+
+    cluster.awaitActiveCoordinator().crash();
+
+    assertFileCount(40);
+    assertThat(loadCount).isPositive();
+    assertThat(cluster.simulation.getProbeCount("catalog.snapshot-loaded")).isEqualTo(loadCount);
+    assertThat(cluster.getRunningServers()).allMatch(each -> each.session.routingSnapshotCount == 1);
+  }
+
+  @Test
+  void readsSnapshotFromItsOnlyIntactReplica() throws IOException {
+    flushFiles(40);
+    cluster.runSeconds(1);
+    List<String> snapshots =
+        cluster.hdfs.listFiles("/catalog").stream().filter(p -> p.contains("snapshot-")).toList();
+    assertThat(snapshots).hasSize(1);
+    cluster.hdfs.corruptReplica(snapshots.get(0), 0, 60, true);
+    cluster.hdfs.corruptReplica(snapshots.get(0), 1, 60, true);
+
+    cluster.awaitActiveCoordinator().crash();
+    cluster.awaitActiveCoordinator().crash();
+    cluster.startCoordinator("coordinator-2");
+
+    assertFileCount(40);
+  }
+
+  @Test
+  void refusesToFormatOverExistingData() throws IOException {
+    flushFiles(1);
+    cluster.awaitActiveCoordinator().crash();
+    cluster.hdfs.connectDirectly().delete("/catalog");
+
+    cluster.runSeconds(10);
+
+    assertThat(cluster.findActiveCoordinators()).isEmpty();
+    assertThat(cluster.hdfs.listFiles("/data")).hasSize(1);
+  }
+
+  /** F34: the outcome of every file operation and call may be unknown. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void keepsCommitsUnderRandomFaults(int flushesPerTerm) {
+    cluster.hdfs.addFaultInjector(
+        (process, operation, path) ->
+            process.getName().startsWith("coordinator") && cluster.simulation.drawBoolean(0.05)
+                ? FileFault.values()[cluster.simulation.getRandom().nextInt(4)]
+                : null);
+    for (int term = 0; term < 6; term++) {
+      flushFiles(4 * flushesPerTerm);
+      cluster.awaitActiveCoordinator().crash();
+      cluster.startCoordinator("coordinator-" + (term + 2));
+    }
+
+    cluster.awaitServing();
+    assertThat(cluster.listRanges().stream().mapToInt(RangeStatus::getFileCount).sum())
+        .isEqualTo(24 * flushesPerTerm);
+  }
+
+  private void flushFiles(int count) {
+    StubServer.StubRange range = server.getRanges().iterator().next();
+    for (int i = 0; i < count; i++) {
+      var file = cluster.await(getProcess(server).startTask(server::createFile));
+      assertThat(cluster.await(server.flushRange(range, List.of(file))).getIsAccepted()).isTrue();
+    }
+  }
+
+  private void assertFileCount(int expectedCount) {
+    cluster.assertConverged();
+    assertThat(cluster.listRanges().stream().mapToInt(RangeStatus::getFileCount).sum())
+        .isEqualTo(expectedCount);
+  }
+}
