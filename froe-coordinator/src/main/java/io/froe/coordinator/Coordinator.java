@@ -1,7 +1,5 @@
 package io.froe.coordinator;
 
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import io.froe.coordinator.admin.AdminService;
 import io.froe.coordinator.recovery.LockView;
 import io.froe.coordinator.session.CoordinatorService;
@@ -21,7 +19,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator {
   private static final Logger logger = LoggerFactory.getLogger(Coordinator.class);
   private static final Duration TAKEOVER_RETRY_DELAY = Duration.ofMillis(500);
-private static final Duration PORT_CHECK_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration PORT_CHECK_TIMEOUT = Duration.ofSeconds(1);
 
   private final ProcessResources process;
   private final Environment environment;
@@ -48,8 +48,8 @@ private static final Duration PORT_CHECK_TIMEOUT = Duration.ofSeconds(1);
   private final Executor storeThread;
   private LockView lockView = LockView.UNREACHABLE;
   // The last other coordinator that was elected.
-private volatile @Nullable String predecessorEndpoint;
-private volatile boolean isElected;
+  private volatile @Nullable String predecessorEndpoint;
+  private volatile boolean isElected;
   // From the start of a takeover to the end of its term.
   private volatile boolean hasTerm;
   private volatile Optional<ActiveTerm> activeTerm = Optional.empty();
@@ -101,9 +101,13 @@ private volatile boolean isElected;
             process.splitQueue().getService()));
     gauges.registerGauges(environment.getMeterRegistry());
     lockService.watchServerLocks(holders -> eventThread.execute(() -> updateLocks(holders)));
-    lockService.watchCoordinator(elected -> {
- if (!elected.equals(endpoint)) { predecessorEndpoint = elected; } });
-lockService.joinElection(
+    lockService.watchCoordinator(
+        elected -> {
+          if (!elected.equals(endpoint)) {
+            predecessorEndpoint = elected;
+          }
+        });
+    lockService.joinElection(
         endpoint,
         hasLeadership ->
             eventThread.execute(
@@ -132,10 +136,18 @@ lockService.joinElection(
   private void takeOver(EventLoop loop) {
     long startNanos = environment.getMonotonicNanos();
     String predecessor = predecessorEndpoint;
-CompletableFuture<Boolean> hasExited = predecessor == null ? CompletableFuture.completedFuture(false) :
- process.transport().checkConnectionRefused(predecessor, PORT_CHECK_TIMEOUT).exceptionally(failure -> false);
-try {
-      CatalogLog log = store.takeOver(loop, () -> hasExited.getNow(false) ? WriterState.EXITED : WriterState.POSSIBLY_ALIVE);
+    CompletableFuture<Boolean> hasExited =
+        predecessor == null
+            ? CompletableFuture.completedFuture(false)
+            : process
+                .transport()
+                .checkConnectionRefused(predecessor, PORT_CHECK_TIMEOUT)
+                .exceptionally(failure -> false);
+    try {
+      CatalogLog log =
+          store.takeOver(
+              loop,
+              () -> hasExited.getNow(false) ? WriterState.EXITED : WriterState.POSSIBLY_ALIVE);
       loop.execute(() -> activateTerm(log, startNanos));
     } catch (IOException e) {
       environment.reachProbe("coordinator.takeover-failed");

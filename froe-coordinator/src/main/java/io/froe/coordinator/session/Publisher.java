@@ -10,7 +10,6 @@ import io.froe.protocol.CoordinatorMessage;
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeAssignment;
 import io.froe.protocol.RangeDescriptor;
-import io.froe.protocol.RoutingUpdate;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -96,7 +95,8 @@ public final class Publisher implements CatalogListener, SessionListener {
       if (sessions.findSession(session.getIncarnation()) == session) {
         CoordinatorMessage.Builder builder = createMessage(session);
         if (session.needsSnapshot || session.routingIndex < publishedRoutingIndex) {
-          builder.setUnknownFields(updatesByBaseIndex.computeIfAbsent(session.routingIndex, this::encodeRouting));
+          builder.setUnknownFields(
+              updatesByBaseIndex.computeIfAbsent(session.routingIndex, this::encodeRouting));
         }
         session.routingIndex = publishedRoutingIndex;
         session.needsSnapshot = false;
@@ -110,12 +110,16 @@ public final class Publisher implements CatalogListener, SessionListener {
   }
 
   /** Returns the bytes of the routing field, so that it is serialized once for all servers. */
-private UnknownFieldSet encodeRouting(long baseIndex) {
- ByteString update = catalog.getRoutingHistory().createUpdate(baseIndex).toByteString();
- return UnknownFieldSet.newBuilder().addField(CoordinatorMessage.ROUTING_FIELD_NUMBER, UnknownFieldSet.Field.newBuilder().addLengthDelimited(update).build()).build();
-}
+  private UnknownFieldSet encodeRouting(long baseIndex) {
+    ByteString update = catalog.getRoutingHistory().createUpdate(baseIndex).toByteString();
+    return UnknownFieldSet.newBuilder()
+        .addField(
+            CoordinatorMessage.ROUTING_FIELD_NUMBER,
+            UnknownFieldSet.Field.newBuilder().addLengthDelimited(update).build())
+        .build();
+  }
 
-private void markChanged(ServerSession session) {
+  private void markChanged(ServerSession session) {
     changedSessions.add(session);
     log.openBatch();
   }

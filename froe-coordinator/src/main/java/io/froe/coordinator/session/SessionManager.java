@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,11 +60,11 @@ public final class SessionManager implements CatalogListener {
     return sessionsByIncarnation.get(incarnation);
   }
 
-  /** Accepts a new stream on a network thread.  */
+  /** Accepts a new stream on a network thread. */
   StreamObserver<ServerMessage> openStream(
       ServerCallStreamObserver<CoordinatorMessage> call, Sender sender) {
     Receiver receiver = new Receiver(call, sender);
-    
+
     call.request(1);
     return receiver;
   }

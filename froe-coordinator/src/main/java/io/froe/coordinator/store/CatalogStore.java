@@ -1,6 +1,5 @@
 package io.froe.coordinator.store;
 
-import java.util.function.Supplier;
 import static io.froe.coordinator.store.CatalogDirectory.LOG_PREFIX;
 import static io.froe.coordinator.store.CatalogDirectory.ROOT;
 import static io.froe.coordinator.store.CatalogDirectory.SNAPSHOT_PREFIX;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,7 +75,8 @@ public final class CatalogStore {
    * Starts the next term, and returns once its first record is durable. {@code loop} is stopped
    * when a successor fences the term; if this method throws, the caller stops it.
    */
-  public CatalogLog takeOver(EventLoop loop, Supplier<WriterState> predecessorState) throws IOException {
+  public CatalogLog takeOver(EventLoop loop, Supplier<WriterState> predecessorState)
+      throws IOException {
     formatIfMissing();
     CatalogDirectory previous = CatalogDirectory.findCurrent(fileStore);
     long term = previous.term() + 1;

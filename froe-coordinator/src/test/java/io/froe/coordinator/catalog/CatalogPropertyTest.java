@@ -104,7 +104,8 @@ final class CatalogPropertyTest {
   private void changeUnassignedRange(RangeDescriptor range) {
     ByteString key = createKey(random.nextInt(KEY_COUNT));
     RangeDescriptor right = table.getRangeForKey(range.getEndKey());
-    List<CatalogServer> servers = catalog.getServers().stream().filter(CatalogServer::isLive).toList();
+    List<CatalogServer> servers =
+        catalog.getServers().stream().filter(CatalogServer::isLive).toList();
     if (right.getOwner() == 0 && RangeChanges.canMerge(range, right)) {
       fixture.mergeRanges(range.getId(), right.getId());
     } else if (RangeChanges.canSplit(range, key)) {
@@ -156,7 +157,8 @@ final class CatalogPropertyTest {
     Set<FileId> referenced = new HashSet<>();
     table.getRanges().forEach(r -> r.getFilesList().forEach(file -> referenced.add(file.getId())));
     catalog.getServers().forEach(server -> referenced.addAll(server.heldFiles));
-    assertThat(referenced).noneMatch(id -> catalog.isFileGarbage(id.getIncarnation(), id.getNumber()));
+    assertThat(referenced)
+        .noneMatch(id -> catalog.isFileGarbage(id.getIncarnation(), id.getNumber()));
     List<FileId> allFiles = new ArrayList<>(fixture.unreferencedFiles);
     allFiles.addAll(referenced);
     assertThat(allFiles).doesNotHaveDuplicates().hasSize((int) fixture.getNextFileNumber() - 1);

@@ -38,7 +38,8 @@ final class TableDecisionsTest {
 
   @Test
   void rejectsInvalidCreations() {
-    assertRejected(createTableRequest("t"), "ALREADY_EXISTS: table=projects/p/instances/i/tables/t");
+    assertRejected(
+        createTableRequest("t"), "ALREADY_EXISTS: table=projects/p/instances/i/tables/t");
     assertRejected(createTableRequest("a/b"), "INVALID_ARGUMENT: table_id='a/b'");
     assertRejected(createTableRequest("u").setParent("p"), "INVALID_ARGUMENT: parent='p'");
     CreateTableRequest.Builder longKey = createTableRequest("u");
@@ -47,7 +48,8 @@ final class TableDecisionsTest {
     assertRejected(createWithFamily("a b", ColumnFamily.newBuilder()), "INVALID_ARGUMENT: family=");
     assertRejected(createWithFamily("f", createFamily(0)), "INVALID_ARGUMENT: max_num_versions=0");
     GcRule.Builder shortAge = GcRule.newBuilder().setMaxAge(Duration.newBuilder().setNanos(999));
-    GcRule.Builder union = GcRule.newBuilder().setUnion(GcRule.Union.newBuilder().addRules(shortAge));
+    GcRule.Builder union =
+        GcRule.newBuilder().setUnion(GcRule.Union.newBuilder().addRules(shortAge));
     assertRejected(
         createWithFamily("f", ColumnFamily.newBuilder().setGcRule(union)),
         "INVALID_ARGUMENT: max_age of family=f");

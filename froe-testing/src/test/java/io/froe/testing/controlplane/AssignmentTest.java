@@ -108,7 +108,8 @@ final class AssignmentTest {
     assertEvenLoad();
     long closeCount = cluster.simulation.getProbeCount("assignment.close-requested");
     cluster.runSeconds(30);
-    assertThat(cluster.simulation.getProbeCount("assignment.close-requested")).isEqualTo(closeCount);
+    assertThat(cluster.simulation.getProbeCount("assignment.close-requested"))
+        .isEqualTo(closeCount);
   }
 
   @Test
@@ -261,7 +262,8 @@ final class AssignmentTest {
         RangeClosed.newBuilder()
             .setRangeId(first.getRoute().getRangeId())
             .setEpoch(first.getRoute().getEpoch());
-    cluster.await(findOwner(first).commitChange(CommitRequest.newBuilder().setRangeClosed(oldClose)));
+    cluster.await(
+        findOwner(first).commitChange(CommitRequest.newBuilder().setRangeClosed(oldClose)));
 
     cluster.assertConverged();
     assertThat(cluster.listRanges().get(0).getRoute()).isEqualTo(returned.getRoute());
@@ -310,7 +312,8 @@ final class AssignmentTest {
   }
 
   private void flushAllRanges(StubServer server) {
-    List.copyOf(server.getRanges()).forEach(range -> cluster.await(server.flushRange(range, List.of())));
+    List.copyOf(server.getRanges())
+        .forEach(range -> cluster.await(server.flushRange(range, List.of())));
   }
 
   private List<Integer> listRangeCounts() {
@@ -324,7 +327,8 @@ final class AssignmentTest {
             .mapToDouble(
                 server ->
                     server.getRanges().stream()
-                        .mapToDouble(range -> cluster.behavior.writeRate.applyAsDouble(range.descriptor))
+                        .mapToDouble(
+                            range -> cluster.behavior.writeRate.applyAsDouble(range.descriptor))
                         .sum())
             .summaryStatistics();
     assertThat(rates.getMax()).isLessThan(1.5 * rates.getAverage());
@@ -345,6 +349,8 @@ final class AssignmentTest {
   }
 
   private static long parseKey(ByteString key, long emptyValue) {
-    return key.isEmpty() ? emptyValue : Integer.toUnsignedLong(Ints.fromByteArray(key.toByteArray()));
+    return key.isEmpty()
+        ? emptyValue
+        : Integer.toUnsignedLong(Ints.fromByteArray(key.toByteArray()));
   }
 }

@@ -31,7 +31,8 @@ import org.junit.jupiter.api.Test;
 /** What the coordinator deletes, and what it must keep, while its collector scans continuously. */
 final class FileDeletionTest {
   private final ControlPlane cluster =
-      ControlPlane.startCluster(3, 2, 2, Map.of("gc.scan-interval", "50ms", "gc.delete-delay", "0"));
+      ControlPlane.startCluster(
+          3, 2, 2, Map.of("gc.scan-interval", "50ms", "gc.delete-delay", "0"));
   private final StubServer server = cluster.getServer(0);
   private final StubRange range = server.getRanges().iterator().next();
 
@@ -63,7 +64,10 @@ final class FileDeletionTest {
     server.fileWatermark = 2;
     cluster.callAdmin(
         AdminServiceGrpc.getSplitRangeMethod(),
-        SplitRangeRequest.newBuilder().setTable("t").setSplitKey(ControlPlane.createKey(7)).build());
+        SplitRangeRequest.newBuilder()
+            .setTable("t")
+            .setSplitKey(ControlPlane.createKey(7))
+            .build());
     cluster.assertConverged();
     Cancellable faults =
         cluster.hdfs.addFaultInjector(
@@ -89,7 +93,8 @@ final class FileDeletionTest {
     flushFile();
 
     cluster.callAdmin(
-        AdminServiceGrpc.getDeleteTableMethod(), DeleteTableRequest.newBuilder().setName("t").build());
+        AdminServiceGrpc.getDeleteTableMethod(),
+        DeleteTableRequest.newBuilder().setName("t").build());
 
     assertThat(server.getRanges()).isEmpty();
     assertDataFiles();
@@ -102,7 +107,8 @@ final class FileDeletionTest {
     Breakpoint deletion = cluster.hdfs.addBreakpoint(FileOperation.DELETE, "0000000002.log");
     cluster.await(
         server.commitChange(
-            CommitRequest.newBuilder().setLogTrimmed(LogTrimmed.newBuilder().setFirstFileNumber(3))));
+            CommitRequest.newBuilder()
+                .setLogTrimmed(LogTrimmed.newBuilder().setFirstFileNumber(3))));
     cluster.waitUntil(deletion::isReached);
     Cancellable faults =
         cluster.hdfs.addFaultInjector(
@@ -137,7 +143,9 @@ final class FileDeletionTest {
     cluster.assertConverged();
 
     List<StubRange> ranges = List.copyOf(owner.getRanges());
-    assertThat(ranges).map(each -> each.descriptor.getPendingLogsCount()).containsExactlyInAnyOrder(1, 2);
+    assertThat(ranges)
+        .map(each -> each.descriptor.getPendingLogsCount())
+        .containsExactlyInAnyOrder(1, 2);
     assertThat(cluster.hdfs.listFiles(sealedLog)).isNotEmpty();
     ranges.forEach(each -> cluster.await(owner.flushRange(each, List.of())));
 
@@ -151,7 +159,8 @@ final class FileDeletionTest {
 
     assertThat(
             cluster
-                .callAdmin(AdminServiceGrpc.getCheckCatalogMethod(), CheckRequest.getDefaultInstance())
+                .callAdmin(
+                    AdminServiceGrpc.getCheckCatalogMethod(), CheckRequest.getDefaultInstance())
                 .getProblemsList())
         .containsExactly("file=" + getPath(file) + " is missing");
   }
@@ -166,13 +175,16 @@ final class FileDeletionTest {
         AcceptLossRequest.newBuilder().setIncarnation(server.getIncarnation()).setIsConfirmed(true);
     var method = AdminServiceGrpc.getAcceptLossMethod();
     assertThat(cluster.callAdmin(method, request.build()).getIsAccepted()).isFalse();
-    String path = LogFileNames.getPath(StorePaths.getSealedLogDirectory(server.getIncarnation()), 2);
+    String path =
+        LogFileNames.getPath(StorePaths.getSealedLogDirectory(server.getIncarnation()), 2);
     cluster.hdfs.connectDirectly().delete(path);
 
     var preview = cluster.callAdmin(method, request.clone().setIsConfirmed(false).build());
 
     assertThat(preview.getIsAccepted()).isFalse();
-    assertThat(preview.getFilesList()).map(file -> file.getExtent().getPath()).containsExactly(path);
+    assertThat(preview.getFilesList())
+        .map(file -> file.getExtent().getPath())
+        .containsExactly(path);
     assertThat(preview.getRangesCount()).isOne();
     assertThat(cluster.callAdmin(method, request.build()).getIsAccepted()).isTrue();
     cluster.awaitActiveCoordinator().crash();
@@ -197,7 +209,8 @@ final class FileDeletionTest {
             .addInputs(input.getId());
     assertThat(
             cluster
-                .await(server.commitChange(CommitRequest.newBuilder().setRangeCompacted(compaction)))
+                .await(
+                    server.commitChange(CommitRequest.newBuilder().setRangeCompacted(compaction)))
                 .getIsAccepted())
         .isTrue();
   }

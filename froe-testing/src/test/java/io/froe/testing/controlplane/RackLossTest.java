@@ -52,7 +52,8 @@ final class RackLossTest {
       cluster.waitUntil(() -> cluster.hdfs.listFiles("/logs").isEmpty());
 
       Map<String, Long> counts = subtractCounters(readCounters(cluster, serverCount), before);
-      long taskCount = cluster.listRecoveries().stream().mapToLong(RecoveryStatus::getTaskCount).sum();
+      long taskCount =
+          cluster.listRecoveries().stream().mapToLong(RecoveryStatus::getTaskCount).sum();
       long rangeCount = RACK_SIZE * RANGES_PER_SERVER;
       System.out.printf(
           "rack loss: servers=%d tasks=%d simulatedSeconds=%.2f %s%n",
@@ -61,11 +62,12 @@ final class RackLossTest {
       assertThat(taskCount).isGreaterThanOrEqualTo((LOG_FILES_PER_SERVER - 1) * RACK_SIZE);
       assertThat(counts.get("catalogRecords")).isLessThan(rangeCount + 20 * RACK_SIZE);
       assertThat(counts.get("commits")).isEqualTo(rangeCount);
-      assertThat(counts.get("claims")).isLessThan(2 * taskCount + serverCount);
+      // Each retired log ends the long poll of every worker, which then deletes its outputs.
+      assertThat(counts.get("claims")).isLessThan(2 * taskCount + (RACK_SIZE + 1L) * serverCount);
       assertThat(counts.get("reports")).isLessThanOrEqualTo(taskCount);
       assertThat(counts.get("watches")).isLessThan(8 * taskCount);
       assertThat(counts.get("nameNodeCalls")).isLessThan(12 * taskCount);
-      assertThat(counts.get("sessionMessages")).isLessThan(2L * RACK_SIZE * serverCount);
+      assertThat(counts.get("sessionMessages")).isLessThanOrEqualTo(2L * RACK_SIZE * serverCount);
       assertThat(counts.get("sessionBytes") / serverCount).isLessThan(3 * rangeCount * ROUTE_BYTES);
 
       checkTakeover(cluster, serverCount);

@@ -127,7 +127,8 @@ final class StubServer {
             .setName(RuntimeSettings.getNodeName(settings))
             .setEndpoint(RuntimeSettings.getEndpoint(settings))
             .build();
-    StubServer server = new StubServer(environment, settings, fileStore, behavior, locator, address);
+    StubServer server =
+        new StubServer(environment, settings, fileStore, behavior, locator, address);
     transport.listen(address.getEndpoint(), List.of());
     locks.holdServerLock(incarnation);
     locks.watchCoordinator(endpoint -> server.eventThread.execute(server.session::connect));
@@ -154,7 +155,11 @@ final class StubServer {
   void writeLog(int fileCount) throws IOException {
     LogWriter log =
         LogWriter.create(
-            environment, fileStore, settings, StorePaths.getLogDirectory(getIncarnation()), e -> {});
+            environment,
+            fileStore,
+            settings,
+            StorePaths.getLogDirectory(getIncarnation()),
+            e -> {});
     for (int i = 0; i < fileCount; i++) {
       if (i > 0) {
         environment.await(log.roll());

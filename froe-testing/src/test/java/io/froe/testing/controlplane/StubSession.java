@@ -155,7 +155,8 @@ final class StubSession {
   }
 
   /** Can skip the routing field, whose parsing in every stub would dominate a large test. */
-  private final class CountingMarshaller implements MethodDescriptor.Marshaller<CoordinatorMessage> {
+  private final class CountingMarshaller
+      implements MethodDescriptor.Marshaller<CoordinatorMessage> {
     @Override
     public InputStream stream(CoordinatorMessage message) {
       return message.toByteString().newInput();

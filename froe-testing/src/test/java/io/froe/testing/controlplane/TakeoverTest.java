@@ -172,7 +172,9 @@ final class TakeoverTest {
     long messageCount = cluster.getServer(1).session.messageCount.get();
 
     CompletableFuture<CommitResponse> commit =
-        cluster.getServer(1).flushRange(cluster.getServer(1).getRanges().iterator().next(), List.of());
+        cluster
+            .getServer(1)
+            .flushRange(cluster.getServer(1).getRanges().iterator().next(), List.of());
     getProcess(server).crash();
     cluster.runSeconds(3);
 
@@ -195,7 +197,8 @@ final class TakeoverTest {
     assertFileCount(40);
     assertThat(loadCount).isPositive();
     assertThat(cluster.simulation.getProbeCount("catalog.snapshot-loaded")).isEqualTo(loadCount);
-    assertThat(cluster.getRunningServers()).allMatch(each -> each.session.routingSnapshotCount == 1);
+    assertThat(cluster.getRunningServers())
+        .allMatch(each -> each.session.routingSnapshotCount == 1);
   }
 
   @Test
