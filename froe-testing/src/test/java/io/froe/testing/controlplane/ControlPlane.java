@@ -239,7 +239,9 @@ final class ControlPlane implements AutoCloseable {
   double waitUntil(BooleanSupplier condition) {
     double start = getNowSeconds();
     while (!condition.getAsBoolean()) {
-      assertThat(getNowSeconds() - start).as("seconds waited").isLessThan(TIMEOUT.toSeconds());
+      assertThat(getNowSeconds() - start)
+          .as("seconds waited")
+          .isLessThan((double) TIMEOUT.toSeconds());
       runSeconds(Math.max(0.02, (getNowSeconds() - start) / 50));
     }
     return getNowSeconds() - start;
