@@ -112,10 +112,12 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMo
             new RangeMaintenance(process.transport(), log),
             new StoreCommands(
                 environment,
+                settings,
                 process.fileStore(),
                 log,
                 recoveries,
                 publisher,
+                loads,
                 process.adminExecutor())),
         liveness);
   }

@@ -3,6 +3,7 @@ package io.froe.coordinator.admin;
 import static io.froe.coordinator.catalog.RequestErrors.checkRequest;
 import static io.froe.coordinator.catalog.RequestErrors.createError;
 
+import io.froe.coordinator.assignment.LoadTracker;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.recovery.RecoveryManager;
@@ -10,16 +11,19 @@ import io.froe.coordinator.session.Publisher;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.protocol.AcceptLossRequest;
 import io.froe.protocol.CheckReport;
-import io.froe.protocol.LogExtent;
 import io.froe.protocol.LossReport;
-import io.froe.protocol.LostFile;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
-import io.froe.storage.wal.LogReader;
+import io.froe.runtime.filestore.StorePaths;
+import io.froe.storage.wal.LogSalvager;
+import io.froe.storage.wal.LogSalvager.Salvage;
+import io.froe.storage.wal.LogSettings;
 import io.grpc.Status;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -35,28 +39,40 @@ import org.slf4j.LoggerFactory;
 public final class StoreCommands {
   private static final Logger logger = LoggerFactory.getLogger(StoreCommands.class);
 
+  private record SalvagePlan(boolean isSealed, Callable<Salvage> task) {}
+
   private final Environment environment;
   private final FileStore fileStore;
   private final CatalogLog log;
   private final Catalog catalog;
   private final RecoveryManager recoveries;
   private final Publisher publisher;
+  private final LoadTracker loads;
   private final Executor executor;
+  private final Duration fenceDelay;
   private final AtomicBoolean isRunning = new AtomicBoolean();
 
   public StoreCommands(
       Environment environment,
+      Settings settings,
       FileStore fileStore,
       CatalogLog log,
       RecoveryManager recoveries,
       Publisher publisher,
+      LoadTracker loads,
       Executor executor) {
     this.environment = environment;
     this.fileStore = fileStore;
     this.log = log;
     this.recoveries = recoveries;
     this.publisher = publisher;
+    this.loads = loads;
     this.executor = executor;
+    fenceDelay =
+        RecoveryManager.addClockMargin(
+            settings
+                .get(LogSettings.DIRECTORY_CHECK_VALIDITY)
+                .plus(settings.get(LogSettings.READ_LEASE)));
     catalog = log.getCatalog();
   }
 
@@ -67,23 +83,9 @@ public final class StoreCommands {
   CompletableFuture<LossReport> acceptLoss(AcceptLossRequest request) {
     return runCommand(
         () -> {
-          SealedLog sealedLog =
-              environment.await(
-                  log.submitRequest(() -> getBlockedServer(request).getDeath().getLog()));
-          SealedLog.Builder salvagedLog = SealedLog.newBuilder().setHasGaps(true);
-          LossReport.Builder report = LossReport.newBuilder();
-          for (LogExtent extent : sealedLog.getExtentsList()) {
-            try {
-              LogReader.read(fileStore, extent, 0, extent.getLength(), (bytes, start, count) -> {});
-              salvagedLog.addExtents(extent);
-            } catch (IOException e) {
-              report.addFiles(LostFile.newBuilder().setExtent(extent).setError(e.toString()));
-            }
-          }
-          // An outage of the NameNode must not pass for the loss of every file.
-          fileStore.exists("/");
-          return environment.await(
-              log.submitRequest(() -> recordLoss(request, salvagedLog.build(), report)));
+          SalvagePlan plan = environment.await(log.submitRequest(() -> planSalvage(request)));
+          Salvage salvage = plan.task.call();
+          return environment.await(log.submitRequest(() -> recordLoss(request, plan, salvage)));
         });
   }
 
@@ -105,36 +107,79 @@ public final class StoreCommands {
         });
   }
 
-  private CatalogServer getBlockedServer(AcceptLossRequest request) {
+  private CatalogServer getRecoveringServer(AcceptLossRequest request) {
     CatalogServer server = catalog.findServer(request.getIncarnation());
     if (server == null) {
       throw createError(Status.NOT_FOUND, "incarnation=%s is unknown", request.getIncarnation());
     }
     checkRequest(
-        server.isDead() && !server.isRetired(),
+        !server.isLive() && !server.isRetired(),
         Status.FAILED_PRECONDITION,
         "no range waits for the log of %s",
         server);
     return server;
   }
 
-  private LossReport recordLoss(
-      AcceptLossRequest request, SealedLog salvagedLog, LossReport.Builder report) {
-    CatalogServer server = getBlockedServer(request);
-    if (report.getFilesCount() == 0) {
-      return report.build();
+  private SalvagePlan planSalvage(AcceptLossRequest request) {
+    CatalogServer server = getRecoveringServer(request);
+    if (server.isDead()) {
+      SealedLog sealedLog = server.getDeath().getLog();
+      return new SalvagePlan(true, () -> LogSalvager.salvageSealedLog(fileStore, sealedLog));
     }
-    List<RangeDescriptor> ranges =
-        server.getPendingRangeIds().stream().map(catalog::getRange).toList();
-    ranges.forEach(range -> report.addRanges(catalog.getRoutingHistory().createRoute(range)));
+    long firstFileNumber = server.getFirstLogFileNumber();
+    return new SalvagePlan(false, () -> salvageUnsealedLog(request, firstFileNumber));
+  }
+
+  /**
+   * Without lease recovery, only the rename and the expiry of its directory check fence a writer.
+   */
+  private Salvage salvageUnsealedLog(AcceptLossRequest request, long firstFileNumber)
+      throws IOException {
+    String directory = StorePaths.getLogDirectory(request.getIncarnation());
+    if (fileStore.exists(directory)) {
+      throw createError(
+          Status.FAILED_PRECONDITION, "logDirectory=%s is not renamed yet", directory);
+    }
     if (request.getIsConfirmed()) {
-      recoveries.acceptLoss(server, salvagedLog);
+      environment.sleep(fenceDelay);
+    }
+    return LogSalvager.salvageDirectory(
+        environment,
+        fileStore,
+        StorePaths.getSealedLogDirectory(request.getIncarnation()),
+        firstFileNumber,
+        request.getIsConfirmed());
+  }
+
+  private LossReport recordLoss(AcceptLossRequest request, SalvagePlan plan, Salvage salvage) {
+    CatalogServer server = getRecoveringServer(request);
+    checkRequest(
+        server.isDead() == plan.isSealed,
+        Status.ABORTED,
+        "the log of %s was sealed meanwhile, so no loss is accepted",
+        server);
+    List<RangeDescriptor> ranges =
+        (server.isDead() ? server.getPendingRangeIds() : server.getRangeIds())
+            .stream().map(catalog::getRange).toList();
+    // Every file can be readable while a range has found a gap in its counters.
+    if (salvage.lostFiles().isEmpty()
+        && ranges.stream()
+            .allMatch(
+                range -> loads.getLoad(range.getId()).getReport().getBlockingError().isEmpty())) {
+      return LossReport.getDefaultInstance();
+    }
+    if (request.getIsConfirmed()) {
+      recoveries.acceptLoss(server, salvage.log());
       ranges.forEach(publisher::resendAssignment);
       List<String> paths =
-          report.getFilesList().stream().map(file -> file.getExtent().getPath()).toList();
+          salvage.lostFiles().stream().map(file -> file.getExtent().getPath()).toList();
       log.runWhenDurable(
           () -> logger.error("An operator accepted the loss of logFiles={} of {}", paths, server));
     }
-    return report.setIsAccepted(request.getIsConfirmed()).build();
+    return LossReport.newBuilder()
+        .addAllFiles(salvage.lostFiles())
+        .addAllRanges(ranges.stream().map(catalog.getRoutingHistory()::createRoute).toList())
+        .setIsAccepted(request.getIsConfirmed())
+        .build();
   }
 }

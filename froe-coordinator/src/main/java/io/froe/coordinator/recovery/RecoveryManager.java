@@ -43,6 +43,7 @@ public final class RecoveryManager implements CatalogListener {
   private static final Logger logger = LoggerFactory.getLogger(RecoveryManager.class);
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(1600);
+  private static final Duration SLOW_SEAL_DELAY = Duration.ofSeconds(45);
 
   /** Allows for monotonic clocks whose rates differ by up to a tenth. */
   private static final int CLOCK_MARGIN_DIVISOR = 10;
@@ -73,8 +74,12 @@ public final class RecoveryManager implements CatalogListener {
     this.timelines = timelines;
     catalog = log.getCatalog();
     loop = log.getLoop();
-    Duration readLease = settings.get(LogSettings.READ_LEASE);
-    leaseWait = readLease.plus(readLease.dividedBy(CLOCK_MARGIN_DIVISOR));
+    leaseWait = addClockMargin(settings.get(LogSettings.READ_LEASE));
+  }
+
+  /** Returns how long to wait until {@code duration} has passed on another process's clock. */
+  public static Duration addClockMargin(Duration duration) {
+    return duration.plus(duration.dividedBy(CLOCK_MARGIN_DIVISOR));
   }
 
   /** Continues the recoveries that earlier coordinators began. */
@@ -150,6 +155,7 @@ public final class RecoveryManager implements CatalogListener {
     long incarnation = server.getIncarnation();
     long firstFileNumber = server.getFirstLogFileNumber();
     Map<Long, Long> flushedCounters = collectFlushedCounters(server);
+    loop.schedule(SLOW_SEAL_DELAY, () -> timelines.markSlowSeal(server));
     sealExecutor.execute(
         () -> {
           try {

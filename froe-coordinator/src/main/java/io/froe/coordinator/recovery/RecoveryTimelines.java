@@ -102,6 +102,12 @@ public final class RecoveryTimelines implements CatalogListener {
     getRecovery(server).sealError = error;
   }
 
+  void markSlowSeal(CatalogServer server) {
+    if (!server.isDead() && getRecovery(server).sealError.isEmpty()) {
+      setSealError(server, "the file store can neither close nor read an open file of the log");
+    }
+  }
+
   void markSealed(CatalogServer server) {
     completePhase(getRecovery(server), Phase.SEALED);
   }

@@ -7,6 +7,7 @@ import io.froe.protocol.CoordinatorMessage;
 import io.froe.protocol.RangeAssignment;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeState;
+import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.storage.range.Range;
@@ -14,6 +15,7 @@ import io.froe.storage.range.RangeContext;
 import io.froe.storage.row.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -71,7 +73,11 @@ final class AssignmentApplier {
     }
     for (RangeAssignment assignment : message.getAssignmentsList()) {
       HostedRange hosted = ranges.findEpoch(assignment.getRange().getEpoch());
-      applyFlags(hosted == null ? openRange(assignment.getRange(), message) : hosted, assignment);
+      if (hosted == null) {
+        hosted = openRange(assignment.getRange());
+      }
+      startReplayIfNeeded(hosted, assignment.getRange(), message.getSealedLogsMap());
+      applyFlags(hosted, assignment);
     }
     if (hasTableChange || !revokedEpochs.isEmpty() || message.getAssignmentsCount() > 0) {
       ranges.publishChanges();
@@ -91,7 +97,7 @@ final class AssignmentApplier {
     return epochs;
   }
 
-  private HostedRange openRange(RangeDescriptor descriptor, CoordinatorMessage message) {
+  private HostedRange openRange(RangeDescriptor descriptor) {
     TableSchema schema =
         verifyNotNull(
             ranges.findSchema(descriptor.getTableId()),
@@ -104,9 +110,21 @@ final class AssignmentApplier {
     if (range.getState() == RangeState.RECOVERING) {
       environment.reachProbe("hosting.opened-with-pending-log");
       range.awaitReady().thenRunAsync(onRangeChange, eventThread);
-      replayer.replay(range, descriptor, message.getSealedLogsMap());
     }
     return hosted;
+  }
+
+  /** Starts the first replay, and another when an accepted loss has replaced a sealed log. */
+  private void startReplayIfNeeded(
+      HostedRange hosted, RangeDescriptor descriptor, Map<Long, SealedLog> sealedLogs) {
+    List<SealedLog> logs =
+        descriptor.getPendingLogsList().stream()
+            .map(log -> sealedLogs.get(log.getIncarnation()))
+            .toList();
+    if (hosted.range.getState() == RangeState.RECOVERING && !logs.equals(hosted.replayedLogs)) {
+      hosted.replayedLogs = logs;
+      replayer.replay(hosted.range, descriptor, sealedLogs);
+    }
   }
 
   private void dropRange(long epoch) {

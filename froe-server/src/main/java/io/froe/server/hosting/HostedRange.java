@@ -2,7 +2,9 @@ package io.froe.server.hosting;
 
 import com.google.protobuf.ByteString;
 import io.froe.protocol.RangeReport;
+import io.froe.protocol.SealedLog;
 import io.froe.storage.range.Range;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A range, and the work that the server has started on it. Confined to the event thread. */
@@ -15,6 +17,9 @@ final class HostedRange {
   boolean isCompacting;
   boolean needsSplitKey;
   ByteString splitKey = ByteString.EMPTY;
+
+  /** The pending logs as the replay reads them. */
+  List<SealedLog> replayedLogs = List.of();
 
   /** The last report in the current session, without its statistics. */
   @Nullable RangeReport reportedState;

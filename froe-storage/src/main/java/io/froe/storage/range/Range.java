@@ -1,7 +1,6 @@
 package io.froe.storage.range;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 
 import com.google.bigtable.v2.Mutation;
 import com.google.bigtable.v2.ReadModifyWriteRowResponse;
@@ -136,11 +135,11 @@ public final class Range {
         core,
         run.coveredLogs());
     synchronized (core) {
-      if (core.isStopped()) {
+      // A replay that was restarted for an accepted loss can finish beside its predecessor.
+      if (core.isStopped() || core.state != RangeState.RECOVERING) {
         run.releaseAction().run();
         return;
       }
-      checkState(core.state == RangeState.RECOVERING, "%s has already been replayed", core);
       core.layers.addRun(run);
       tokens.addTokens(run.tokens());
       core.maxServerTimestamp = Math.max(core.maxServerTimestamp, run.maxServerTimestamp());

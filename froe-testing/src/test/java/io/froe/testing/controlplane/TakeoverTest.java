@@ -234,10 +234,11 @@ final class TakeoverTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void keepsCommitsUnderRandomFaults(int flushesPerTerm) {
+    List<FileFault> faults = List.of(FileFault.values());
     cluster.hdfs.addFaultInjector(
         (process, operation, path) ->
             process.getName().startsWith("coordinator") && cluster.simulation.drawBoolean(0.05)
-                ? FileFault.values()[cluster.simulation.getRandom().nextInt(4)]
+                ? faults.get(cluster.simulation.getRandom().nextInt(faults.size()))
                 : null);
     for (int term = 0; term < 6; term++) {
       flushFiles(4 * flushesPerTerm);

@@ -1,0 +1,102 @@
+package io.froe.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.froe.protocol.AcceptLossRequest;
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.LossReport;
+import io.froe.protocol.RangeState;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.StorePaths;
+import io.froe.storage.wal.LogFileNames;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A log file has no intact replica: its ranges stay closed until an operator accepts the loss. */
+class AcceptLossTest {
+  private static final int ROW_COUNT = 60;
+
+  /** The first leaves the log sealable; the second does not. */
+  enum Damage {
+    CORRUPT_BATCH,
+    MISSING_FILE
+  }
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.createBuilder(1)
+          .putSetting("log.file-size", "1KB")
+          .putSetting("log.max-files", "1000")
+          .startCluster();
+  private SimulatedTable table;
+
+  @BeforeEach
+  void writeRows() throws IOException {
+    table = cluster.createTable();
+    for (int i = 0; i < ROW_COUNT; i++) {
+      table.putRow("row-" + i, "value-" + i);
+    }
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Damage.class)
+  void opensRangeWithTheReadableEdits(Damage damage) throws IOException {
+    String owner = table.findOwner("row");
+    long incarnation = cluster.getAdmin().findIncarnation(owner);
+    damageFile(LogFileNames.getPath(StorePaths.getLogDirectory(incarnation), 2), damage);
+    cluster.getProcess(owner).crash();
+    cluster.getSimulation().runFor(Duration.ofSeconds(30));
+    assertThat(cluster.getAdmin().listRecoveries().get(0).getBlockingError())
+        .contains("0000000002.log");
+
+    LossReport preview = acceptLoss(incarnation, /* isConfirmed= */ false);
+    assertThat(preview.getFilesCount()).isOne();
+    assertThat(preview.getFiles(0).getExtent().getPath()).endsWith("0000000002.log");
+    assertThat(preview.getRangesCount()).isOne();
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+    assertThat(table.findRange("row").getState()).isNotEqualTo(RangeState.SERVING);
+
+    assertThat(acceptLoss(incarnation, /* isConfirmed= */ true).getIsAccepted()).isTrue();
+    cluster.getAdmin().awaitRecoveriesRetired();
+    int lostCount = 0;
+    for (int i = 0; i < ROW_COUNT; i++) {
+      Optional<String> value = table.getRow("row-" + i);
+      assertThat(value.orElse("value-" + i)).isEqualTo("value-" + i);
+      lostCount += value.isEmpty() ? 1 : 0;
+    }
+    assertThat(lostCount).isBetween(1, ROW_COUNT / 3);
+    assertThat(table.getRow("row-" + (ROW_COUNT - 1))).isPresent();
+    assertThat(cluster.getAdmin().findCatalogProblems()).isEmpty();
+  }
+
+  private void damageFile(String path, Damage damage) throws IOException {
+    if (damage == Damage.MISSING_FILE) {
+      cluster.getHdfs().connectDirectly().delete(path);
+      return;
+    }
+    int offset = cluster.getHdfs().getFileBytes(path).length / 2;
+    for (int replica = 0; replica < FileStore.REPLICA_COUNT; replica++) {
+      cluster.getHdfs().corruptReplica(path, replica, offset, /* isSilent= */ true);
+    }
+  }
+
+  private LossReport acceptLoss(long incarnation, boolean isConfirmed) {
+    return cluster
+        .getAdmin()
+        .call(
+            AdminServiceGrpc.getAcceptLossMethod(),
+            AcceptLossRequest.newBuilder()
+                .setIncarnation(incarnation)
+                .setIsConfirmed(isConfirmed)
+                .build());
+  }
+}
