@@ -21,15 +21,15 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 
 /** Asks the NameNode where the cluster's blocks are, so that faults hit the ones that matter. */
-final class BlockInventory implements Closeable {
+public final class BlockInventory implements Closeable {
   /** One block. {@code fileName} is the name of its replicas on the DataNodes' disks. */
-  record Block(String path, String fileName, boolean isOpen, List<Node> replicaNodes) {}
+  public record Block(String path, String fileName, boolean isOpen, List<Node> replicaNodes) {}
 
   private final DistributedFileSystem fileSystem;
   private final String root;
   private final List<Node> dataNodes;
 
-  BlockInventory(LocalCluster cluster) throws IOException {
+  public BlockInventory(LocalCluster cluster) throws IOException {
     fileSystem =
         (DistributedFileSystem)
             FileSystem.newInstance(HdfsDefaults.createConfiguration(cluster.getSettings()));
@@ -42,7 +42,7 @@ final class BlockInventory implements Closeable {
   }
 
   /** Returns the blocks of the incarnation's open log files: the current one, then its standby. */
-  List<Block> listOpenLogBlocks(long incarnation) throws IOException {
+  public List<Block> listOpenLogBlocks(long incarnation) throws IOException {
     return listBlocks(new Path(root + StorePaths.getLogDirectory(incarnation))).stream()
         .filter(Block::isOpen)
         .sorted(Comparator.comparing(Block::path))

@@ -1,0 +1,212 @@
+package io.froe.testing.cluster;
+
+import static io.froe.testing.cluster.TestClusters.TIMEOUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import io.froe.cli.Main;
+import io.froe.cli.cluster.PortRange;
+import io.froe.cli.command.ExitCodes;
+import io.froe.cli.command.Polling;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Runs the commands of {@code bin/froe} against a detached cluster, as a script would. */
+class CommandLineIT {
+  private static Path directory;
+  private static PortRange ports;
+
+  private record Result(int exitCode, String output, String errors) {}
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    directory = TestClusters.createDirectory(CommandLineIT.class);
+    ports = PortRange.reservePorts(40);
+    String settings =
+        TestClusters.SMALL_MACHINE_SETTINGS.entrySet().stream()
+            .map(entry -> " --set " + entry)
+            .collect(Collectors.joining());
+    runCommand(
+        "cluster up --dir DIR --base-port %d --servers 2 --datanodes 3 --coordinators 1 --racks 3"
+                .formatted(ports.getFirstPort())
+            + " --set balancer.enabled=false"
+            + settings);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    runCommand("cluster down --dir DIR");
+    ports.close();
+    TestClusters.deleteDirectory(directory.resolve("data"));
+  }
+
+  @Test
+  void reportsNodesAndKeepsUnflushedDataThroughRestart() {
+    List<JsonObject> nodes = runList("cluster status --dir DIR --json", "nodes");
+    assertThat(nodes).hasSize(8).allMatch(node -> node.get("running").getAsBoolean());
+    assertThat(nodes.get(0).keySet())
+        .containsExactly("name", "role", "pid", "rack", "endpoint", "data_dir", "running", "leader");
+    assertThat(nodes)
+        .filteredOn(node -> node.get("leader").getAsBoolean())
+        .map(node -> node.get("name").getAsString())
+        .containsExactly("coordinator-0");
+    runCommand("table create restart --family f ENDPOINT");
+    runCommand("set restart row f:q=1 ENDPOINT");
+
+    runCommand("cluster down --dir DIR");
+    assertThat(runList("cluster status --dir DIR --json", "nodes"))
+        .noneMatch(node -> node.get("running").getAsBoolean());
+    Result refusal = executeCommand("admin status ENDPOINT");
+    assertThat(refusal.exitCode).isEqualTo(ExitCodes.UNAVAILABLE);
+    assertThat(refusal.errors).contains(":" + ports.getFirstPort(), "refused");
+    runCommand("cluster up --dir DIR");
+
+    assertThat(runCommand("read restart row ENDPOINT")).contains("f:q", "\"1\"");
+  }
+
+  @Test
+  void movesSplitsFlushesAndFences() throws IOException {
+    runCommand("table create steered --family f --split m ENDPOINT");
+    runCommand("set steered apple f:q=red ENDPOINT");
+    runCommand("admin move --table steered --key apple --server server-1 ENDPOINT");
+    runCommand("admin split --table steered --key-hex 74 ENDPOINT");
+    runCommand("set steered banana f:q=yellow ENDPOINT");
+    List<JsonObject> ranges = runList("admin ranges --table steered --json ENDPOINT", "ranges");
+    assertThat(ranges).map(range -> range.get("end_key_hex").getAsString()).containsExactly("6d", "74", "");
+    assertThat(ranges.get(0).get("server").getAsString()).isEqualTo("server-1");
+    JsonObject live = findServer("server-1");
+    assertThat(live.get("declared_dead_at").isJsonNull()).isTrue();
+    assertThat(runCommand("log dump " + live.get("incarnation") + " --config DIR/conf/server-0.properties"))
+        .contains("put row=\"banana\"", "value=\"yellow\"");
+
+    runCommand("admin fence server-1 ENDPOINT");
+
+    JsonObject dead = findServer("server-1");
+    assertThat(dead.get("state").getAsString()).isEqualTo("DEAD");
+    assertThat(Instant.parse(dead.get("declared_dead_at").getAsString())).isAfter(Instant.EPOCH);
+    assertThat(runCommand("count steered ENDPOINT")).isEqualTo("2\n");
+    assertThat(runCommand("admin recoveries ENDPOINT")).contains("server-1", "declared_dead");
+    Polling.waitUntil(
+        "server-1 exits",
+        TIMEOUT,
+        () -> !runList("cluster status --dir DIR --json", "nodes").get(1).get("running").getAsBoolean());
+    runCommand("cluster start-node --dir DIR server-1");
+    Polling.waitUntil(
+        "server-1 is live",
+        TIMEOUT,
+        () -> findServer("server-1").get("state").getAsString().equals("LIVE"));
+    runCommand("admin drain server-0 ENDPOINT");
+    assertThat(runList("admin ranges --server server-0 --json ENDPOINT", "ranges")).isEmpty();
+    runCommand("admin drain --cancel server-0 ENDPOINT");
+    runCommand("admin flush --table steered ENDPOINT");
+    runCommand("admin compact --table steered ENDPOINT");
+    assertThat(runCommand("admin check --json ENDPOINT")).contains("\"problem_count\":0");
+    assertThat(runCommand("count steered ENDPOINT")).isEqualTo("2\n");
+  }
+
+  @Test
+  void managesFamiliesAndRows() {
+    runCommand("table create projects/p/instances/i/tables/rows --family f ENDPOINT");
+    runCommand("family create rows g --max-versions 1 ENDPOINT");
+    runCommand("family update rows f --max-age 36500d --max-versions 5 ENDPOINT");
+    runCommand("set rows a1 f:x=old g:y=old --timestamp 1000 ENDPOINT");
+    runCommand("set rows a1 f:x=new g:y=new --timestamp 2000 ENDPOINT");
+    runCommand("set rows a\\xff f:x=\\x00 ENDPOINT");
+    runCommand("set rows b f:x=1 ENDPOINT");
+
+    assertThat(runCommand("family list rows ENDPOINT")).contains("(versions > 5 or age > 876000h)");
+    assertThat(runCommand("read rows a1 --column g ENDPOINT")).contains("new").doesNotContain("old");
+    assertThat(runCommand("read rows a1 --column f:x ENDPOINT")).contains("new", "old");
+    assertThat(runList("read rows --prefix a --reverse --limit 1 --json ENDPOINT", "rows"))
+        .map(row -> row.get("key_base64").getAsString())
+        .containsExactly("Yf8=");
+    runCommand("delete rows --prefix a ENDPOINT");
+    assertThat(runCommand("count rows ENDPOINT")).isEqualTo("1\n");
+    runCommand("delete rows b ENDPOINT");
+    assertThat(executeCommand("read rows b ENDPOINT").exitCode).isEqualTo(ExitCodes.NOT_FOUND);
+    runCommand("family delete rows g ENDPOINT");
+    assertThat(executeCommand("set rows b g:y=1 ENDPOINT").exitCode).isEqualTo(ExitCodes.INVALID_INPUT);
+    runCommand("table delete rows ENDPOINT");
+    assertThat(executeCommand("count rows ENDPOINT").exitCode).isEqualTo(ExitCodes.NOT_FOUND);
+  }
+
+  @Test
+  void importsWhatItExportedAndNothingOfInvalidFile() throws IOException {
+    for (String table : List.of("source", "copy")) {
+      runCommand("table create " + table + " --family f ENDPOINT");
+      runCommand("family create " + table + " total --aggregate sum ENDPOINT");
+    }
+    Files.writeString(directory.resolve("invalid.csv"), "key,f:a\nk1,1\nk2,2,3\n");
+    Result refusal = executeCommand("import source DIR/invalid.csv ENDPOINT");
+    assertThat(refusal.exitCode).isEqualTo(ExitCodes.INVALID_INPUT);
+    assertThat(refusal.errors).contains("line 3");
+    assertThat(runCommand("count source ENDPOINT")).isEqualTo("0\n");
+
+    Files.writeString(directory.resolve("valid.csv"), "id;a;b\nk1;old;=1+1\nk2;\"x,y\";\nk1;new;\n");
+    runCommand("import source DIR/valid.csv --family f ENDPOINT");
+    assertThat(runCommand("export source --format csv ENDPOINT"))
+        .isEqualTo("key,f:a,f:b\r\nk1,new,'=1+1\r\nk2,\"x,y\",\r\n");
+
+    runCommand("set source \\xff f:\\xfe=\\x80 total:n=\\x00\\x00\\x00\\x00\\x00\\x00\\x00\\x07 ENDPOINT");
+    runCommand("export source DIR/backup.jsonl ENDPOINT");
+    runCommand("import copy DIR/backup.jsonl ENDPOINT");
+    runCommand("import copy DIR/backup.jsonl ENDPOINT");
+    assertThat(runCommand("read copy ENDPOINT"))
+        .contains("\\x07")
+        .isEqualTo(runCommand("read source ENDPOINT"));
+  }
+
+  /** Returns the latest incarnation. */
+  private static JsonObject findServer(String name) {
+    return runList("admin servers --json ENDPOINT", "servers").stream()
+        .filter(server -> server.get("name").getAsString().equals(name))
+        .reduce((earlier, later) -> later)
+        .orElseThrow();
+  }
+
+  private static List<JsonObject> runList(String commandLine, String field) {
+    JsonObject output = JsonParser.parseString(runCommand(commandLine)).getAsJsonObject();
+    return output.getAsJsonArray(field).asList().stream().map(JsonElement::getAsJsonObject).toList();
+  }
+
+  /** Returns the standard output of a command that must succeed. */
+  private static String runCommand(String commandLine) {
+    Result result = executeCommand(commandLine);
+    assertThat(result.exitCode).as("%s: %s", commandLine, result.errors).isZero();
+    return result.output;
+  }
+
+  private static Result executeCommand(String commandLine) {
+    String[] arguments =
+        Splitter.on(' ')
+            .splitToStream(
+                commandLine.replace("ENDPOINT", "--endpoint 127.0.0.1:" + ports.getFirstPort()))
+            .map(argument -> argument.replace("DIR", directory.toString()))
+            .toArray(String[]::new);
+    PrintStream originalOutput = System.out;
+    PrintStream originalErrors = System.err;
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    ByteArrayOutputStream errors = new ByteArrayOutputStream();
+    System.setOut(new PrintStream(output, true, UTF_8));
+    System.setErr(new PrintStream(errors, true, UTF_8));
+    try {
+      return new Result(Main.runCommand(arguments), output.toString(UTF_8), errors.toString(UTF_8));
+    } finally {
+      System.setOut(originalOutput);
+      System.setErr(originalErrors);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package io.froe.testing.cluster;
+
+import static io.froe.testing.cluster.TestClusters.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.froe.cli.cluster.ClusterSpec;
+import io.froe.cli.cluster.LocalCluster;
+import io.froe.cli.cluster.Node;
+import io.froe.cli.command.Polling;
+import io.froe.cli.config.Role;
+import io.froe.protocol.RecoveryEvent.Phase;
+import io.froe.protocol.ServerAddress;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** With {@code --ha}, no single process of HDFS or ZooKeeper is needed. */
+class HighAvailabilityIT {
+  @Test
+  void recoversServerWithoutActiveNameNodeAndRebuildsNameNodeFromItsPeer() throws IOException {
+    ClusterSpec spec =
+        ClusterSpec.createBuilder(TestClusters.createDirectory(HighAvailabilityIT.class))
+            .setHighAvailability(true)
+            .setServerCount(2)
+            .setDataNodeCount(3)
+            .setCoordinatorCount(1)
+            .putSettings(TestClusters.SMALL_MACHINE_SETTINGS)
+            .build();
+    try (LocalCluster cluster = LocalCluster.startCluster(spec);
+        Scenario scenario = new Scenario(cluster, "high-availability")) {
+      scenario.getBacklog().writeEdits(3000);
+      Node firstNameNode = cluster.findActiveNameNode().orElseThrow();
+      ServerAddress victim = scenario.findFirstOwner();
+      List<String> victims =
+          List.of(firstNameNode.name(), "zookeeper-0", "journalnode-0", victim.getName());
+
+      cluster.killNodes(victims);
+
+      scenario.awaitPhase(victim, Phase.REPLAYED);
+      scenario.verifyService();
+      Node secondNameNode = cluster.findActiveNameNode().orElseThrow();
+      assertThat(cluster.getNodes(Role.NAMENODE)).containsOnly(firstNameNode, secondNameNode);
+
+      // Without its disk, the first NameNode must copy its peer's image instead of formatting.
+      cluster.destroyNode(firstNameNode.name());
+      for (String name : victims) {
+        cluster.startNode(name);
+      }
+      cluster.awaitServing(TIMEOUT);
+      cluster.pauseNode(secondNameNode.name());
+      Polling.waitUntil(
+          firstNameNode.name() + " is active",
+          TIMEOUT,
+          () -> cluster.findActiveNameNode().equals(Optional.of(firstNameNode)));
+      ServerAddress secondVictim = scenario.findFirstOwner();
+      cluster.killNode(secondVictim.getName());
+
+      scenario.awaitPhase(secondVictim, Phase.REPLAYED);
+      scenario.verifyHistory();
+    }
+    TestClusters.deleteDirectory(spec.directory().resolve("data"));
+  }
+}

@@ -1,0 +1,39 @@
+package io.froe.testing.cluster;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** What the tests on real processes share. */
+final class TestClusters {
+  /** Bounds every wait. It is no promise of speed: the machine may have two loaded cores. */
+  static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  /** The optimizing compiler would cost these short-lived processes more than it gains. */
+  static final ImmutableMap<String, String> SMALL_MACHINE_SETTINGS =
+      ImmutableMap.of(
+          "jvm.options", "-XX:TieredStopAtLevel=1",
+          "server.memory", "256MB",
+          "coordinator.memory", "256MB",
+          "namenode.memory", "256MB",
+          "datanode.memory", "256MB");
+
+  private TestClusters() {}
+
+  /** Returns an empty directory under {@code target}, where the logs outlast a failed test. */
+  static Path createDirectory(Class<?> testClass) throws IOException {
+    Path directory = Path.of("target", "clusters", testClass.getSimpleName()).toAbsolutePath();
+    deleteDirectory(directory);
+    return Files.createDirectories(directory);
+  }
+
+  static void deleteDirectory(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+}
