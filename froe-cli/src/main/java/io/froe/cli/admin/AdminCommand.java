@@ -141,6 +141,25 @@ public final class AdminCommand {
   }
 
   @Command(
+      name = "attempts",
+      description = "List the split task attempts of one recovery, with their workers.",
+      footer = "  froe admin attempts 17")
+  void printAttempts(
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output,
+      @Parameters(paramLabel = "INCARNATION", description = "From `admin recoveries`.")
+          long incarnation)
+      throws IOException {
+    RecoveryQuery query = RecoveryQuery.newBuilder().setAttemptsOf(incarnation).build();
+    output.printList(
+        "attempts",
+        queryCluster(connection, stub -> stub.listRecoveries(query)).getRecoveriesList().stream()
+            .flatMap(recovery -> recovery.getAttemptsList().stream())
+            .map(AdminReports::describeAttempt)
+            .toList());
+  }
+
+  @Command(
       name = "move",
       description = "Flush the range that holds a key, and assign it to another server.",
       footer = "  froe admin move --table telemetry --key device-7 --server server-2")

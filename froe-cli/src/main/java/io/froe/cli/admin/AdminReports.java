@@ -10,6 +10,7 @@ import io.froe.protocol.RangeStatus;
 import io.froe.protocol.RecoveryEvent;
 import io.froe.protocol.RecoveryStatus;
 import io.froe.protocol.ServerStatus;
+import io.froe.protocol.SplitAttemptStatus;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -92,7 +93,19 @@ final class AdminReports {
         .addSizeField("log", recovery.getLogBytes())
         .addField("task_count", recovery.getTaskCount())
         .addField("finished_task_count", recovery.getFinishedTaskCount())
+        .addField("attempt_count", recovery.getAttemptCount())
+        .addSizeField("remaining", recovery.getRemainingBytes())
         .addField("blocking_error", Strings.emptyToNull(recovery.getBlockingError()));
+  }
+
+  static Report describeAttempt(SplitAttemptStatus attempt) {
+    String endState = attempt.getIsAbandoned() ? "ABANDONED" : "FINISHED";
+    return new Report()
+        .addField("task", attempt.getTask())
+        .addField("worker", attempt.getWorker())
+        .addField("state", attempt.getEndMicros() == 0 ? "RUNNING" : endState)
+        .addField("started_at", formatTime(attempt.getStartMicros()))
+        .addField("ended_at", formatTime(attempt.getEndMicros()));
   }
 
   static Report describeLostFile(LostFile file) {

@@ -1,0 +1,77 @@
+package io.froe.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.froe.cli.command.Polling;
+import io.froe.cli.config.ConfigFiles;
+import io.froe.cli.config.Role;
+import io.froe.cli.daemon.JavaCommand;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeProcessTest {
+  @TempDir Path directory;
+
+  /** Launches and pauses one node, prints a line, and waits to be killed. */
+  static final class Launcher {
+    private Launcher() {}
+
+    public static void main(String[] arguments) throws Exception {
+      NodeProcess process = createProcess(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
+      process.launchProcess(/* isDetached= */ false);
+      process.sendSignal("STOP");
+      System.out.println("paused");
+      System.in.read();
+    }
+  }
+
+  @Test
+  void pausedNodeEndsWhenItsLauncherIsKilled() throws IOException {
+    try (PortRange ports = PortRange.reservePorts(Role.ZOOKEEPER.getPortCount())) {
+      NodeProcess process = createProcess(directory, ports.getFirstPort());
+      Process launcher =
+          new ProcessBuilder(
+                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                  "-cp",
+                  JavaCommand.getClassPath(),
+                  Launcher.class.getName(),
+                  directory.toString(),
+                  Integer.toString(ports.getFirstPort()))
+              .start();
+      try {
+        assertThat(launcher.inputReader().readLine()).isEqualTo("paused");
+        assertThat(process.isRunning()).isTrue();
+      } finally {
+        launcher.destroyForcibly();
+      }
+
+      assertThat(Polling.pollUntil(Duration.ofSeconds(60), () -> !process.isRunning())).isTrue();
+    }
+  }
+
+  @Test
+  void ignoresOtherProcessWithRecordedPid() throws IOException {
+    NodeProcess process = createProcess(directory, 1);
+    Path pidFile = Files.createDirectories(directory.resolve("pids")).resolve("zookeeper-0.pid");
+    Files.writeString(pidFile, Long.toString(ProcessHandle.current().pid()));
+
+    assertThat(process.getPid()).isEqualTo(ProcessHandle.current().pid());
+    assertThat(process.isRunning()).isFalse();
+  }
+
+  private static NodeProcess createProcess(Path directory, int port) throws IOException {
+    Path data = directory.resolve("data");
+    NodeProcess process =
+        new NodeProcess(
+            directory, new Node("zookeeper-0", Role.ZOOKEEPER, "rack-0", "127.0.0.1", port, data));
+    ConfigFiles.writeProperties(
+        process.getConfigFile(),
+        Map.of("node.port", Integer.toString(port), "node.directory", data.toString()));
+    return process;
+  }
+}

@@ -1,0 +1,98 @@
+package io.froe.cli.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.froe.cli.config.ConfigFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class DeployCommandTest {
+  private static final String FOUR_HOSTS = "# site 1\na1 a\na2 a\n\nb1 b\r\nc1, c\n";
+
+  @TempDir Path directory;
+
+  @Test
+  void spreadsControlRolesOverRacks() throws IOException {
+    runDeploy(FOUR_HOSTS, "--insecure", "--set", "server:server.memory=8GB");
+
+    assertThat(readConfig("a1", "namenode-0"))
+        .containsEntry("namenode.racks", "a1=a,a2=a,b1=b,c1=c")
+        .containsEntry("store.namenodes", "a1:8092,b1:8094")
+        .containsEntry("zookeeper.endpoints", "a1:8095,b1:8097,c1:8094")
+        .doesNotContainKey("server.memory");
+    assertThat(readConfig("a2", "server-1"))
+        .containsEntry("node.host", "a2")
+        .containsEntry("node.rack", "a")
+        .containsEntry("server.memory", "8GB");
+    assertThat(directory.resolve("site/a2/froe-nodes")).isExecutable();
+    assertThat(directory.resolve("site/endpoints")).hasContent("a1:8086,a2:8086,b1:8086,c1:8086");
+  }
+
+  @Test
+  void usesExistingHdfsAndZooKeeper() throws IOException {
+    runDeploy(
+        "a1 a server server coordinator",
+        "--insecure",
+        "--set=store.namenodes=hdfs1:8020",
+        "--set=zookeeper.endpoints=zk1:2181");
+
+    assertThat(readConfig("a1", "server-1"))
+        .containsEntry("node.port", "8088")
+        .containsEntry("store.namenodes", "hdfs1:8020")
+        .containsEntry("zookeeper.endpoints", "zk1:2181");
+  }
+
+  @Test
+  void refusesUnprotectedDeploymentAndWritesNothing() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> runDeploy(FOUR_HOSTS))
+        .withMessageContaining("--insecure");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> runDeploy(FOUR_HOSTS, "--set=security.ca-file=/etc/froe/ca.pem"))
+        .withMessageContaining("hdfs.hadoop.security.authentication");
+    assertThat(directory.resolve("site")).doesNotExist();
+  }
+
+  @Test
+  void namesLineOfInvalidHost() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> runDeploy("a1 a server\n../etc b datanode"))
+        .withMessageContainingAll("line 2", "../etc");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> runDeploy("a1 a sevrer"))
+        .withMessageContainingAll("line 1", "unknown role 'sevrer'");
+  }
+
+  @Test
+  void acceptsAppendedHostButNotRenumbering() throws IOException {
+    runDeploy(FOUR_HOSTS, "--insecure");
+    runDeploy(FOUR_HOSTS + "c2 c", "--insecure");
+
+    assertThat(readConfig("c2", "datanode-4")).containsEntry("node.rack", "c");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> runDeploy("c2 c\n" + FOUR_HOSTS, "--insecure"))
+        .withMessageContaining("renames or removes");
+  }
+
+  private void runDeploy(String hosts, String... options) throws IOException {
+    List<String> arguments = new ArrayList<>(List.of(options));
+    arguments.add("--hosts=" + Files.writeString(directory.resolve("hosts"), hosts));
+    arguments.add("--output-dir=" + directory.resolve("site"));
+    DeployCommand command =
+        CommandLine.populateCommand(new DeployCommand(), arguments.toArray(String[]::new));
+    assertThat(command.call()).isZero();
+  }
+
+  private Map<String, String> readConfig(String host, String node) throws IOException {
+    Path file = directory.resolve("site").resolve(host).resolve(node + ".properties");
+    return ConfigFiles.readSettings(file).getExplicitValues();
+  }
+}
