@@ -15,7 +15,8 @@ class MainTest {
         .allSatisfy(
             command ->
                 assertThat(command.getUsageMessage(CommandLine.Help.Ansi.OFF))
-                    .contains("--help", "Example:", "  " + command.getCommandSpec().qualifiedName()));
+                    .contains(
+                        "--help", "Example:", "  " + command.getCommandSpec().qualifiedName()));
   }
 
   @Test

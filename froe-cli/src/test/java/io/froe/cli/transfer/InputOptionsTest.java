@@ -114,7 +114,9 @@ class InputOptionsTest {
   private List<String> readCells(String fileName, byte[] content, String... options)
       throws IOException {
     TableDescriptor table =
-        TableDescriptor.newBuilder().addFamilies(FamilyDescriptor.newBuilder().setName("m")).build();
+        TableDescriptor.newBuilder()
+            .addFamilies(FamilyDescriptor.newBuilder().setName("m"))
+            .build();
     List<String> cells = new ArrayList<>();
     CommandLine.populateCommand(new InputOptions(), options)
         .readRows(

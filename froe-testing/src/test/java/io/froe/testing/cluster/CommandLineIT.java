@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -58,7 +59,8 @@ class CommandLineIT {
     List<JsonObject> nodes = runList("cluster status --dir DIR --json", "nodes");
     assertThat(nodes).hasSize(8).allMatch(node -> node.get("running").getAsBoolean());
     assertThat(nodes.get(0).keySet())
-        .containsExactly("name", "role", "pid", "rack", "endpoint", "data_dir", "running", "leader");
+        .containsExactly(
+            "name", "role", "pid", "rack", "endpoint", "data_dir", "running", "leader");
     assertThat(nodes)
         .filteredOn(node -> node.get("leader").getAsBoolean())
         .map(node -> node.get("name").getAsString())
@@ -85,11 +87,15 @@ class CommandLineIT {
     runCommand("admin split --table steered --key-hex 74 ENDPOINT");
     runCommand("set steered banana f:q=yellow ENDPOINT");
     List<JsonObject> ranges = runList("admin ranges --table steered --json ENDPOINT", "ranges");
-    assertThat(ranges).map(range -> range.get("end_key_hex").getAsString()).containsExactly("6d", "74", "");
+    assertThat(ranges)
+        .map(range -> range.get("end_key_hex").getAsString())
+        .containsExactly("6d", "74", "");
     assertThat(ranges.get(0).get("server").getAsString()).isEqualTo("server-1");
     JsonObject live = findServer("server-1");
     assertThat(live.get("declared_dead_at").isJsonNull()).isTrue();
-    assertThat(runCommand("log dump " + live.get("incarnation") + " --config DIR/conf/server-0.properties"))
+    assertThat(
+            runCommand(
+                "log dump " + live.get("incarnation") + " --config DIR/conf/server-0.properties"))
         .contains("put row=\"banana\"", "value=\"yellow\"");
 
     runCommand("admin fence server-1 ENDPOINT");
@@ -102,7 +108,11 @@ class CommandLineIT {
     Polling.waitUntil(
         "server-1 exits",
         TIMEOUT,
-        () -> !runList("cluster status --dir DIR --json", "nodes").get(1).get("running").getAsBoolean());
+        () ->
+            !runList("cluster status --dir DIR --json", "nodes")
+                .get(1)
+                .get("running")
+                .getAsBoolean());
     runCommand("cluster start-node --dir DIR server-1");
     Polling.waitUntil(
         "server-1 is live",
@@ -121,14 +131,17 @@ class CommandLineIT {
   void managesFamiliesAndRows() {
     runCommand("table create projects/p/instances/i/tables/rows --family f ENDPOINT");
     runCommand("family create rows g --max-versions 1 ENDPOINT");
-    runCommand("family update rows f --max-age 36500d --max-versions 5 ENDPOINT");
-    runCommand("set rows a1 f:x=old g:y=old --timestamp 1000 ENDPOINT");
-    runCommand("set rows a1 f:x=new g:y=new --timestamp 2000 ENDPOINT");
+    runCommand("family update rows f --max-age 30d --max-versions 5 ENDPOINT");
+    long yesterdayMicros = Instant.now().minus(Duration.ofDays(1)).toEpochMilli() * 1000;
+    runCommand("set rows a1 f:x=old g:y=old --timestamp " + yesterdayMicros + " ENDPOINT");
+    runCommand("set rows a1 f:x=new g:y=new ENDPOINT");
     runCommand("set rows a\\xff f:x=\\x00 ENDPOINT");
     runCommand("set rows b f:x=1 ENDPOINT");
 
-    assertThat(runCommand("family list rows ENDPOINT")).contains("(versions > 5 or age > 876000h)");
-    assertThat(runCommand("read rows a1 --column g ENDPOINT")).contains("new").doesNotContain("old");
+    assertThat(runCommand("family list rows ENDPOINT")).contains("(versions > 5 or age > 720h)");
+    assertThat(runCommand("read rows a1 --column g ENDPOINT"))
+        .contains("new")
+        .doesNotContain("old");
     assertThat(runCommand("read rows a1 --column f:x ENDPOINT")).contains("new", "old");
     assertThat(runList("read rows --prefix a --reverse --limit 1 --json ENDPOINT", "rows"))
         .map(row -> row.get("key_base64").getAsString())
@@ -138,7 +151,8 @@ class CommandLineIT {
     runCommand("delete rows b ENDPOINT");
     assertThat(executeCommand("read rows b ENDPOINT").exitCode).isEqualTo(ExitCodes.NOT_FOUND);
     runCommand("family delete rows g ENDPOINT");
-    assertThat(executeCommand("set rows b g:y=1 ENDPOINT").exitCode).isEqualTo(ExitCodes.INVALID_INPUT);
+    assertThat(executeCommand("set rows b g:y=1 ENDPOINT").exitCode)
+        .isEqualTo(ExitCodes.INVALID_INPUT);
     runCommand("table delete rows ENDPOINT");
     assertThat(executeCommand("count rows ENDPOINT").exitCode).isEqualTo(ExitCodes.NOT_FOUND);
   }
@@ -155,12 +169,14 @@ class CommandLineIT {
     assertThat(refusal.errors).contains("line 3");
     assertThat(runCommand("count source ENDPOINT")).isEqualTo("0\n");
 
-    Files.writeString(directory.resolve("valid.csv"), "id;a;b\nk1;old;=1+1\nk2;\"x,y\";\nk1;new;\n");
+    Files.writeString(
+        directory.resolve("valid.csv"), "id;a;b\nk1;old;=1+1\nk2;\"x,y\";\nk1;new;\n");
     runCommand("import source DIR/valid.csv --family f ENDPOINT");
     assertThat(runCommand("export source --format csv ENDPOINT"))
         .isEqualTo("key,f:a,f:b\r\nk1,new,'=1+1\r\nk2,\"x,y\",\r\n");
 
-    runCommand("set source \\xff f:\\xfe=\\x80 total:n=\\x00\\x00\\x00\\x00\\x00\\x00\\x00\\x07 ENDPOINT");
+    runCommand(
+        "set source \\xff f:\\xfe=\\x80 total:n=\\x00\\x00\\x00\\x00\\x00\\x00\\x00\\x07 ENDPOINT");
     runCommand("export source DIR/backup.jsonl ENDPOINT");
     runCommand("import copy DIR/backup.jsonl ENDPOINT");
     runCommand("import copy DIR/backup.jsonl ENDPOINT");
@@ -179,7 +195,9 @@ class CommandLineIT {
 
   private static List<JsonObject> runList(String commandLine, String field) {
     JsonObject output = JsonParser.parseString(runCommand(commandLine)).getAsJsonObject();
-    return output.getAsJsonArray(field).asList().stream().map(JsonElement::getAsJsonObject).toList();
+    return output.getAsJsonArray(field).asList().stream()
+        .map(JsonElement::getAsJsonObject)
+        .toList();
   }
 
   /** Returns the standard output of a command that must succeed. */

@@ -49,7 +49,8 @@ final class Scenario implements AutoCloseable {
     List<String> endpoints = cluster.getServerEndpoints();
     String tableId = name.substring(0, Math.min(name.length(), 40));
     client =
-        FroeClient.create(environment, Settings.DEFAULTS, transport, endpoints).withTimeout(TIMEOUT);
+        FroeClient.create(environment, Settings.DEFAULTS, transport, endpoints)
+            .withTimeout(TIMEOUT);
     backlog = BacklogTable.createTable(client, PARENT, tableId);
     loadOptions =
         new WorkloadOptions(
@@ -115,7 +116,10 @@ final class Scenario implements AutoCloseable {
   /** Returns a key in a range of {@code server} that {@link BacklogTable} ignores. */
   ByteString findSpareKey(String server) {
     RangeStatus range =
-        listRanges().stream().filter(each -> each.getServer().equals(server)).findFirst().orElseThrow();
+        listRanges().stream()
+            .filter(each -> each.getServer().equals(server))
+            .findFirst()
+            .orElseThrow();
     return range.getRoute().getStartKey().concat(ByteString.copyFromUtf8("/spare"));
   }
 
