@@ -8,7 +8,7 @@ public final class RangeSettings {
   public static final Setting<Boolean> EARLY_WRITES =
       Setting.defineBoolean(
           "range.early-writes",
-          false,
+          true,
           "Whether a recovering range acknowledges blind writes before its replay ends.");
   public static final Setting<Double> EARLY_WRITE_MEMORY_FRACTION =
       Setting.defineDouble(
