@@ -36,6 +36,12 @@ public final class ClientSettings {
           16,
           1,
           "Unanswered write RPCs to one server, beyond which entries queue and coalesce.");
+  public static final Setting<Integer> READ_CONNECTIONS =
+      Setting.defineInteger(
+          "client.read-connections",
+          4,
+          1,
+          "Connections to one server that reads may use. Each opens when those before it are busy.");
   public static final Setting<Boolean> IDEMPOTENCY_TOKENS =
       Setting.defineBoolean(
           "client.idempotency-tokens",
@@ -65,6 +71,7 @@ public final class ClientSettings {
         holdBufferBytes,
         settings.get(BATCH_SIZE),
         settings.get(MAX_CONCURRENT_BATCHES),
+        settings.get(READ_CONNECTIONS),
         settings.get(IDEMPOTENCY_TOKENS),
         settings.get(UNKNOWN_TABLE_TIMEOUT));
   }

@@ -28,7 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The transport of a real process: one HTTP/2 connection for each peer. */
+/** The transport of a real process: one HTTP/2 connection for each peer and connection index. */
 public final class GrpcTransport implements Transport, AutoCloseable {
   public static final int MAX_MESSAGE_BYTES = 257 << 20;
   private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
@@ -36,8 +36,10 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   private static final int KEEPALIVE_SECONDS = 10;
 
   private final Credentials credentials;
-  private final Map<String, Peer> peersByEndpoint = new ConcurrentHashMap<>();
+  private final Map<PeerKey, Peer> peersByKey = new ConcurrentHashMap<>();
   private final Queue<Server> servers = new ConcurrentLinkedQueue<>();
+
+  private record PeerKey(String endpoint, int connectionIndex) {}
 
   private record Peer(ManagedChannel channel, AtomicLong lastReconnectNanos) {}
 
@@ -51,7 +53,14 @@ public final class GrpcTransport implements Transport, AutoCloseable {
 
   @Override
   public Channel getChannel(String endpoint) {
-    Peer peer = peersByEndpoint.computeIfAbsent(endpoint, this::createPeer);
+    return getChannel(endpoint, 0);
+  }
+
+  @Override
+  public Channel getChannel(String endpoint, int connectionIndex) {
+    Peer peer =
+        peersByKey.computeIfAbsent(
+            new PeerKey(endpoint, connectionIndex), key -> createPeer(key.endpoint()));
     // The backoff of gRPC grows to two minutes, during which a restarted peer would be unreachable.
     if (peer.channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
       long now = System.nanoTime();
@@ -108,7 +117,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   @Override
   public void close() {
     servers.forEach(Server::shutdownNow);
-    peersByEndpoint.values().forEach(peer -> peer.channel.shutdownNow());
+    peersByKey.values().forEach(peer -> peer.channel.shutdownNow());
   }
 
   private Peer createPeer(String endpoint) {

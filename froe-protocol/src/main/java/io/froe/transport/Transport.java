@@ -16,6 +16,14 @@ public interface Transport {
   /** Returns the shared channel to {@code host:port}. A call fails at once if it cannot connect. */
   Channel getChannel(String endpoint);
 
+  /**
+   * Returns one of several channels to {@code host:port}; index 0 is the shared one. One thread at
+   * each end serves a connection, so a busy caller spreads its calls over more than one.
+   */
+  default Channel getChannel(String endpoint, int connectionIndex) {
+    return getChannel(endpoint);
+  }
+
   /** Serves {@code services} at {@code host:port} until the process ends. */
   void listen(String endpoint, List<ServerServiceDefinition> services) throws IOException;
 

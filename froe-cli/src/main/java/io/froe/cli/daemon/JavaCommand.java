@@ -44,6 +44,8 @@ public final class JavaCommand {
     command.add("-XX:+ExitOnOutOfMemoryError");
     // Otherwise a safepoint can wait for the busy disk that holds the JVM's statistics file.
     command.add("-XX:+PerfDisableSharedMem");
+    // Its sampled stack traces cost 4% of a server that serves small requests.
+    command.add("-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled");
     command.add("--enable-native-access=ALL-UNNAMED");
     if (Runtime.version().feature() >= FIRST_JDK_WITH_UNSAFE_OPTION) {
       command.add("--sun-misc-unsafe-memory-access=allow");

@@ -127,6 +127,7 @@ final class Destination {
       environment.reachProbe("client.abandon-calls-to-removed-server");
     }
     rpcs.forEach(Destination::abandonAtClose);
+    connection.close();
     sendQueuedBatches();
   }
 

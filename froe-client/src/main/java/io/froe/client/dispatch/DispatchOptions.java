@@ -9,5 +9,6 @@ public record DispatchOptions(
     long holdBufferBytes,
     long batchBytes,
     int maxConcurrentBatches,
+    int readConnectionCount,
     boolean usesTokens,
     Duration unknownTableTimeout) {}

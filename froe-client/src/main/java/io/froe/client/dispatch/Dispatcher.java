@@ -360,7 +360,7 @@ public final class Dispatcher implements AutoCloseable {
       return null;
     }
     OwnerConnection connection =
-        connectionSelector.apply(server, new RemoteConnection(transport, server.getEndpoint()));
+    connectionSelector.apply(server, new RemoteConnection(transport, server.getEndpoint(), options.readConnectionCount()));
     return destinationsByIncarnation.computeIfAbsent(
         incarnation, unused -> new Destination(this, environment, options, server, connection));
   }

@@ -19,8 +19,13 @@ public interface OwnerConnection {
 
   CompletableFuture<AwaitRangeResponse> awaitRange(AwaitRangeRequest request);
 
+
   /** Returns whether calls stay in this process, so that no response can be lost. */
   default boolean isLocal() {
     return false;
   }
+
+  /** Ends the long-lived calls. */
+  default void close() {}
+
 }

@@ -10,6 +10,7 @@ import io.froe.protocol.WriteRowsRequest;
 import io.froe.protocol.WriteRowsResponse;
 import io.froe.transport.Transport;
 import io.grpc.CallOptions;
+import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.Context;
 import io.grpc.Metadata;
@@ -19,6 +20,7 @@ import java.net.ConnectException;
 import java.net.NoRouteToHostException;
 import java.net.UnknownHostException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Calls another process. Calls have no gRPC deadline, which would cost a timer on both sides of
@@ -27,10 +29,12 @@ import java.util.concurrent.CompletableFuture;
 public final class RemoteConnection implements OwnerConnection {
   private final Transport transport;
   private final String endpoint;
+  private final ReadConnections reads;
 
-  RemoteConnection(Transport transport, String endpoint) {
+  RemoteConnection(Transport transport, String endpoint, int readConnectionCount) {
     this.transport = transport;
     this.endpoint = endpoint;
+    reads = new ReadConnections(transport, endpoint, readConnectionCount);
   }
 
   /** Returns whether {@code failure} proves that its request never left this process. */
@@ -59,7 +63,7 @@ public final class RemoteConnection implements OwnerConnection {
 
   @Override
   public CompletableFuture<RangeResponse> executeRequest(RangeRequest request) {
-    return startCall(findMethod(request), request);
+    return request.hasScan() ? reads.readPage(request) : startCall(findMethod(request), request);
   }
 
   @Override
@@ -67,11 +71,22 @@ public final class RemoteConnection implements OwnerConnection {
     return startCall(DirectServiceGrpc.getAwaitRangeMethod(), request);
   }
 
+  @Override
+  public void close() {
+    reads.close();
+  }
+
   private <Q, R> CompletableFuture<R> startCall(MethodDescriptor<Q, R> method, Q request) {
+    return startCall(() -> transport.getChannel(endpoint), method, request);
+  }
+
+  /** Starts a unary call, which failing the returned future cancels. */
+  static <Q, R> CompletableFuture<R> startCall(
+      Supplier<Channel> channel, MethodDescriptor<Q, R> method, Q request) {
     // A batch holds the entries of many callers, so it must not inherit the cancellation of one.
     Context callerContext = Context.ROOT.attach();
     try {
-      ClientCall<Q, R> call = transport.getChannel(endpoint).newCall(method, CallOptions.DEFAULT);
+      ClientCall<Q, R> call = channel.get().newCall(method, CallOptions.DEFAULT);
       ResponseFuture<R> future = new ResponseFuture<>(call);
       call.start(future.createListener(), new Metadata());
       call.request(1);

@@ -28,6 +28,7 @@ final class AccessPolicy {
                 "PingAndWarm",
                 "GetClientConfiguration",
                 "ReadPage",
+                "ReadPages",
                 "AwaitRange" ->
                 READ;
             case "DropRows" -> ADMIN;

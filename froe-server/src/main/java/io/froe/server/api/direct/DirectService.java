@@ -6,12 +6,15 @@ import io.froe.client.dispatch.RemoteConnection;
 import io.froe.protocol.AwaitRangeRequest;
 import io.froe.protocol.AwaitRangeResponse;
 import io.froe.protocol.DirectServiceGrpc;
+import io.froe.protocol.NumberedPage;
+import io.froe.protocol.NumberedRead;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.WriteRowsRequest;
 import io.froe.protocol.WriteRowsResponse;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 
 /** Exposes a {@link LocalOwner} to Froe's client and to other servers. */
@@ -30,6 +33,11 @@ public final class DirectService extends DirectServiceGrpc.DirectServiceImplBase
   @Override
   public void readPage(RangeRequest request, StreamObserver<RangeResponse> observer) {
     executeRequest(request, DirectServiceGrpc.getReadPageMethod(), observer);
+  }
+
+  @Override
+  public StreamObserver<NumberedRead> readPages(StreamObserver<NumberedPage> observer) {
+    return ReadStreamHandler.start(owner, (ServerCallStreamObserver<NumberedPage>) observer);
   }
 
   @Override
