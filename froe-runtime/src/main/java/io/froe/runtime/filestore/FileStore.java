@@ -31,6 +31,14 @@ public interface FileStore {
 
   ReadableFile openFile(String path) throws IOException;
 
+  /**
+   * Opens a closed file whose reader verifies checksums of its own, and answers a mismatch with
+   * {@link ReadableFile#readFullyFromReplica}. The store may then skip its checks.
+   */
+  default ReadableFile openSelfCheckedFile(String path) throws IOException {
+    return openFile(path);
+  }
+
   /** Returns the entries in name order. */
   List<FileEntry> listDirectory(String path) throws IOException;
 

@@ -114,17 +114,30 @@ final class DataNodeProber {
   }
 
   private Object sendPing(DatanodeInfo node) throws IOException {
-    ClientDatanodeProtocol proxy =
-        DFSUtilClient.createClientDatanodeProtocolProxy(
-            node,
-            configuration,
-            client.getConf().getSocketTimeout(),
-            client.getConf().isConnectToDnViaHostname());
+    ClientDatanodeProtocol proxy = createProxy(node);
     try {
       return proxy.getDatanodeInfo();
     } finally {
       RPC.stopProxy(proxy);
     }
+  }
+
+  /** Returns the path of the block file on the machine of {@code node}. Blocks. */
+  String requestBlockPath(DatanodeInfo node, LocatedBlock block) throws IOException {
+    ClientDatanodeProtocol proxy = createProxy(node);
+    try {
+      return proxy.getBlockLocalPathInfo(block.getBlock(), block.getBlockToken()).getBlockPath();
+    } finally {
+      RPC.stopProxy(proxy);
+    }
+  }
+
+  private ClientDatanodeProtocol createProxy(DatanodeInfo node) throws IOException {
+    return DFSUtilClient.createClientDatanodeProtocolProxy(
+        node,
+        configuration,
+        client.getConf().getSocketTimeout(),
+        client.getConf().isConnectToDnViaHostname());
   }
 
   private long requestVisibleLength(DatanodeInfo node, LocatedBlock block) throws IOException {

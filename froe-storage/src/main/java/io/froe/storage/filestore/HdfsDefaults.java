@@ -82,6 +82,7 @@ public final class HdfsDefaults {
       addSiteFiles(configuration, Path.of(confDirectory));
     }
     SHARED_DEFAULTS.forEach(configuration::set);
+    configuration.setIfUnset("dfs.block.local-path-access.user", System.getProperty("user.name"));
     if (confDirectory.isEmpty()
         || settings.getExplicitValues().containsKey(HdfsSettings.NAMENODES.key())) {
       List<String> addresses = getNameNodeAddresses(settings);

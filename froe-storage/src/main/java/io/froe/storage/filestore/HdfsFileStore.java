@@ -39,6 +39,7 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.security.UserGroupInformation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file store on HDFS.
@@ -64,6 +65,7 @@ public final class HdfsFileStore implements FileStore, Closeable {
   private final DataNodeProber prober;
   private final ReplicaPlacer placer;
   private final HdfsReadableFile.Context readContext;
+  private final @Nullable LocalReplicas localReplicas;
 
   private HdfsFileStore(Settings settings) throws IOException {
     root = settings.get(HdfsSettings.ROOT).replaceFirst("/+$", "");
@@ -107,6 +109,10 @@ public final class HdfsFileStore implements FileStore, Closeable {
     backgroundExecutor.allowCoreThreadTimeOut(true);
     prober = new DataNodeProber(client, configuration, backgroundExecutor);
     placer = new ReplicaPlacer(client, prober, responseTimeout);
+    localReplicas =
+        settings.get(HdfsSettings.LOCAL_READS)
+            ? new LocalReplicas(prober, backgroundExecutor)
+            : null;
     readContext =
         new HdfsReadableFile.Context(
             client,
@@ -144,6 +150,12 @@ public final class HdfsFileStore implements FileStore, Closeable {
   @Override
   public ReadableFile openFile(String path) throws IOException {
     return new HdfsReadableFile(readContext, resolvePath(path));
+  }
+
+  @Override
+  public ReadableFile openSelfCheckedFile(String path) throws IOException {
+    HdfsReadableFile file = new HdfsReadableFile(readContext, resolvePath(path));
+    return localReplicas == null ? file : new LocalReplicaFile(file, localReplicas);
   }
 
   @Override

@@ -193,7 +193,7 @@ final class HdfsReadableFile implements ReadableFile {
     }
   }
 
-  private LocatedBlock findBlock(long position) throws IOException {
+  LocatedBlock findBlock(long position) throws IOException {
     LocatedBlocks blocks = locations;
     LocatedBlock last = blocks.getLastLocatedBlock();
     if (last != null && position >= last.getStartOffset()) {

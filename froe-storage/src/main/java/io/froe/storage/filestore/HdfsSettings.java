@@ -32,6 +32,13 @@ public final class HdfsSettings {
           "store.datanode-response-timeout",
           "150ms",
           "Silence of a DataNode after which reads and new files use other DataNodes.");
+  public static final Setting<Boolean> LOCAL_READS =
+      Setting.defineBoolean(
+          "store.local-reads",
+          true,
+          "Whether SSTables are read straight from the block files of a DataNode on the same"
+              + " machine. That needs read access to them, and the server's user in the DataNode's"
+              + " dfs.block.local-path-access.user; otherwise reads go through the DataNode.");
   public static final Setting<Long> DATA_BLOCK_SIZE =
       Setting.defineSize("store.data-block-size", "256MB", "HDFS block size of data files.");
   public static final Setting<Duration> DISK_COUNTER_INTERVAL =

@@ -146,7 +146,7 @@ final class BlockReader {
     if (current != null) {
       return current;
     }
-    ReadableFile opened = fileStore.openFile(path);
+    ReadableFile opened = fileStore.openSelfCheckedFile(path);
     long actualLength = opened.getLength();
     synchronized (this) {
       if (file == null && !isClosed && actualLength == fileLength) {

@@ -4,6 +4,7 @@ import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -104,6 +106,29 @@ class HdfsFileStoreIT extends FileStoreContract {
           assertThat(readFile("/corrupt")).isEqualTo(bytes);
           return isEachReplicaReadable("/corrupt");
         });
+  }
+
+  @Test
+  void readsLocalReplicaWithoutHdfsChecksumsUntilDamageIsReported() throws IOException {
+    byte[] bytes = writeDataFile("/local");
+    byte[] actual = new byte[bytes.length];
+    for (Node node : hdfs.findReplicaNodes("/local")) {
+      corruptReplica(node, "/local");
+    }
+
+    try (ReadableFile file = hdfs.store.openSelfCheckedFile("/local")) {
+      Polling.waitUntil(
+          "a read is local, which shows in its success",
+          TIMEOUT,
+          () -> catchThrowable(() -> file.readFully(0, actual, 0, actual.length)) == null);
+      assertThat(IntStream.range(0, bytes.length).filter(i -> bytes[i] != actual[i]).count())
+          .isBetween(1L, 100L);
+      assertThatThrownBy(() -> file.readFullyFromReplica(0, 0, actual, 0, actual.length))
+          .isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> file.readFully(0, actual, 0, actual.length))
+          .hasMessageContaining("no replica");
+    }
+    hdfs.store.delete("/local");
   }
 
   @Test
