@@ -360,7 +360,9 @@ public final class Dispatcher implements AutoCloseable {
       return null;
     }
     OwnerConnection connection =
-    connectionSelector.apply(server, new RemoteConnection(transport, server.getEndpoint(), options.readConnectionCount()));
+        connectionSelector.apply(
+            server,
+            new RemoteConnection(transport, server.getEndpoint(), options.readConnectionCount()));
     return destinationsByIncarnation.computeIfAbsent(
         incarnation, unused -> new Destination(this, environment, options, server, connection));
   }

@@ -19,7 +19,6 @@ public interface OwnerConnection {
 
   CompletableFuture<AwaitRangeResponse> awaitRange(AwaitRangeRequest request);
 
-
   /** Returns whether calls stay in this process, so that no response can be lost. */
   default boolean isLocal() {
     return false;
@@ -27,5 +26,4 @@ public interface OwnerConnection {
 
   /** Ends the long-lived calls. */
   default void close() {}
-
 }

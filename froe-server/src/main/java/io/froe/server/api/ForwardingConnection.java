@@ -44,6 +44,11 @@ final class ForwardingConnection implements OwnerConnection {
     return owner.awaitRange(request);
   }
 
+  @Override
+  public void close() {
+    owner.close();
+  }
+
   private <R> CompletableFuture<R> forwardWrite(Supplier<CompletableFuture<R>> sender) {
     CompletableFuture<R> result = new CompletableFuture<>();
     log.awaitReadLease()
