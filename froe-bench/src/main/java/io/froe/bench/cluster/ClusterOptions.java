@@ -11,11 +11,13 @@ import io.froe.storage.sstable.SsTableSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -59,7 +61,18 @@ public final class ClusterOptions {
   @Option(names = "--memory", description = "Heap of each server.")
   String memory = RuntimeSettings.SERVER_MEMORY.defaultValue();
 
-  @Option(names = "--victim-memory", description = "Heap of the first server, if it differs.")
+  @Option(
+      names = "--endpoints",
+      split = ",",
+      description =
+          "Use a new table in a running Froe cluster whose servers are named server-0 and up."
+              + " Give their number with --servers.")
+  List<String> endpoints = new ArrayList<>();
+
+  @Option(names = "--victims", description = "Number of servers, from the first, that fail.")
+  int victimCount = 1;
+
+  @Option(names = "--victim-memory", description = "Heap of those servers, if it differs.")
   @Nullable String victimMemory;
 
   @Option(names = "--cores-per-server", description = "Pin each Froe server to its own cores.")
@@ -83,18 +96,35 @@ public final class ClusterOptions {
   public BenchCluster startCluster(Progress progress, IntFunction<List<byte[]>> createSplitKeys)
       throws IOException {
     checkArgument(rangeCount >= 0, "--ranges must not be negative, got %s", rangeCount);
+    BenchCluster cluster =
+        endpoints.isEmpty() ? startProcesses(progress) : new RunningCluster(this);
+    progress.printStep("Creating a table with %,d ranges", getRangeCount());
+    cluster.getDriver().createTable(createSplitKeys.apply(getRangeCount()));
+    progress.printStep("Created the table");
+    return cluster;
+  }
+
+  private BenchCluster startProcesses(Progress progress) throws IOException {
     progress.printStep(
         "Starting %s: %d servers, %d DataNodes; changed settings: %s",
         getSystemName(), serverCount, dataNodeCount, settings);
     Path directory =
         Files.createTempDirectory(Files.createDirectories(parentDirectory), "froe-bench");
-    BenchCluster cluster =
-        system == StoreSystem.FROE
-            ? new FroeCluster(this, directory)
-            : new HBaseCluster(this, directory);
-    progress.printStep("Creating a table with %,d ranges", getRangeCount());
-    cluster.getDriver().createTable(createSplitKeys.apply(getRangeCount()));
-    return cluster;
+    return system == StoreSystem.FROE
+        ? new FroeCluster(this, directory)
+        : new HBaseCluster(this, directory);
+  }
+
+  public int getVictimCount() {
+    return victimCount;
+  }
+
+  /** Returns the indexes of the first rack's DataNodes. */
+  public List<Integer> listFirstRackDataNodes() {
+    return IntStream.range(0, dataNodeCount)
+        .filter(index -> index % rackCount == 0)
+        .boxed()
+        .toList();
   }
 
   /** Sets a value for one store, unless the user has set that key. */
@@ -130,7 +160,8 @@ public final class ClusterOptions {
   }
 
   long getMemory(int serverIndex) {
-    return Setting.parseSize(serverIndex == 0 && victimMemory != null ? victimMemory : memory);
+    return Setting.parseSize(
+        serverIndex < victimCount && victimMemory != null ? victimMemory : memory);
   }
 
   Map<String, String> getSettings() {

@@ -5,24 +5,18 @@ import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.cli.config.DaemonSettings;
 import io.froe.client.FroeClient;
-import io.froe.protocol.AdminServiceGrpc;
-import io.froe.protocol.RecoveryQuery;
 import io.froe.protocol.RecoveryStatus;
 import io.froe.runtime.RuntimeSettings;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
 /** A Froe cluster on this machine, with two coordinators. */
 final class FroeCluster implements BenchCluster {
-  private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
-
   private final RunDirectory runDirectory;
   private final LocalCluster cluster;
-  private final FroeClient client;
-  private final TableDriver driver;
+  private final FroeDriver driver;
 
   FroeCluster(ClusterOptions options, Path directory) throws IOException {
     ClusterSpec.Builder spec =
@@ -36,6 +30,10 @@ final class FroeCluster implements BenchCluster {
       String prefix = FroeDriver.getServerName(index) + ":";
       spec.putSetting(
           prefix + RuntimeSettings.SERVER_MEMORY.key(), Long.toString(options.getMemory(index)));
+      if (options.victimCount > 1) {
+        int rack = index < options.victimCount ? 0 : 1 + index % Math.max(1, options.rackCount - 1);
+        spec.putSetting(prefix + RuntimeSettings.NODE_RACK.key(), "rack-" + rack);
+      }
       if (coreCount > 0) {
         spec.putSetting(
             prefix + DaemonSettings.NODE_CPUS.key(),
@@ -54,8 +52,8 @@ final class FroeCluster implements BenchCluster {
               }
             });
     cluster = LocalCluster.startCluster(spec.putSettings(options.getSettings()).build());
-    client = FroeClient.create(cluster.getServerEndpoints(), cluster.getSettings());
-    driver = new FroeDriver(client);
+    FroeClient client = FroeClient.create(cluster.getServerEndpoints(), cluster.getSettings());
+    driver = new FroeDriver(client, TableDriver.TABLE_ID);
   }
 
   @Override
@@ -92,22 +90,7 @@ final class FroeCluster implements BenchCluster {
 
   @Override
   public Optional<RecoveryStatus> findRecovery(int serverIndex) {
-    List<RecoveryStatus> recoveries =
-        client
-            .withTimeout(STATUS_TIMEOUT)
-            .callServer(
-                AdminServiceGrpc.getListRecoveriesMethod(),
-                RecoveryQuery.getDefaultInstance(),
-                /* isIdempotent= */ true)
-            .handle(
-                (list, failure) ->
-                    failure == null ? list.getRecoveriesList() : List.<RecoveryStatus>of())
-            .join();
-    return recoveries.stream()
-        .filter(
-            recovery ->
-                recovery.getServer().getName().equals(FroeDriver.getServerName(serverIndex)))
-        .findFirst();
+    return driver.findRecovery(serverIndex);
   }
 
   @Override

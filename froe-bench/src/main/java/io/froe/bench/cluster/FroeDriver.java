@@ -23,14 +23,18 @@ import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.Heartbeat;
 import io.froe.protocol.RangeQuery;
 import io.froe.protocol.RangeSelection;
+import io.froe.protocol.RecoveryQuery;
+import io.froe.protocol.RecoveryStatus;
 import io.froe.protocol.ServerQuery;
 import io.froe.protocol.ServerState;
 import io.froe.protocol.ServerStatus;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.BiConsumer;
@@ -38,14 +42,18 @@ import java.util.function.BiConsumer;
 /** Drives Froe through {@link FroeClient}. */
 final class FroeDriver implements TableDriver {
   private static final String INSTANCE = "projects/fulcrum/instances/bench";
-  private static final String TABLE_NAME = INSTANCE + "/tables/" + TABLE_ID;
+  private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
   private static final String SERVER_PREFIX = "server-";
   private static final ByteString QUALIFIER_BYTES = ByteString.copyFromUtf8(QUALIFIER);
   private static final long SERVER_TIMESTAMP = -1;
 
   private final FroeClient client;
+  private final String tableId;
+  private final String tableName;
 
-  FroeDriver(FroeClient client) {
+  FroeDriver(FroeClient client, String tableId) {
+    this.tableId = tableId;
+    tableName = INSTANCE + "/tables/" + tableId;
     this.client = client;
   }
 
@@ -56,7 +64,7 @@ final class FroeDriver implements TableDriver {
   @Override
   public void createTable(List<byte[]> splitKeys) throws IOException {
     CreateTableRequest.Builder request =
-        CreateTableRequest.newBuilder().setParent(INSTANCE).setTableId(TABLE_ID);
+        CreateTableRequest.newBuilder().setParent(INSTANCE).setTableId(tableId);
     // One version, as in an HBase family by default.
     GcRule rule = GcRule.newBuilder().setMaxNumVersions(1).build();
     request
@@ -77,7 +85,7 @@ final class FroeDriver implements TableDriver {
   }
 
   private CompletableFuture<BitSet> mutateRows(byte[][] keys, byte[][] values, long timestamp) {
-    MutateRowsRequest.Builder request = MutateRowsRequest.newBuilder().setTableName(TABLE_NAME);
+    MutateRowsRequest.Builder request = MutateRowsRequest.newBuilder().setTableName(tableName);
     for (int index = 0; index < keys.length; index++) {
       request.addEntries(
           MutateRowsRequest.Entry.newBuilder()
@@ -102,7 +110,7 @@ final class FroeDriver implements TableDriver {
   public CompletableFuture<?> writeRow(byte[] key, byte[] value) {
     return client.mutateRow(
         MutateRowRequest.newBuilder()
-            .setTableName(TABLE_NAME)
+            .setTableName(tableName)
             .setRowKey(unsafeWrap(key))
             .addMutations(createMutation(value, getTimestampMicros()))
             .build());
@@ -111,7 +119,7 @@ final class FroeDriver implements TableDriver {
   @Override
   public CompletableFuture<byte[]> readRow(byte[] key) {
     return client
-        .readRow(TABLE_NAME, unsafeWrap(key))
+        .readRow(tableName, unsafeWrap(key))
         .thenApply(row -> row.isPresent() ? getValue(row.get()) : new byte[0]);
   }
 
@@ -127,7 +135,7 @@ final class FroeDriver implements TableDriver {
   @Override
   public CompletableFuture<?> writeRecord(FieldRow record) {
     MutateRowRequest.Builder request =
-        MutateRowRequest.newBuilder().setTableName(TABLE_NAME).setRowKey(unsafeWrap(record.key()));
+        MutateRowRequest.newBuilder().setTableName(tableName).setRowKey(unsafeWrap(record.key()));
     record
         .fields()
         .forEach(
@@ -140,7 +148,7 @@ final class FroeDriver implements TableDriver {
   @Override
   public CompletableFuture<FieldRow> readRecord(byte[] key) {
     return client
-        .readRow(TABLE_NAME, unsafeWrap(key))
+        .readRow(tableName, unsafeWrap(key))
         .thenApply(row -> row.isPresent() ? convertRow(row.get()) : new FieldRow(key, Map.of()));
   }
 
@@ -161,7 +169,7 @@ final class FroeDriver implements TableDriver {
 
   @Override
   public void flushTable() throws IOException {
-    RangeSelection selection = RangeSelection.newBuilder().setTable(TABLE_NAME).build();
+    RangeSelection selection = RangeSelection.newBuilder().setTable(tableName).build();
     joinFuture(
         client.callServer(
             AdminServiceGrpc.getFlushRangesMethod(), selection, /* isIdempotent= */ true));
@@ -169,7 +177,7 @@ final class FroeDriver implements TableDriver {
 
   @Override
   public List<Integer> getRangeOwners() throws IOException {
-    RangeQuery query = RangeQuery.newBuilder().setTable(TABLE_NAME).build();
+    RangeQuery query = RangeQuery.newBuilder().setTable(tableName).build();
     return joinFuture(
             client.callServer(
                 AdminServiceGrpc.getListRangesMethod(), query, /* isIdempotent= */ true))
@@ -198,18 +206,39 @@ final class FroeDriver implements TableDriver {
         heartbeat.getUnflushedEdits(), heartbeat.getUnflushedBytes(), heartbeat.getLogFileCount());
   }
 
+  Optional<RecoveryStatus> findRecovery(int serverIndex) {
+    List<RecoveryStatus> recoveries =
+        client
+            .withTimeout(STATUS_TIMEOUT)
+            .callServer(
+                AdminServiceGrpc.getListRecoveriesMethod(),
+                RecoveryQuery.getDefaultInstance(),
+                /* isIdempotent= */ true)
+            .handle(
+                (list, failure) ->
+                    failure == null ? list.getRecoveriesList() : List.<RecoveryStatus>of())
+            .join();
+    return recoveries.stream()
+        .filter(recovery -> recovery.getServer().getName().equals(getServerName(serverIndex)))
+        .findFirst();
+  }
+
+  void deleteTable() throws IOException {
+    joinFuture(client.deleteTable(tableName));
+  }
+
   @Override
   public void close() {
     client.close();
   }
 
-  private static ReadRowsRequest createScanRequest(byte[] startKey, byte[] endKey, int rowLimit) {
+  private ReadRowsRequest createScanRequest(byte[] startKey, byte[] endKey, int rowLimit) {
     RowRange.Builder range = RowRange.newBuilder().setStartKeyClosed(unsafeWrap(startKey));
     if (endKey.length > 0) {
       range.setEndKeyOpen(unsafeWrap(endKey));
     }
     return ReadRowsRequest.newBuilder()
-        .setTableName(TABLE_NAME)
+        .setTableName(tableName)
         .setRows(RowSet.newBuilder().addRowRanges(range))
         .setRowsLimit(rowLimit)
         .build();

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** An HBase cluster started by {@code peer-hbase/hbase-cluster}. */
 final class HBaseCluster implements BenchCluster {
@@ -38,7 +40,10 @@ final class HBaseCluster implements BenchCluster {
     command.addAll(List.of("--profile", options.hbaseProfile));
     command.addAll(
         List.of(
-            "--heap", (options.getMemory(0) >> 20) + "m," + (options.getMemory(1) >> 20) + "m"));
+            "--heap",
+            IntStream.range(0, options.serverCount)
+                .mapToObj(index -> (options.getMemory(index) >> 20) + "m")
+                .collect(Collectors.joining(","))));
     options
         .getSettings()
         .forEach((key, value) -> command.addAll(List.of("--set", key + "=" + value)));

@@ -50,8 +50,7 @@ final class Backlog {
     positionsByDevice = new int[deviceCount];
     for (int server = 0; server < serverCount; server++) {
       int owner = server;
-      BacklogShape shape =
-          server == FaultInjector.VICTIM_INDEX ? victimShape : BacklogShape.NEW_ROWS;
+      BacklogShape shape = server == 0 ? victimShape : BacklogShape.NEW_ROWS;
       int writeCount = Math.max(1, getWriteCount.applyAsInt(server) / shape.editsPerRow);
       int[] devices =
           IntStream.range(0, deviceCount)
@@ -95,7 +94,7 @@ final class Backlog {
 
   /** For {@link BacklogShape#ONE_CELL}: overwrites the first row, and then restores its value. */
   void overwriteFirstRow(int threadCount) {
-    ServerRows rows = rowsByServer.get(FaultInjector.VICTIM_INDEX);
+    ServerRows rows = rowsByServer.get(0);
     byte[] key = format.createKey(rows.devices()[0], rows.firstTime());
     int batchSize = getBatchSize();
     long batchCount = (long) rows.writeCount() * (rows.shape().editsPerRow - 1) / batchSize;

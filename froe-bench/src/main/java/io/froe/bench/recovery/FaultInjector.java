@@ -3,7 +3,9 @@ package io.froe.bench.recovery;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static io.froe.bench.load.Progress.getSecondsBetween;
 
+import com.google.common.base.Joiner;
 import io.froe.bench.cluster.BenchCluster;
+import io.froe.bench.cluster.ClusterOptions;
 import io.froe.bench.cluster.Commands;
 import io.froe.bench.driver.TableDriver;
 import io.froe.bench.load.Progress;
@@ -13,6 +15,7 @@ import io.froe.bench.recovery.RecoveryResult.Event;
 import io.froe.protocol.RecoveryEvent;
 import io.froe.protocol.RecoveryStatus;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -25,61 +28,90 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Injects the faults of one run, and follows the recovery that they start. Not thread-safe. */
+/** Injects the faults of one run, and follows the recovery of the first victim. Not thread-safe. */
 final class FaultInjector {
-  static final int VICTIM_INDEX = 0;
-  private static final int WORKER_INDEX = 1;
+  // The clocks of separate machines differ, and a victim must not answer a probe.
+  private static final Duration EXTERNAL_FAULT_MARGIN = Duration.ofMillis(300);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final long PRINT_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
   private final BenchCluster cluster;
+  private final ClusterOptions clusterOptions;
   private final RecoveryOptions options;
   private final Progress progress;
   private final List<Event> faultEvents = new ArrayList<>();
   // A takeover forgets or repeats earlier phases, so this keeps the first report of each.
   private final Map<RecoveryEvent.Phase, RecoveryEvent> phaseEvents =
       new EnumMap<>(RecoveryEvent.Phase.class);
+  private final int workerIndex;
   private long secondProcessId;
   private long faultNanos;
   private long faultMicros;
 
-  FaultInjector(BenchCluster cluster, RecoveryOptions options, Progress progress) {
+  FaultInjector(
+      BenchCluster cluster,
+      ClusterOptions clusterOptions,
+      RecoveryOptions options,
+      Progress progress) {
+    this.clusterOptions = clusterOptions;
+    workerIndex = clusterOptions.getVictimCount();
     this.cluster = cluster;
     this.options = options;
     this.progress = progress;
   }
 
   boolean isFailing(int serverIndex) {
-    return serverIndex == VICTIM_INDEX
-        || (serverIndex == WORKER_INDEX && options.secondFault == SecondFault.WORKER);
+    return serverIndex < clusterOptions.getVictimCount()
+        || (serverIndex == workerIndex && options.secondFault == SecondFault.WORKER);
   }
 
-  /** Fails the first server, and returns the time of the fault. */
-  long failVictim(TableDriver.Backlog backlog) throws IOException {
-    long serverId = cluster.getServerProcessId(VICTIM_INDEX);
-    long dataNodeId = cluster.getDataNodeProcessId(VICTIM_INDEX);
+  /** Waits until it is time to start the foreground load before another tool's fault. */
+  void waitForSchedule() throws IOException {
+    if (options.faultTimeFile == null) {
+      return;
+    }
+    progress.printStep("Waiting for the fault's time in %s", options.faultTimeFile);
+    while (!Files.exists(options.faultTimeFile) || Files.size(options.faultTimeFile) == 0) {
+      sleepUninterruptibly(POLL_INTERVAL);
+    }
+    faultMicros =
+        (long) (1e6 * Double.parseDouble(Files.readString(options.faultTimeFile).strip()));
+    faultNanos = System.nanoTime() + 1000 * (faultMicros - getWallMicros());
+    sleepUninterruptibly(
+        Duration.ofNanos(faultNanos - System.nanoTime())
+            .minus(options.getTimeBefore())
+            .minusSeconds(2));
+  }
+
+  /** Fails the victims, or waits for another tool to do so. Returns the time of the fault. */
+  long failVictims(TableDriver.Backlog backlog) throws IOException {
+    String description = describeFault();
+    progress.printStep(
+        "%s; backlog: %,d unflushed writes, %,d bytes, %d log files",
+        description, backlog.writeCount(), backlog.bytes(), backlog.logFileCount());
+    faultEvents.add(new Event(0, description));
+    if (options.faultTimeFile != null) {
+      if (System.nanoTime() - faultNanos > 0) {
+        throw new IOException("the time in " + options.faultTimeFile + " has already passed");
+      }
+      sleepUninterruptibly(EXTERNAL_FAULT_MARGIN.plusNanos(faultNanos - System.nanoTime()));
+      return faultNanos;
+    }
+    List<Long> processIds = listVictimProcesses();
     secondProcessId =
         switch (options.secondFault) {
           case NONE -> 0;
           case COORDINATOR -> cluster.getActiveCoordinatorProcessId();
-          case WORKER -> cluster.getServerProcessId(WORKER_INDEX);
+          case WORKER -> cluster.getServerProcessId(workerIndex);
         };
-    String description =
-        options.fault == Fault.CRASH
-            ? "SIGKILL of server-0"
-            : "SIGSTOP of server-0 and its DataNode";
-    progress.printStep(
-        "%s, which holds %,d unflushed writes: %,d bytes in %d log files",
-        description, backlog.writeCount(), backlog.bytes(), backlog.logFileCount());
-    faultMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    faultMicros = getWallMicros();
     faultNanos = System.nanoTime();
-    if (options.fault == Fault.CRASH) {
-      killProcess(serverId);
+    if (options.fault == Fault.SILENT) {
+      Commands.runCommand(List.of("sh", "-c", "kill -STOP " + Joiner.on(' ').join(processIds)));
     } else {
-      Commands.runCommand(List.of("sh", "-c", "kill -STOP " + serverId + " " + dataNodeId));
+      processIds.forEach(FaultInjector::killProcess);
     }
-    faultEvents.add(new Event(0, description));
-    // Signals are asynchronous: without this delay the failing server could answer a probe.
+    // Signals are asynchronous: without this delay a victim could answer a probe.
     sleepUninterruptibly(POLL_INTERVAL);
     return faultNanos;
   }
@@ -141,13 +173,49 @@ final class FaultInjector {
     return events;
   }
 
+  private List<Long> listVictimProcesses() throws IOException {
+    List<Long> processIds = new ArrayList<>();
+    for (int index = 0; index < clusterOptions.getVictimCount(); index++) {
+      processIds.add(cluster.getServerProcessId(index));
+    }
+    List<Integer> dataNodes =
+        switch (options.fault) {
+          case CRASH -> List.of();
+          case RACK -> clusterOptions.listFirstRackDataNodes();
+          case SILENT -> List.of(0);
+        };
+    for (int index : dataNodes) {
+      processIds.add(cluster.getDataNodeProcessId(index));
+    }
+    return processIds;
+  }
+
+  private String describeFault() {
+    int count = clusterOptions.getVictimCount();
+    String victims = count == 1 ? "server-0" : count + " servers";
+    if (options.faultTimeFile != null) {
+      return "Failure of " + victims;
+    }
+    return switch (options.fault) {
+      case CRASH -> "SIGKILL of " + victims;
+      case RACK -> "SIGKILL of " + victims + " and the DataNodes of rack-0";
+      case SILENT -> "SIGSTOP of " + victims + " and a DataNode";
+    };
+  }
+
+  private static long getWallMicros() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  }
+
   private void injectSecondFault(RecoveryStatus status) {
     killProcess(secondProcessId);
     secondProcessId = 0;
     String description =
         "SIGKILL of %s, after %d of %d split tasks"
             .formatted(
-                options.secondFault == SecondFault.WORKER ? "server-1" : "the active coordinator",
+                options.secondFault == SecondFault.WORKER
+                    ? "server-" + workerIndex
+                    : "the active coordinator",
                 status.getFinishedTaskCount(),
                 status.getTaskCount());
     faultEvents.add(new Event(getSecondsBetween(faultNanos, System.nanoTime()), description));
@@ -155,7 +223,7 @@ final class FaultInjector {
   }
 
   private Optional<RecoveryStatus> pollRecovery() {
-    Optional<RecoveryStatus> status = cluster.findRecovery(VICTIM_INDEX);
+    Optional<RecoveryStatus> status = cluster.findRecovery(0);
     status.ifPresent(
         recovery ->
             recovery

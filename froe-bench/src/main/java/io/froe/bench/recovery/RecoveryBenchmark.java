@@ -49,7 +49,9 @@ public final class RecoveryBenchmark {
 
   public RecoveryResult run() throws IOException {
     RowFormat format = dataOptions.createRowFormat();
-    int minimumServerCount = options.secondFault == RecoveryOptions.SecondFault.WORKER ? 3 : 2;
+    int minimumServerCount =
+        clusterOptions.getVictimCount()
+            + (options.secondFault == RecoveryOptions.SecondFault.WORKER ? 2 : 1);
     checkArgument(
         clusterOptions.getServerCount() >= minimumServerCount,
         "--servers must be at least %s, so that one survives",
@@ -70,7 +72,7 @@ public final class RecoveryBenchmark {
     double cpuAtStart = cpuMeter.readCpuSeconds();
     Backlog backlog = writeBacklog(driver, format, ledger);
 
-    FaultInjector faults = new FaultInjector(cluster, options, progress);
+    FaultInjector faults = new FaultInjector(cluster, clusterOptions, options, progress);
     IntPredicate isAffected = faults::isFailing;
     DeviceSampler affectedDevices =
         new DeviceSampler(backlog.getDevices(isAffected), DeviceSampler.Skew.ZIPF);
@@ -80,6 +82,7 @@ public final class RecoveryBenchmark {
     double affectedShare =
         affectedDevices.getTotalWeight()
             / (affectedDevices.getTotalWeight() + healthyDevices.getTotalWeight());
+    faults.waitForSchedule();
     progress.printStep(
         "Starting skewed load: %,d writes/s and %,d reads/s", options.writeRate, options.readRate);
     ForegroundLoad affected =
@@ -91,9 +94,9 @@ public final class RecoveryBenchmark {
     long warmNanos = System.nanoTime();
     sleepUninterruptibly(halfTimeBefore);
 
-    TableDriver.Backlog unflushed = driver.getBacklog(FaultInjector.VICTIM_INDEX);
+    TableDriver.Backlog unflushed = sumVictimBacklogs(driver);
     double cpuAtFault = cpuMeter.readCpuSeconds();
-    long faultNanos = faults.failVictim(unflushed);
+    long faultNanos = faults.failVictims(unflushed);
     HealProbe probe = HealProbe.start(ledger, backlog, probeDevices);
     long healNanos = faults.waitForHeal(probe.getHealNanos());
     double cpuAtHeal = cpuMeter.readCpuSeconds();
@@ -142,7 +145,7 @@ public final class RecoveryBenchmark {
             dataOptions.deviceCount,
             clusterOptions.getServerCount(),
             server ->
-                server == FaultInjector.VICTIM_INDEX
+                server < clusterOptions.getVictimCount()
                     ? options.backlogWriteCount
                     : options.survivorWriteCount);
     progress.printStep("Writing a backlog of %,d rows", backlog.getWriteCount());
@@ -159,6 +162,19 @@ public final class RecoveryBenchmark {
       backlog.overwriteFirstRow(Math.min(4, Runtime.getRuntime().availableProcessors()));
     }
     return backlog;
+  }
+
+  private TableDriver.Backlog sumVictimBacklogs(TableDriver driver) throws IOException {
+    TableDriver.Backlog sum = driver.getBacklog(0);
+    for (int index = 1; index < clusterOptions.getVictimCount(); index++) {
+      TableDriver.Backlog backlog = driver.getBacklog(index);
+      sum =
+          new TableDriver.Backlog(
+              Math.max(-1, sum.writeCount() + backlog.writeCount()),
+              sum.bytes() + backlog.bytes(),
+              sum.logFileCount() + backlog.logFileCount());
+    }
+    return sum;
   }
 
   private static Latencies summarizeLoad(

@@ -22,8 +22,8 @@ import picocli.CommandLine.Mixin;
       "  froe bench recovery --backlog-writes 4200000 --survivor-writes 700000 \\",
       "    --memory 2GB --set log.file-size=24MB"
     })
-public final class RecoveryCommand implements Callable<Integer> {
-  @Mixin private final ClusterOptions clusterOptions = new ClusterOptions();
+public class RecoveryCommand implements Callable<Integer> {
+  @Mixin final ClusterOptions clusterOptions = new ClusterOptions();
   @Mixin private final DataOptions dataOptions = new DataOptions();
   @Mixin private final RecoveryOptions options = new RecoveryOptions();
   @Mixin private final OutputOptions output = new OutputOptions();

@@ -1,14 +1,17 @@
 package io.froe.bench.recovery;
 
 import io.froe.runtime.Setting;
+import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The command-line options of a recovery run. The defaults are the full-backlog definition. */
 public final class RecoveryOptions {
-  /** How the first server fails. */
+  /** How the victims fail. */
   public enum Fault {
     CRASH,
+    RACK,
     SILENT
   }
 
@@ -19,7 +22,7 @@ public final class RecoveryOptions {
     WORKER
   }
 
-  @Option(names = "--backlog-writes", description = "Unflushed writes on the failing server.")
+  @Option(names = "--backlog-writes", description = "Unflushed writes on each failing server.")
   int backlogWriteCount = 42_000_000;
 
   @Option(
@@ -36,11 +39,21 @@ public final class RecoveryOptions {
   @Option(names = "--read-rate", description = "Foreground reads per second.")
   int readRate = 5_000;
 
-  @Option(names = "--fault", description = "crash: SIGKILL; silent: SIGSTOP, with its DataNode.")
+  @Option(
+      names = "--fault",
+      description =
+          "crash: SIGKILL; rack: also of the first rack's DataNodes; silent: SIGSTOP, with one DataNode.")
   Fault fault = Fault.CRASH;
 
   @Option(names = "--second-fault", description = "Kill in mid-split: none, coordinator or worker.")
   SecondFault secondFault = SecondFault.NONE;
+
+  @Option(
+      names = "--fault-time-file",
+      description =
+          "With --endpoints: after the backlog, wait for this file. It holds the Unix time at which"
+              + " you fail the victims, at least --before later.")
+  @Nullable Path faultTimeFile;
 
   @Option(names = "--before", description = "Duration of the foreground load before the fault.")
   String timeBefore = "10s";

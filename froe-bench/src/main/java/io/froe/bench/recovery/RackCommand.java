@@ -1,0 +1,51 @@
+package io.froe.bench.recovery;
+
+import static io.froe.bench.cluster.ClusterOptions.StoreSystem.FROE;
+import static io.froe.bench.cluster.ClusterOptions.StoreSystem.HBASE;
+
+import java.io.IOException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IDefaultValueProvider;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.OptionSpec;
+
+/** The {@code bench rack} command: {@code bench recovery} with the defaults of a rack's loss. */
+@Command(
+    name = "rack",
+    description = "Measures the heal time of 20 of 40 servers, with 600 log files of 10 MB.",
+    showDefaultValues = true,
+    defaultValueProvider = RackCommand.Defaults.class,
+    footer = {"  froe bench rack --servers 20 --victims 10"})
+public final class RackCommand extends RecoveryCommand {
+  static final class Defaults implements IDefaultValueProvider {
+    private static final Map<String, String> VALUES_BY_OPTION =
+        Map.of(
+            "--servers", "40",
+            "--victims", "20",
+            "--fault", "rack",
+            "--memory", "1800MB",
+            "--backlog-writes", "1950000",
+            "--survivor-writes", "300000",
+            "--write-rate", "20000",
+            "--read-rate", "1000",
+            "--timeout", "600s");
+
+    @Override
+    public @Nullable String defaultValue(ArgSpec argument) {
+      return argument instanceof OptionSpec option
+          ? VALUES_BY_OPTION.get(option.longestName())
+          : null;
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    clusterOptions.addDefaultSetting(FROE, "log.file-size", "10MB");
+    clusterOptions.addDefaultSetting(FROE, "log.max-files", "36");
+    clusterOptions.addDefaultSetting(FROE, "datanode.memory", "2GB");
+    clusterOptions.addDefaultSetting(HBASE, "hbase.regionserver.hlog.blocksize", "20971520");
+    return super.call();
+  }
+}
