@@ -19,6 +19,9 @@ final class FroeCluster implements BenchCluster {
   private final FroeDriver driver;
 
   FroeCluster(ClusterOptions options, Path directory) throws IOException {
+    if (options.usesGoogleClient) {
+      GoogleClientDriver.checkEnvironment();
+    }
     ClusterSpec.Builder spec =
         ClusterSpec.createBuilder(directory)
             .setBasePort(options.getBasePort())
@@ -53,7 +56,10 @@ final class FroeCluster implements BenchCluster {
             });
     cluster = LocalCluster.startCluster(spec.putSettings(options.getSettings()).build());
     FroeClient client = FroeClient.create(cluster.getServerEndpoints(), cluster.getSettings());
-    driver = new FroeDriver(client, TableDriver.TABLE_ID);
+    driver =
+        options.usesGoogleClient
+            ? GoogleClientDriver.createDriver(client, cluster.getServerEndpoints().get(0))
+            : new FroeDriver(client, TableDriver.TABLE_ID);
   }
 
   @Override

@@ -40,7 +40,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.function.BiConsumer;
 
 /** Drives Froe through {@link FroeClient}. */
-final class FroeDriver implements TableDriver {
+class FroeDriver implements TableDriver {
   private static final String INSTANCE = "projects/fulcrum/instances/bench";
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
   private static final String SERVER_PREFIX = "server-";

@@ -74,10 +74,12 @@ final class Destination {
   /** Sends or queues {@code entries}, which belong to one table. */
   void submitEntries(List<WriteCall.Entry> entries) {
     long payloadBytes = 0;
+    long bytes = 0;
     for (WriteCall.Entry entry : entries) {
+      bytes += entry.getMemoryBytes();
       payloadBytes += entry.payloadBytes;
     }
-    if (!reserveMemory(entries, payloadBytes + (long) Operation.OVERHEAD_BYTES * entries.size())) {
+    if (!reserveMemory(entries, bytes)) {
       return;
     }
     WriteCall call = entries.get(0).getCall();

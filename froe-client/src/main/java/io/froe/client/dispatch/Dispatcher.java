@@ -229,6 +229,9 @@ public final class Dispatcher implements AutoCloseable {
       handleMissingTable(operation);
       return null;
     }
+    if (route.getEpoch() != operation.route.getEpoch()) {
+      operation.retryCount = 0; // A new owner may need a moment, and must not get a long backoff.
+    }
     operation.route = route;
     Destination destination = findDestination(route.getOwner());
     if (destination == null) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class HoldQueue {
   private static final Duration MIN_BACKOFF = Duration.ofMillis(4);
   private static final Duration MAX_BACKOFF = Duration.ofMillis(250);
-  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(3);
 
   /** What a group waits for, besides a change of its route. */
   enum Trigger {

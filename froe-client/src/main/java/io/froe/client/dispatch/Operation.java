@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class Operation {
   /** The approximate heap size of a parsed request and its bookkeeping, besides the payload. */
-  static final int OVERHEAD_BYTES = 400;
+  private static final int OVERHEAD_BYTES = 400;
+
+  /** The approximate heap size of a gRPC call. */
+  private static final int CALL_BYTES = 2000;
 
   private static final int IDLE = 0;
   private static final int SENT = 1;
@@ -38,11 +41,14 @@ abstract class Operation {
   int tokenIndex;
   long tokenEpoch;
 
+  private final int memoryBytes;
   private volatile int state;
   private boolean hasUnknownAttempt;
   private @Nullable String lastDelayCause;
 
-  Operation(int payloadBytes) {
+  /** {@code operationCount} is the number of operations in the call. */
+  Operation(int payloadBytes, int operationCount) {
+    memoryBytes = payloadBytes + OVERHEAD_BYTES + CALL_BYTES / operationCount;
     this.payloadBytes = payloadBytes;
   }
 
@@ -61,7 +67,7 @@ abstract class Operation {
   abstract void deliverFailure(Status status);
 
   final int getMemoryBytes() {
-    return payloadBytes + OVERHEAD_BYTES;
+    return memoryBytes;
   }
 
   final boolean isCompleted() {

@@ -32,7 +32,7 @@ final class RangeCall extends Call {
     private final RangeRequest message;
 
     private Request(RangeRequest message) {
-      super(message.getSerializedSize());
+      super(message.getSerializedSize(), /* operationCount= */ 1);
       this.message = message;
     }
 

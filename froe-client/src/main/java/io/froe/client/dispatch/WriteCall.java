@@ -38,7 +38,7 @@ final class WriteCall extends Call {
     remainingCount = new AtomicInteger(messages.size());
     entries = new ArrayList<>(messages.size());
     for (int index = 0; index < messages.size(); index++) {
-      entries.add(new Entry(index, messages.get(index)));
+      entries.add(new Entry(index, messages.get(index), messages.size()));
     }
   }
 
@@ -63,8 +63,8 @@ final class WriteCall extends Call {
     final MutateRowsRequest.Entry message;
     private final int index;
 
-    private Entry(int index, MutateRowsRequest.Entry message) {
-      super(message.getSerializedSize());
+    private Entry(int index, MutateRowsRequest.Entry message, int entryCount) {
+      super(message.getSerializedSize(), entryCount);
       this.index = index;
       this.message = message;
     }

@@ -3,6 +3,7 @@ package io.froe.client.routing;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import io.froe.protocol.CatalogVersion;
 import io.froe.protocol.RangeRoute;
 import io.froe.protocol.RoutingUpdate;
@@ -29,6 +30,7 @@ public final class RoutingTable {
       Comparator.comparingLong(CatalogVersion::getTerm).thenComparingLong(CatalogVersion::getIndex);
 
   private static final int MAX_HISTORY_BYTES = 1 << 20;
+  private static final long UPDATE_OVERHEAD_BYTES = 200;
 
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile State state = new State(null, ImmutableMap.of(), ImmutableMap.of());
@@ -94,9 +96,10 @@ public final class RoutingTable {
       return List.of();
     }
     if (knownVersion != null && VERSION_ORDER.compare(knownVersion, historyBaseVersion) >= 0) {
-      return history.stream()
-          .filter(delta -> VERSION_ORDER.compare(delta.getVersion(), knownVersion) > 0)
-          .toList();
+      return Streams.stream(history.descendingIterator())
+          .takeWhile(delta -> VERSION_ORDER.compare(delta.getVersion(), knownVersion) > 0)
+          .collect(ImmutableList.toImmutableList())
+          .reverse();
     }
     if (cachedSnapshot == null) {
       RoutingUpdate.Builder snapshot =
@@ -147,10 +150,10 @@ public final class RoutingTable {
 
   private void appendToHistory(RoutingUpdate update) {
     history.add(update);
-    historyBytes += update.getSerializedSize();
+    historyBytes += update.getSerializedSize() + UPDATE_OVERHEAD_BYTES;
     while (!history.isEmpty() && (update.getIsSnapshot() || historyBytes > MAX_HISTORY_BYTES)) {
       RoutingUpdate oldest = history.remove();
-      historyBytes -= oldest.getSerializedSize();
+      historyBytes -= oldest.getSerializedSize() + UPDATE_OVERHEAD_BYTES;
       historyBaseVersion = oldest.getVersion();
     }
   }

@@ -96,6 +96,11 @@ public final class PageScanner {
     }
   }
 
+  /** Returns the number of pages that are requested and not yet consumed. */
+  public int getPrefetchedPageCount() {
+    return segments.size();
+  }
+
   public boolean hasNextPage() {
     return remainingRowCount > 0 && !(segments.isEmpty() && unstartedIntervals.isEmpty());
   }

@@ -8,6 +8,7 @@ import io.froe.protocol.RangeResponse;
 import io.froe.protocol.WriteRowsRequest;
 import io.froe.protocol.WriteRowsResponse;
 import io.froe.storage.wal.LogWriter;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -51,7 +52,7 @@ final class ForwardingConnection implements OwnerConnection {
 
   private <R> CompletableFuture<R> forwardWrite(Supplier<CompletableFuture<R>> sender) {
     CompletableFuture<R> result = new CompletableFuture<>();
-    log.awaitReadLease()
+    awaitReadLease()
         .thenCompose(
             unused -> {
               if (result.isDone()) {
@@ -66,7 +67,7 @@ final class ForwardingConnection implements OwnerConnection {
                   });
               return rpc;
             })
-        .thenCompose(response -> log.awaitReadLease().thenApply(unused -> response))
+        .thenCompose(response -> awaitReadLease().thenApply(unused -> response))
         .whenComplete(
             (response, failure) -> {
               if (failure == null) {
@@ -76,5 +77,14 @@ final class ForwardingConnection implements OwnerConnection {
               }
             });
     return result;
+  }
+
+  /** The failure has no cause, since a connect failure in it would be read as "not sent". */
+  private CompletableFuture<Void> awaitReadLease() {
+    return log.awaitReadLease()
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    new IOException("the forwarding server is fenced or stopping")));
   }
 }

@@ -108,7 +108,7 @@ final class ClientFaultTest {
 
   @Test
   void boundsTheMemoryOfHeldRequests() throws IOException {
-    startCluster(Map.of("client.hold-buffer-size", "1KB"));
+    startCluster(Map.of("client.hold-buffer-size", "2KB"));
     cluster.assignRange(1, 1, /* isRecovering= */ true);
     CompletableFuture<List<Status>> write =
         client.mutateRows(createBatch(List.of("h1", "h2", "h3", "h4", "h5")));
@@ -151,7 +151,7 @@ final class ClientFaultTest {
 
   @Test
   void keepsBufferSpaceForHealthyServersWhenOneIsPaused() throws IOException {
-    startCluster(Map.of("client.buffer-size", "12KB"));
+    startCluster(Map.of("client.buffer-size", "72KB"));
     cluster.servers.get(2).process.pause();
     List<CompletableFuture<Void>> stalledWrites = new ArrayList<>();
     for (int index = 0; index < 100; index++) {

@@ -143,8 +143,9 @@ final class ReadRowsStream {
     if (isNowStalled != isStalled) {
       isStalled = isNowStalled;
       if (isStalled) {
-        // Parsed rows take about twice their encoded size, and pages are requested ahead.
-        stalledScans.addStream(this, 2 * pageBytes + 4L * RESPONSE_BYTES);
+        // Parsed rows take about twice their encoded size, and gRPC buffers one response.
+        int pageCount = 2 + (scanner == null ? 0 : scanner.getPrefetchedPageCount());
+        stalledScans.addStream(this, pageCount * pageBytes + RESPONSE_BYTES);
       } else {
         stalledScans.removeStream(this);
       }

@@ -1,0 +1,117 @@
+package io.froe.bench.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import com.google.api.core.ApiFuture;
+import com.google.api.gax.grpc.ChannelPoolSettings;
+import com.google.api.gax.grpc.InstantiatingGrpcChannelProvider;
+import com.google.cloud.bigtable.data.v2.BigtableDataClient;
+import com.google.cloud.bigtable.data.v2.BigtableDataSettings;
+import com.google.cloud.bigtable.data.v2.models.BulkMutation;
+import com.google.cloud.bigtable.data.v2.models.MutateRowsException;
+import com.google.cloud.bigtable.data.v2.models.Mutation;
+import com.google.cloud.bigtable.data.v2.models.RowMutation;
+import com.google.cloud.bigtable.data.v2.models.TableId;
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Futures;
+import com.google.protobuf.ByteString;
+import io.froe.bench.driver.TableDriver;
+import io.froe.client.FroeClient;
+import io.froe.runtime.Failures;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+
+/** Sends the measured writes with Google's Java client, and all else with Froe's. */
+final class GoogleClientDriver extends FroeDriver {
+  /** Emulator mode would use one connection; this is the client's initial count otherwise. */
+  private static final int CONNECTION_COUNT = 10;
+
+  private static final TableId TABLE = TableId.of(TABLE_ID);
+  private static final ByteString QUALIFIER_BYTES = ByteString.copyFromUtf8(QUALIFIER);
+
+  private final BigtableDataClient googleClient;
+
+  private GoogleClientDriver(FroeClient client, BigtableDataClient googleClient) {
+    super(client, TABLE_ID);
+    this.googleClient = googleClient;
+  }
+
+  static void checkEnvironment() {
+    checkArgument(
+        "true".equals(System.getenv("NO_GCE_CHECK"))
+            && "true".equals(System.getenv("CBT_DISABLE_SESSIONS")),
+        "--google-client needs the environment variables in examples/client.env");
+  }
+
+  static TableDriver createDriver(FroeClient client, String endpoint) throws IOException {
+    HostAndPort address = HostAndPort.fromString(endpoint);
+    BigtableDataSettings.Builder settings =
+        BigtableDataSettings.newBuilderForEmulator(address.getHost(), address.getPort())
+            .setProjectId("fulcrum")
+            .setInstanceId("bench");
+    var provider =
+        (InstantiatingGrpcChannelProvider) settings.stubSettings().getTransportChannelProvider();
+    settings
+        .stubSettings()
+        .setTransportChannelProvider(
+            provider.toBuilder()
+                .setChannelPoolSettings(ChannelPoolSettings.staticallySized(CONNECTION_COUNT))
+                .build());
+    return new GoogleClientDriver(client, BigtableDataClient.create(settings.build()));
+  }
+
+  @Override
+  public CompletableFuture<BitSet> writeRows(byte[][] keys, byte[][] values) {
+    BulkMutation batch = BulkMutation.create(TABLE);
+    long timestampMicros = System.currentTimeMillis() * 1000;
+    for (int index = 0; index < keys.length; index++) {
+      batch.add(unsafeWrap(keys[index]), createMutation(values[index], timestampMicros));
+    }
+    return convertFuture(googleClient.bulkMutateRowsAsync(batch))
+        .handle(
+            (unused, failure) -> {
+              BitSet failedIndexes = new BitSet();
+              if (failure instanceof MutateRowsException partial) {
+                partial.getFailedMutations().forEach(entry -> failedIndexes.set(entry.getIndex()));
+              } else if (failure != null) {
+                failedIndexes.set(0, keys.length);
+              }
+              return failedIndexes;
+            });
+  }
+
+  @Override
+  public CompletableFuture<?> writeRow(byte[] key, byte[] value) {
+    Mutation mutation = createMutation(value, System.currentTimeMillis() * 1000);
+    return convertFuture(
+        googleClient.mutateRowAsync(RowMutation.create(TABLE, unsafeWrap(key), mutation)));
+  }
+
+  @Override
+  public void close() {
+    googleClient.close();
+    super.close();
+  }
+
+  private static Mutation createMutation(byte[] value, long timestampMicros) {
+    return Mutation.create().setCell(FAMILY, QUALIFIER_BYTES, timestampMicros, unsafeWrap(value));
+  }
+
+  private static CompletableFuture<Void> convertFuture(ApiFuture<Void> source) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    source.addListener(
+        () -> {
+          try {
+            result.complete(Futures.getDone(source));
+          } catch (ExecutionException e) {
+            result.completeExceptionally(Failures.unwrapFailure(e));
+          }
+        },
+        directExecutor());
+    return result;
+  }
+}
