@@ -3,6 +3,7 @@ package io.froe.client;
 import com.google.rpc.Code;
 import io.froe.client.dispatch.RemoteConnection;
 import io.froe.client.routing.RoutingPoller;
+import io.froe.client.status.FroeException;
 import io.froe.runtime.Environment;
 import io.froe.transport.Transport;
 import io.froe.transport.UnaryCalls;

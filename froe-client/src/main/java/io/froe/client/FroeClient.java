@@ -25,6 +25,8 @@ import io.froe.client.routing.RoutingPoller;
 import io.froe.client.routing.RoutingTable;
 import io.froe.client.scan.KeyIntervals;
 import io.froe.client.scan.PageScanner;
+import io.froe.client.status.EntryListener;
+import io.froe.client.status.FroeException;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.ScanRequest;

@@ -4,6 +4,7 @@ import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.Row;
 import io.froe.client.dispatch.Dispatcher;
 import io.froe.client.scan.PageScanner;
+import io.froe.client.status.FroeException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -17,7 +17,6 @@ import com.google.cloud.bigtable.data.v2.models.TableId;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.ByteString;
-import io.froe.bench.driver.TableDriver;
 import io.froe.client.FroeClient;
 import io.froe.runtime.Failures;
 import java.io.IOException;
@@ -47,7 +46,7 @@ final class GoogleClientDriver extends FroeDriver {
         "--google-client needs the environment variables in examples/client.env");
   }
 
-  static TableDriver createDriver(FroeClient client, String endpoint) throws IOException {
+  static FroeDriver createDriver(FroeClient client, String endpoint) throws IOException {
     HostAndPort address = HostAndPort.fromString(endpoint);
     BigtableDataSettings.Builder settings =
         BigtableDataSettings.newBuilderForEmulator(address.getHost(), address.getPort())

@@ -1,7 +1,7 @@
 package io.froe.cli.command;
 
 import com.google.common.base.Throwables;
-import io.froe.client.FroeException;
+import io.froe.client.status.FroeException;
 import io.froe.runtime.Failures;
 import io.grpc.Status;
 import java.io.UncheckedIOException;

@@ -9,7 +9,7 @@ import io.froe.cli.command.ConnectionOptions;
 import io.froe.cli.command.OutputOptions;
 import io.froe.cli.command.Report;
 import io.froe.client.FroeClient;
-import io.froe.client.FroeException;
+import io.froe.client.status.FroeException;
 import io.froe.protocol.FamilyDescriptor;
 import io.froe.protocol.TableDescriptor;
 import io.froe.runtime.Failures;

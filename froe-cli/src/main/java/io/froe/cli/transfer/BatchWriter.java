@@ -5,7 +5,7 @@ import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import com.google.rpc.Status;
 import io.froe.cli.data.TableConnection;
-import io.froe.client.FroeException;
+import io.froe.client.status.FroeException;
 import io.froe.runtime.Failures;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.froe.client.dispatch;
 
 import com.google.rpc.Status;
-import io.froe.client.FroeException;
 import io.froe.client.routing.TableRoutes;
+import io.froe.client.status.FroeException;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.RangeRoute;

@@ -2,8 +2,8 @@ package io.froe.client.dispatch;
 
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.rpc.Status;
-import io.froe.client.EntryListener;
 import io.froe.client.routing.TableRoutes;
+import io.froe.client.status.EntryListener;
 import io.froe.protocol.RangeRoute;
 import java.util.ArrayList;
 import java.util.List;

@@ -10,7 +10,7 @@ import com.google.bigtable.v2.RowSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import com.google.rpc.Code;
-import io.froe.client.FroeException;
+import io.froe.client.status.FroeException;
 import io.froe.protocol.KeyInterval;
 import java.util.ArrayList;
 import java.util.Comparator;

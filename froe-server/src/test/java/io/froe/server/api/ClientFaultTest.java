@@ -17,7 +17,7 @@ import com.google.bigtable.v2.Row;
 import com.google.rpc.Code;
 import com.google.rpc.Status;
 import io.froe.client.FroeClient;
-import io.froe.client.FroeException;
+import io.froe.client.status.FroeException;
 import io.froe.simulation.NetworkFault;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -7,8 +7,8 @@ import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.ReadModifyWriteRowRequest;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.Row;
-import io.froe.client.EntryListener;
 import io.froe.client.FroeClient;
+import io.froe.client.status.EntryListener;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

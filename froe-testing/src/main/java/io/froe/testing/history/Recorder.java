@@ -8,7 +8,7 @@ import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.Row;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
-import io.froe.client.FroeException;
+import io.froe.client.status.FroeException;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Failures;
 import io.froe.testing.history.RowSlot.TrackedRow;

@@ -7,13 +7,13 @@ import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.ReadModifyWriteRowRequest;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.Row;
-import io.froe.client.EntryListener;
+import io.froe.client.status.EntryListener;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * One way to reach a table. No method blocks. Futures fail with a {@link
- * io.froe.client.FroeException}, whose code is UNKNOWN unless the request was not applied.
+ * io.froe.client.status.FroeException}, whose code is UNKNOWN unless the request was not applied.
  */
 public interface TableAccess {
   /** Returns the server that answers, or an empty string if that varies. */

@@ -3,7 +3,7 @@ package io.froe.testing.history;
 import com.google.rpc.Code;
 import io.froe.client.ClientSettings;
 import io.froe.client.FroeClient;
-import io.froe.client.FroeException;
+import io.froe.client.status.FroeException;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.ServerList;
 import io.froe.protocol.ServerQuery;

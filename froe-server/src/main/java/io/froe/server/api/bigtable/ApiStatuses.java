@@ -1,7 +1,7 @@
 package io.froe.server.api.bigtable;
 
 import com.google.rpc.Code;
-import io.froe.client.FroeException;
+import io.froe.client.status.FroeException;
 import io.froe.runtime.Failures;
 import io.grpc.Status;
 

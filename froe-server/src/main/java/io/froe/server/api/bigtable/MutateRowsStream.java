@@ -3,7 +3,7 @@ package io.froe.server.api.bigtable;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.MutateRowsResponse;
 import com.google.rpc.Status;
-import io.froe.client.EntryListener;
+import io.froe.client.status.EntryListener;
 import io.froe.runtime.Environment;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;

@@ -1,4 +1,4 @@
-package io.froe.client;
+package io.froe.client.status;
 
 import com.google.rpc.Code;
 import com.google.rpc.Status;
