@@ -9,6 +9,7 @@ import io.froe.runtime.SystemEnvironment;
 import io.froe.runtime.filestore.LocalScratchStore;
 import io.froe.server.TableServer;
 import io.froe.storage.filestore.HdfsFileStore;
+import io.froe.storage.wal.SealWarmUp;
 import io.froe.transport.GrpcTransport;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -40,10 +41,12 @@ final class FroeDaemons {
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     SystemEnvironment environment = SystemEnvironment.createForProcess(registry);
     GrpcTransport transport = GrpcTransport.create(settings);
+    HdfsFileStore fileStore = HdfsFileStore.connect(settings);
+    SealWarmUp.scheduleWarmUp(environment, fileStore, settings, RuntimeSettings.getNodeName(settings));
     Coordinator.start(
         environment,
         settings,
-        HdfsFileStore.connect(settings),
+        fileStore,
         CuratorLockService.connect(settings, transport),
         transport);
     new Monitor(environment, settings, registry).startWithStatusPage(transport);

@@ -19,7 +19,10 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.storage.wal.LogSealer;
 import io.froe.storage.wal.LogSettings;
+import io.froe.protocol.LogExtent;
+import io.froe.storage.wal.SealListener;
 import io.froe.storage.wal.WriterState;
+import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -156,6 +159,24 @@ public final class RecoveryManager implements CatalogListener {
     long firstFileNumber = server.getFirstLogFileNumber();
     Map<Long, Long> flushedCounters = collectFlushedCounters(server);
     loop.schedule(SLOW_SEAL_DELAY, () -> timelines.markSlowSeal(server));
+    CompletableFuture<Void> leaseExpiry = new CompletableFuture<>();
+    SealListener listener =
+        new SealListener() {
+          @Override
+          public void acceptExtent(LogExtent extent) {
+            loop.execute(
+                () -> {
+                  if (!server.isDead() && !flushedCounters.isEmpty()) {
+                    splitQueue.addExtent(incarnation, extent, flushedCounters);
+                  }
+                });
+          }
+
+          @Override
+          public void markFenced() {
+            loop.schedule(leaseWait, () -> leaseExpiry.complete(null));
+          }
+        };
     sealExecutor.execute(
         () -> {
           try {
@@ -165,17 +186,11 @@ public final class RecoveryManager implements CatalogListener {
                     StorePaths.getSealedLogDirectory(incarnation),
                     firstFileNumber,
                     writerState,
-                    extent ->
-                        loop.execute(
-                            () -> {
-                              if (!server.isDead() && !flushedCounters.isEmpty()) {
-                                splitQueue.addExtent(incarnation, extent, flushedCounters);
-                              }
-                            }));
+                    listener);
             long sealedAtMicros = environment.getWallMicros();
             environment.reachProbe("recovery.log-sealed");
             loop.execute(() -> timelines.markSealed(server));
-            loop.schedule(leaseWait, () -> declareDead(server, sealedLog, sealedAtMicros));
+            leaseExpiry.thenRun(() -> loop.execute(() -> declareDead(server, sealedLog, sealedAtMicros)));
           } catch (IOException e) {
             loop.execute(() -> retrySeal(server, writerState, retryDelay, e));
           }

@@ -1,5 +1,6 @@
 package io.froe.storage.wal;
 
+import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.WritableFile;
 import java.io.IOException;
 import java.util.List;
@@ -36,6 +37,15 @@ final class LogFile {
 
   FilePrefix getWrittenPrefix() {
     return written;
+  }
+
+  void writeFileHeader(Settings settings) throws IOException {
+    FileHeader header =
+        new FileHeader(
+            number,
+            settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY),
+            settings.get(LogSettings.READ_LEASE));
+    writeControlBatch(BatchHeader.Type.FILE_HEADER, header.encodePayload());
   }
 
   void writeControlBatch(BatchHeader.Type type, byte[] payload) throws IOException {

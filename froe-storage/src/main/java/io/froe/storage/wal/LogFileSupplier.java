@@ -100,7 +100,9 @@ final class LogFileSupplier {
         environment.reachProbe("wal.skip-file-of-unknown-create");
         nextFileNumber++;
       } catch (IOException e) {
-        logger.warn("Cannot create logFile={}; retrying: {}", path, e.toString());
+        if (retryDelay.equals(MIN_RETRY_DELAY) || retryDelay.equals(MAX_RETRY_DELAY)) {
+          logger.warn("Cannot create logFile={}; retrying: {}", path, e.toString());
+        }
       }
       environment.sleep(retryDelay);
       retryDelay = Comparators.min(retryDelay.multipliedBy(2), MAX_RETRY_DELAY);
@@ -124,16 +126,11 @@ final class LogFileSupplier {
   }
 
   private boolean syncHeader(LogFile file, Duration timeout) {
-    FileHeader header =
-        new FileHeader(
-            file.getNumber(),
-            settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY),
-            settings.get(LogSettings.READ_LEASE));
     CompletableFuture<@Nullable Void> sync =
         Environment.submitTask(
             syncExecutor,
             () -> {
-              file.writeControlBatch(BatchHeader.Type.FILE_HEADER, header.encodePayload());
+              file.writeFileHeader(settings);
               file.syncBatches();
               return null;
             });

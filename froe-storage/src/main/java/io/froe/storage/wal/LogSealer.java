@@ -1,6 +1,5 @@
 package io.froe.storage.wal;
 
-import io.froe.protocol.LogExtent;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
@@ -9,7 +8,6 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,9 +40,9 @@ public final class LogSealer {
 
   /** Seals the log of a writer that may be alive. */
   public SealedLog seal(
-      String directory, String sealedDirectory, long firstFileNumber, Consumer<LogExtent> onExtent)
+      String directory, String sealedDirectory, long firstFileNumber, SealListener listener)
       throws IOException {
-    return seal(directory, sealedDirectory, firstFileNumber, WriterState.POSSIBLY_ALIVE, onExtent);
+    return seal(directory, sealedDirectory, firstFileNumber, WriterState.POSSIBLY_ALIVE, listener);
   }
 
   /** Calls {@link #renameDirectory}, then {@link #sealRenamed}. */
@@ -53,10 +51,10 @@ public final class LogSealer {
       String sealedDirectory,
       long firstFileNumber,
       WriterState writerState,
-      Consumer<LogExtent> onExtent)
+      SealListener listener)
       throws IOException {
     renameDirectory(directory, sealedDirectory);
-    return sealRenamed(sealedDirectory, firstFileNumber, writerState, onExtent);
+    return sealRenamed(sealedDirectory, firstFileNumber, writerState, listener);
   }
 
   /**
@@ -76,17 +74,15 @@ public final class LogSealer {
    * Seals a log whose directory has been renamed to {@code sealedDirectory}.
    *
    * @param firstFileNumber lower files have been trimmed, and are left out
-   * @param onExtent receives each extent of the result as soon as it is known, before this method
-   *     returns; from several threads, and in any order
    * @throws CorruptLogException if a file is missing, truncated or corrupt
    */
   public SealedLog sealRenamed(
       String sealedDirectory,
       long firstFileNumber,
       WriterState writerState,
-      Consumer<LogExtent> onExtent)
+      SealListener listener)
       throws IOException {
-    return new SealAttempt(environment, fileStore, settings, executor, sealedDirectory, onExtent)
+    return new SealAttempt(environment, fileStore, settings, executor, sealedDirectory, listener)
         .sealFiles(Math.max(firstFileNumber, LogFileNames.FIRST_FILE_NUMBER), writerState);
   }
 

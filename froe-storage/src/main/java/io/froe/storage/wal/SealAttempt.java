@@ -23,7 +23,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,12 +51,14 @@ final class SealAttempt {
     T runStep() throws IOException;
   }
 
+  private record LastFile(long number, FileLink link) {}
+
   private final Environment environment;
   private final FileStore fileStore;
   private final Settings settings;
   private final Executor executor;
   private final String directory;
-  private final Consumer<LogExtent> onExtent;
+  private final SealListener listener;
   private final long startNanos;
 
   private final NavigableMap<Long, LeaseRecovery> recoveriesByFileNumber = new TreeMap<>();
@@ -67,7 +68,6 @@ final class SealAttempt {
       new ConcurrentHashMap<>();
   private final Deque<LogExtent> extents = new ArrayDeque<>();
   private Duration fallbackDelay;
-  private Duration writerReadLease = Duration.ZERO;
 
   SealAttempt(
       Environment environment,
@@ -75,13 +75,13 @@ final class SealAttempt {
       Settings settings,
       Executor executor,
       String directory,
-      Consumer<LogExtent> onExtent) {
+      SealListener listener) {
     this.environment = environment;
     this.fileStore = fileStore;
     this.settings = settings;
     this.executor = executor;
     this.directory = directory;
-    this.onExtent = onExtent;
+    this.listener = listener;
     startNanos = environment.getMonotonicNanos();
     fallbackDelay = addClockMargin(settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY));
   }
@@ -94,28 +94,23 @@ final class SealAttempt {
           number, Environment.submitTask(executor, () -> readClosedFile(number, closedNumbers)));
     }
     Duration listedTime = getElapsedTime();
-    Duration fencedTime = listedTime;
+    Duration fencedTime;
     try {
       if (writerState == WriterState.POSSIBLY_ALIVE && !recoveriesByFileNumber.isEmpty()) {
-        environment.sleep(addClockMargin(settings.get(LogSettings.DIRECTORY_CHECK_INTERVAL)));
+        Duration noticeTime = addClockMargin(settings.get(LogSettings.DIRECTORY_CHECK_INTERVAL));
+        environment.sleep(Comparators.max(noticeTime.minus(listedTime), Duration.ZERO));
       }
-      for (long number : numbers.descendingSet()) {
-        FileLink link = awaitPreamble(number).link();
-        fencedTime = getElapsedTime();
-        if (link != null) {
-          addLastFile(number);
-          addLinkedFiles(link, firstFileNumber);
-          break;
-        }
+      Optional<LastFile> lastFile = awaitFence(numbers);
+      fencedTime = getElapsedTime();
+      listener.markFenced();
+      if (lastFile.isPresent()) {
+        addLastFile(lastFile.get().number());
+        addLinkedFiles(lastFile.get().link(), firstFileNumber);
       }
     } finally {
       for (CompletableFuture<FencedFile.Preamble> closedFile : closedFiles.values()) {
         environment.await(closedFile.handle((unused, failure) -> true));
       }
-    }
-    Duration extraLease = writerReadLease.minus(settings.get(LogSettings.READ_LEASE));
-    if (extraLease.compareTo(Duration.ZERO) > 0) {
-      environment.sleep(addClockMargin(extraLease));
     }
     environment.reachProbe("wal.seal-finished");
     logger.info(
@@ -177,15 +172,30 @@ final class SealAttempt {
     return preamble;
   }
 
+  /** Returns the last file that the writer used, once it and all higher files are fenced. */
+  private Optional<LastFile> awaitFence(NavigableSet<Long> numbers) throws IOException {
+    Duration extraLease = Duration.ZERO;
+    Optional<LastFile> lastFile = Optional.empty();
+    for (long number : numbers.descendingSet()) {
+      FencedFile.Preamble preamble = awaitPreamble(number);
+      if (preamble.header() != null) {
+        extraLease = preamble.header().readLease().minus(settings.get(LogSettings.READ_LEASE));
+      }
+      if (preamble.link() != null) {
+        lastFile = Optional.of(new LastFile(number, preamble.link()));
+        break;
+      }
+    }
+    if (extraLease.compareTo(Duration.ZERO) > 0) {
+      environment.sleep(addClockMargin(extraLease));
+    }
+    return lastFile;
+  }
+
   /** Waits until the file is fenced, then reads its first batches. */
   private FencedFile.Preamble awaitPreamble(long number) throws IOException {
     CompletableFuture<FencedFile.Preamble> closedFile = closedFiles.get(number);
-    FencedFile.Preamble preamble =
-        closedFile == null ? awaitOpenFile(number) : environment.await(closedFile);
-    if (preamble.header() != null) {
-      writerReadLease = Comparators.max(writerReadLease, preamble.header().readLease());
-    }
-    return preamble;
+    return closedFile == null ? awaitOpenFile(number) : environment.await(closedFile);
   }
 
   private FencedFile.Preamble awaitOpenFile(long number) throws IOException {
@@ -239,7 +249,8 @@ final class SealAttempt {
     boolean isCopiedWhole = needsWholeCopy(number);
     FencedFile.Tail tail = retryStep(() -> file.copyTail(isCopiedWhole));
     announcePrefix(number, tail.kept()).ifPresent(extents::addLast);
-    tail.copy().ifPresent(onExtent.andThen(extents::addLast));
+    tail.copy().ifPresent(listener::acceptExtent);
+    tail.copy().ifPresent(extents::addLast);
   }
 
   private void addLinkedFiles(FileLink lastLink, long firstFileNumber) throws IOException {
@@ -254,8 +265,9 @@ final class SealAttempt {
             file.getPath(), Chunks.LENGTH, "it ends before acknowledgedLength=" + prefix.length());
       }
       if (!closedFiles.containsKey(number) && needsWholeCopy(number)) {
-        retryStep(() -> file.copyPrefix(prefix.length()))
-            .ifPresent(onExtent.andThen(extents::addFirst));
+        Optional<LogExtent> copy = retryStep(() -> file.copyPrefix(prefix.length()));
+        copy.ifPresent(listener::acceptExtent);
+        copy.ifPresent(extents::addFirst);
       } else {
         announcePrefix(number, prefix).ifPresent(extents::addFirst);
       }
@@ -284,7 +296,7 @@ final class SealAttempt {
     if (!prefixExtentsByFileNumber.containsKey(number)) {
       Optional<LogExtent> extent = retryStep(() -> getFile(number).createExtent(prefix));
       if (prefixExtentsByFileNumber.putIfAbsent(number, extent) == null) {
-        extent.ifPresent(onExtent);
+        extent.ifPresent(listener::acceptExtent);
       }
     }
     return requireNonNull(prefixExtentsByFileNumber.get(number));

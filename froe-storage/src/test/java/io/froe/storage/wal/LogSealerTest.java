@@ -312,6 +312,16 @@ class LogSealerTest {
     assertThat(log.simulation.getNowNanos()).isGreaterThan(ofSeconds(90).toNanos());
   }
 
+  @Test
+  void warmsUpWithoutLeavingFiles() {
+    SimulatedProcess process = log.simulation.createProcess("coordinator");
+    SealWarmUp.scheduleWarmUp(process, log.hdfs.connect(process), log.settings, "host:9000");
+    log.simulation.runFor(ofSeconds(30));
+
+    assertThat(log.simulation.getProbeCount("wal.seal-copy")).isPositive();
+    assertThat(log.hdfs.listFiles("/")).isEmpty();
+  }
+
   /** Leaves two closed files, the current file and a standby file of a crashed writer. */
   private void writeThreeFiles() throws IOException {
     log.startWriter();
