@@ -155,6 +155,27 @@ final class LogFileChain {
     }
   }
 
+  /**
+   * Replaces the standby file if it has lost a replica. HDFS restores no replica of an open file,
+   * and a sealer cannot proceed past an open file that has lost all three.
+   */
+  void checkStandby() {
+    LogFile file = standby;
+    if (file == null || current == null) {
+      return;
+    }
+    standby = null;
+    Set<String> avoidedNodes = current.getOutput().getPipelineNodes();
+    standbyExecutor.execute(
+        () -> {
+          if (supplier.checkFile(file)) {
+            offerStandby(file);
+          } else {
+            createStandby(avoidedNodes);
+          }
+        });
+  }
+
   void closeFiles() {
     isClosed = true;
     supplier.stopRetries();
@@ -290,13 +311,14 @@ final class LogFileChain {
   }
 
   private void createStandby(Set<String> avoidedNodes) {
-    LogFile file;
     try {
-      file = supplier.createFile(avoidedNodes);
+      offerStandby(supplier.createFile(avoidedNodes));
     } catch (FileNotFoundException e) {
       logger.debug("No standby file: the writer is closed, or its next check finds it fenced", e);
-      return;
     }
+  }
+
+  private void offerStandby(LogFile file) {
     synchronized (lock) {
       if (isClosed) {
         supplier.retireFile(file, /* isIntact= */ true);

@@ -39,6 +39,7 @@ final class LogFileSupplier {
   private final Settings settings;
   private final String directory;
   private final long maxFileLength;
+  private final Duration headerSyncTimeout;
   private final Executor syncExecutor;
   private final Executor closeExecutor;
   private final AtomicInteger abandonedSyncCount = new AtomicInteger();
@@ -57,6 +58,7 @@ final class LogFileSupplier {
         Chunks.roundUpToChunk(settings.get(LogSettings.FILE_SIZE))
             + 3 * Chunks.LENGTH
             + Chunks.getStoredLength(BatchHeader.MAX_UNCOMPRESSED_LENGTH);
+    headerSyncTimeout = settings.get(LogSettings.SLOW_SYNC_TIMEOUT).multipliedBy(2);
     syncExecutor = environment.createExecutor("log-header", MAX_ABANDONED_SYNC_COUNT + 1);
     closeExecutor = environment.createExecutor("log-close", CLOSE_THREAD_COUNT);
   }
@@ -80,7 +82,7 @@ final class LogFileSupplier {
    */
   LogFile createFile(Set<String> avoidedNodes) throws FileNotFoundException {
     Duration retryDelay = MIN_RETRY_DELAY;
-    Duration syncTimeout = settings.get(LogSettings.SLOW_SYNC_TIMEOUT).multipliedBy(2);
+    Duration syncTimeout = headerSyncTimeout;
     while (!isStopped) {
       String path = LogFileNames.getPath(directory, nextFileNumber);
       try {
@@ -110,6 +112,11 @@ final class LogFileSupplier {
     throw new FileNotFoundException("the writer of logDirectory=" + directory + " has stopped");
   }
 
+  /** Returns whether an unused file still syncs on three replicas, or else retires it. Blocks. */
+  boolean checkFile(LogFile file) {
+    return syncHeader(file, headerSyncTimeout);
+  }
+
   /** Closes {@code file}, on which nothing is outstanding, in the background. */
   void retireFile(LogFile file, boolean isIntact) {
     closeExecutor.execute(() -> closeFile(file, isIntact));
@@ -125,12 +132,15 @@ final class LogFileSupplier {
         });
   }
 
+  /** Writes the header if it is missing, and syncs. A file that fails or is slow is retired. */
   private boolean syncHeader(LogFile file, Duration timeout) {
     CompletableFuture<@Nullable Void> sync =
         Environment.submitTask(
             syncExecutor,
             () -> {
-              file.writeFileHeader(settings);
+              if (file.getWrittenPrefix().length() == 0) {
+                file.writeFileHeader(settings);
+              }
               file.syncBatches();
               return null;
             });
@@ -144,7 +154,7 @@ final class LogFileSupplier {
     } catch (IOException e) {
       logger.warn("Abandoning logFile={}: {}", file.getPath(), e.toString());
     }
-    environment.reachProbe("wal.abandon-new-file");
+    environment.reachProbe("wal.abandon-unused-file");
     retireFileAfterSync(file, sync);
     return false;
   }

@@ -44,7 +44,7 @@ public final class LogSettings {
       Setting.defineDuration(
           "log.idle-sync-interval",
           "5s",
-          "Interval at which an idle log syncs, so that it leaves a file that has lost a replica.");
+          "Interval at which idle and standby log files are synced, to detect a lost replica.");
   public static final Setting<Duration> DIRECTORY_CHECK_INTERVAL =
       Setting.defineDuration(
           "log.directory-check-interval",

@@ -99,7 +99,7 @@ public final class LogWriter implements AutoCloseable {
     synchronized (writer.lock) {
       writer.idleTimer =
           environment.scheduleRepeatedly(
-              settings.get(LogSettings.IDLE_SYNC_INTERVAL), writer::syncIfIdle);
+              settings.get(LogSettings.IDLE_SYNC_INTERVAL), writer::checkIdleFiles);
     }
     writer.directoryMonitor.startChecks();
     return writer;
@@ -300,13 +300,14 @@ public final class LogWriter implements AutoCloseable {
     }
   }
 
-  private void syncIfIdle() {
+  private void checkIdleFiles() {
     synchronized (lock) {
       if (files.getNextOrdinal() == idleCheckOrdinal) {
         isLeaseRenewalRequested = true;
         startSyncIfNeeded();
       }
       idleCheckOrdinal = files.getNextOrdinal();
+      files.checkStandby();
     }
   }
 

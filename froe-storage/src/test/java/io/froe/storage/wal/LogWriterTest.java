@@ -197,6 +197,22 @@ class LogWriterTest {
   }
 
   @Test
+  void replacesAStandbyFileThatLosesItsReplicasOneByOne() throws IOException {
+    log.startWriter();
+    log.writeRecords(1, 100);
+    for (StorageNode node : log.hdfs.getReplicaNodes(LogFixture.getPath(2))) {
+      node.destroyDisk();
+      node.restart();
+      log.simulation.runFor(ofSeconds(20));
+    }
+    log.writerProcess.crash();
+    CompletableFuture<SealedLog> seal = log.startSeal(1, WriterState.EXITED);
+    log.simulation.runUntil(seal::isDone, ofSeconds(5));
+
+    log.assertRecovered(log.simulation.await(seal));
+  }
+
+  @Test
   void acknowledgesNothingWithTwoDataNodes() throws IOException {
     log.startWriter();
     log.hdfs.getNodes().subList(0, 4).forEach(StorageNode::kill);

@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
@@ -157,7 +158,11 @@ class HdfsFileStoreIT extends FileStoreContract {
     CountingLog log = hdfs.startLog("/two-nodes");
     log.writeRecords(100);
     List<Node> killedNodes = hdfs.findReplicaNodes(log.getCurrentPath()).subList(0, 2);
+    WritableFile unwrittenFile = hdfs.store.createLogFile("/two-nodes/unwritten", 512, Set.of());
     hdfs.killNodes(killedNodes);
+    // HDFS builds a pipeline of the two remaining nodes, and reports its sync as successful.
+    unwrittenFile.write(new byte[512], 0, 512);
+    assertThatThrownBy(unwrittenFile::sync).hasMessageContaining("pipelineLength=2");
     CompletableFuture<Void> write = log.submitRecords(100);
     hdfs.environment.sleep(Duration.ofSeconds(2));
 
