@@ -42,7 +42,8 @@ final class FroeDaemons {
     SystemEnvironment environment = SystemEnvironment.createForProcess(registry);
     GrpcTransport transport = GrpcTransport.create(settings);
     HdfsFileStore fileStore = HdfsFileStore.connect(settings);
-    SealWarmUp.scheduleWarmUp(environment, fileStore, settings, RuntimeSettings.getNodeName(settings));
+    SealWarmUp.scheduleWarmUp(
+        environment, fileStore, settings, RuntimeSettings.getNodeName(settings));
     Coordinator.start(
         environment,
         settings,

@@ -7,6 +7,7 @@ import io.froe.coordinator.split.SplitTaskQueue;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.coordinator.store.EventLoop;
 import io.froe.protocol.CatalogRecord;
+import io.froe.protocol.LogExtent;
 import io.froe.protocol.LossAccepted;
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeDescriptor;
@@ -19,15 +20,14 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.storage.wal.LogSealer;
 import io.froe.storage.wal.LogSettings;
-import io.froe.protocol.LogExtent;
 import io.froe.storage.wal.SealListener;
 import io.froe.storage.wal.WriterState;
-import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -190,7 +190,8 @@ public final class RecoveryManager implements CatalogListener {
             long sealedAtMicros = environment.getWallMicros();
             environment.reachProbe("recovery.log-sealed");
             loop.execute(() -> timelines.markSealed(server));
-            leaseExpiry.thenRun(() -> loop.execute(() -> declareDead(server, sealedLog, sealedAtMicros)));
+            leaseExpiry.thenRun(
+                () -> loop.execute(() -> declareDead(server, sealedLog, sealedAtMicros)));
           } catch (IOException e) {
             loop.execute(() -> retrySeal(server, writerState, retryDelay, e));
           }

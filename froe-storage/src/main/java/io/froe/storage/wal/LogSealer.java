@@ -77,10 +77,7 @@ public final class LogSealer {
    * @throws CorruptLogException if a file is missing, truncated or corrupt
    */
   public SealedLog sealRenamed(
-      String sealedDirectory,
-      long firstFileNumber,
-      WriterState writerState,
-      SealListener listener)
+      String sealedDirectory, long firstFileNumber, WriterState writerState, SealListener listener)
       throws IOException {
     return new SealAttempt(environment, fileStore, settings, executor, sealedDirectory, listener)
         .sealFiles(Math.max(firstFileNumber, LogFileNames.FIRST_FILE_NUMBER), writerState);
