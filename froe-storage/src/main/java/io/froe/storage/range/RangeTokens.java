@@ -111,11 +111,13 @@ final class RangeTokens {
                   + " attempt was not applied, but an earlier one may have been",
               token.clientId(), token.requestNumber(), status, core));
     }
-    if (context.tokenBytes.get() > context.maxTokenBytes && !table.advancesWatermark(token)) {
+    // Tokens without a watermark pile up for the whole window, and must not displace the others.
+    long maxBytes = token.watermark() == 0 ? context.maxTokenBytes / 4 * 3 : context.maxTokenBytes;
+    if (context.tokenBytes.get() > maxBytes && !table.advancesWatermark(token)) {
       throw new InvalidRequestException(
           Code.RESOURCE_EXHAUSTED,
           "idempotency tokens exceed token.memory-fraction, which allows maxBytes="
-              + context.maxTokenBytes
+              + maxBytes
               + "; this attempt was not applied");
     }
     return null;
@@ -150,7 +152,7 @@ final class RangeTokens {
             TokenTable.parseFrom(UnsafeByteOperations.unsafeWrap(file.readMetadata())));
       }
     }
-    tokens.expireClients(getCutoffSeconds(context));
+    tokens.expireTokens(getCutoffSeconds(context));
     return tokens;
   }
 
@@ -197,7 +199,7 @@ final class RangeTokens {
   private void expireTokens() {
     synchronized (core) {
       isExpiryScheduled = false;
-      table.expireClients(getCutoffSeconds(context));
+      table.expireTokens(getCutoffSeconds(context));
       updateAccounting();
     }
   }

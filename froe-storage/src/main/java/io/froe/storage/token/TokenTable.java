@@ -34,6 +34,7 @@ public final class TokenTable {
   private static final int FORMAT_VERSION = 1;
 
   private final Map<Long, ClientHistory> historiesByClient = new HashMap<>();
+  private final StandaloneTokens standaloneTokens = new StandaloneTokens();
   private long horizonSeconds;
   private boolean isHorizonDirty;
   private long memoryBytes;
@@ -49,6 +50,9 @@ public final class TokenTable {
       if (history.containsRequest(token.requestNumber())) {
         return Status.APPLIED;
       }
+    }
+    if (standaloneTokens.containsToken(token.clientId(), token.requestNumber())) {
+      return Status.APPLIED;
     }
     return token.getCreatedSeconds() < horizonSeconds ? Status.EXPIRED : Status.NEW;
   }
@@ -72,6 +76,10 @@ public final class TokenTable {
    */
   public void addRequest(
       long clientId, long requestNumber, long watermark, long createdSeconds, ByteString result) {
+    if (watermark == 0 && result.isEmpty()) {
+      standaloneTokens.addToken(clientId, requestNumber, createdSeconds, /* isDirty= */ true);
+      return;
+    }
     ClientHistory history = getOrCreateHistory(clientId);
     memoryBytes -= history.getMemoryBytes();
     history.addRequest(requestNumber, watermark, createdSeconds, result);
@@ -84,10 +92,16 @@ public final class TokenTable {
     horizonSeconds = Math.max(horizonSeconds, other.horizonSeconds);
     isHorizonDirty |= other.isHorizonDirty;
     other.historiesByClient.forEach(this::mergeHistory);
+    standaloneTokens.mergeFrom(other.standaloneTokens);
   }
 
-  /** Forgets each client whose tokens were all created before {@code cutoffSeconds}. */
-  public void expireClients(long cutoffSeconds) {
+  /**
+   * Forgets the tokens created before {@code cutoffSeconds}, unless their client has later ones.
+   */
+  public void expireTokens(long cutoffSeconds) {
+    long standaloneHorizon = standaloneTokens.removeOlderTokens(cutoffSeconds);
+    horizonSeconds = Math.max(horizonSeconds, standaloneHorizon);
+    isHorizonDirty |= standaloneHorizon > 0;
     cachedHistory = null;
     for (Iterator<ClientHistory> iterator = historiesByClient.values().iterator();
         iterator.hasNext(); ) {
@@ -101,19 +115,15 @@ public final class TokenTable {
     }
   }
 
-  public int getClientCount() {
-    return historiesByClient.size();
-  }
-
   /** Returns a creation time above which every token is new to this table; 0 if it is empty. */
   public long getLastCreatedSeconds() {
     return historiesByClient.values().stream()
         .mapToLong(ClientHistory::getLastCreatedSeconds)
-        .reduce(horizonSeconds, Math::max);
+        .reduce(Math.max(horizonSeconds, standaloneTokens.getLastCreatedSeconds()), Math::max);
   }
 
   public long getMemoryBytes() {
-    return memoryBytes;
+    return memoryBytes + standaloneTokens.getMemoryBytes();
   }
 
   /** Returns a copy of what was added since the previous call, for the next data file. */
@@ -126,6 +136,7 @@ public final class TokenTable {
             history.isDirty = false;
           }
         });
+    standaloneTokens.moveChangesTo(changes.standaloneTokens);
     if (isHorizonDirty) {
       changes.horizonSeconds = horizonSeconds;
       isHorizonDirty = false;
@@ -135,7 +146,7 @@ public final class TokenTable {
 
   /** Returns the stored form, which is empty if the table rejects no token. */
   public ByteString toByteString() {
-    if (historiesByClient.isEmpty() && horizonSeconds == 0) {
+    if (historiesByClient.isEmpty() && standaloneTokens.isEmpty() && horizonSeconds == 0) {
       return ByteString.EMPTY;
     }
     ByteString.Output bytes = ByteString.newOutput();
@@ -148,6 +159,7 @@ public final class TokenTable {
         output.writeFixed64NoTag(entry.getKey());
         entry.getValue().writeTo(output);
       }
+      standaloneTokens.writeTo(output);
       output.flush();
     } catch (IOException e) {
       throw new UncheckedIOException("writing a token table to memory failed", e);
@@ -171,6 +183,7 @@ public final class TokenTable {
     for (int clientCount = input.readUInt32(); clientCount > 0; clientCount--) {
       table.mergeHistory(input.readFixed64(), ClientHistory.readFrom(input));
     }
+    table.standaloneTokens.readFrom(input, bytes.size());
     return table;
   }
 

@@ -67,11 +67,37 @@ class TokenTableTest {
   }
 
   @Test
-  void rejectsOnlyTokensAsOldAsThoseItForgot() throws IOException {
+  void keepsExternalTokensCompactlyThroughFlushesAndExpiry() throws IOException {
+    TokenTable source = new TokenTable();
+    TokenTable merged = new TokenTable();
+    List<WriteToken> tokens = new ArrayList<>();
+    for (int index = 0; index < 20_000; index++) {
+      ByteString bytes = ByteString.copyFromUtf8("token" + index);
+      tokens.add(WriteToken.fromExternal(bytes, bytes, 1_000_000L * index));
+      assertThat(source.getStatus(tokens.get(index))).isSameAs(Status.NEW);
+      addToken(source, tokens.get(index), ByteString.EMPTY);
+      if (index % 5000 == 4999) {
+        merged.mergeFrom(TokenTable.parseFrom(source.takeChanges().toByteString()));
+      }
+    }
+    merged.expireTokens(5000);
+
+    assertThat(merged.getMemoryBytes()).isLessThan(54L * 15_000);
+    assertThat(tokens.subList(0, 5000))
+        .allMatch(token -> merged.getStatus(token) == Status.EXPIRED);
+    assertThat(tokens.subList(5000, 20_000))
+        .allMatch(token -> merged.getStatus(token) == Status.APPLIED);
+    merged.expireTokens(20_000);
+    assertThat(merged.getMemoryBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void rejectsOnlyTokensAsOldAsThoseItForgot(int watermark) throws IOException {
     TokenTable table = new TokenTable();
-    addToken(table, createToken(1, 5, 0, 100), ByteString.EMPTY);
-    addToken(table, createToken(2, 5, 0, 300), ByteString.EMPTY);
-    table.expireClients(200);
+    addToken(table, createToken(1, 5, watermark, 100), ByteString.EMPTY);
+    addToken(table, createToken(2, 5, watermark, 300), ByteString.EMPTY);
+    table.expireTokens(200);
     TokenTable saved = TokenTable.parseFrom(table.takeChanges().toByteString());
 
     assertThat(saved.getStatus(createToken(1, 5, 0, 100))).isEqualTo(Status.EXPIRED);
