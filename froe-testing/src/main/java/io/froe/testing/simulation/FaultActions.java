@@ -154,6 +154,7 @@ final class FaultActions {
         if (random.nextInt(4) == 0
             && length > 0
             && hdfs.connectDirectly().isFileClosed(path)
+            && hdfs.getReplicaNodes(path).size() == 3
             && hdfs.countIntactReplicas(path, Set.of()) == 3) {
           hdfs.corruptReplica(
               path, random.nextInt(3), random.nextInt(length), random.nextBoolean());
