@@ -35,6 +35,7 @@ public final class SimulatedProcess implements Environment {
   private MeterRegistry meterRegistry = new CompositeMeterRegistry();
   private int processorCount = 2;
   private long wallOffsetMicros;
+  private double clockRate = 1;
   private boolean isAlive = true;
   private boolean isPaused;
   private long pauseStartNanos;
@@ -116,6 +117,11 @@ public final class SimulatedProcess implements Environment {
     wallOffsetMicros = offset.toNanos() / 1000;
   }
 
+  /** Sets the rate of the monotonic clock and of the timers. Only before the process uses them. */
+  public void setClockRate(double rate) {
+    clockRate = rate;
+  }
+
   public void setProcessorCount(int count) {
     processorCount = count;
   }
@@ -132,7 +138,7 @@ public final class SimulatedProcess implements Environment {
 
   @Override
   public long getMonotonicNanos() {
-    return monotonicOriginNanos + scheduler.getNowNanos();
+    return monotonicOriginNanos + (long) (scheduler.getNowNanos() * clockRate);
   }
 
   @Override
@@ -157,7 +163,7 @@ public final class SimulatedProcess implements Environment {
 
   @Override
   public Cancellable schedule(Duration delay, Runnable task) {
-    return scheduler.scheduleCallback(this, delay.toNanos(), task);
+    return scheduler.scheduleCallback(this, toVirtualNanos(delay), task);
   }
 
   @Override
@@ -174,7 +180,7 @@ public final class SimulatedProcess implements Environment {
       simulation.runFor(duration);
     } else {
       scheduler.scheduleResumption(
-          task, duration.toNanos() + simulation.drawSchedulingDelayNanos());
+          task, toVirtualNanos(duration) + simulation.drawSchedulingDelayNanos());
       scheduler.blockTask(task);
     }
   }
@@ -293,6 +299,10 @@ public final class SimulatedProcess implements Environment {
                   scheduler.scheduleResumption(task, simulation.drawSchedulingDelayNanos()));
       scheduler.blockTask(task);
     }
+  }
+
+  private long toVirtualNanos(Duration duration) {
+    return (long) Math.ceil(duration.toNanos() / clockRate);
   }
 
   private final class RepeatingTimer implements Runnable, Cancellable {

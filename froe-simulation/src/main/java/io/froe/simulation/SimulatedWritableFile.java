@@ -125,8 +125,11 @@ final class SimulatedWritableFile implements WritableFile {
       file.isSyncInProgress = true;
       int limit = file.writtenLength;
       for (Replica replica : file.replicas) {
-        int chunkEnd = simulation.getRandom().nextInt(limit / CHUNK_BYTES + 1) * CHUNK_BYTES;
-        int received = Math.min(limit, replica.length + chunkEnd) / CHUNK_BYTES * CHUNK_BYTES;
+        int missingBytes = simulation.getRandom().nextInt(1 + Math.max(0, limit - replica.length));
+        int received =
+            (simulation.drawBoolean(0.5) ? limit : limit - missingBytes)
+                / CHUNK_BYTES
+                * CHUNK_BYTES;
         if (replica.node.isResponsive()) {
           replica.length = Math.max(replica.length, received);
         }

@@ -39,6 +39,9 @@ final class FaultSchedule {
   private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(45);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
+  /** A standby log file holds only its header. Nothing restores its replicas, or needs them. */
+  private static final int EMPTY_LOG_FILE_BYTES = 512;
+
   private final LocalCluster cluster;
   private final BlockInventory inventory;
   private final Workload workload;
@@ -191,7 +194,8 @@ final class FaultSchedule {
       List<BlockInventory.Block> blocks = inventory.listBlocks();
       Multiset<String> replicaCounts = HashMultiset.create();
       for (Node node : cluster.getNodes(Role.DATANODE)) {
-        Disks.listFiles(node.dataDirectory())
+        Disks.listFiles(node.dataDirectory()).stream()
+            .filter(file -> file.toFile().length() > EMPTY_LOG_FILE_BYTES)
             .forEach(file -> replicaCounts.add(file.getFileName().toString()));
       }
       for (BlockInventory.Block block : blocks) {

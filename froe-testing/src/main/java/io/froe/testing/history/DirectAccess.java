@@ -1,5 +1,6 @@
 package io.froe.testing.history;
 
+import com.google.bigtable.admin.v2.DropRowRangeRequest;
 import com.google.bigtable.v2.CheckAndMutateRowRequest;
 import com.google.bigtable.v2.CheckAndMutateRowResponse;
 import com.google.bigtable.v2.MutateRowRequest;
@@ -38,6 +39,11 @@ public record DirectAccess(FroeClient client) implements TableAccess {
   @Override
   public CompletableFuture<Row> readModifyWriteRow(ReadModifyWriteRowRequest request) {
     return client.readModifyWriteRow(request);
+  }
+
+  @Override
+  public CompletableFuture<Void> dropRowRange(DropRowRangeRequest request) {
+    return client.dropRowRange(request);
   }
 
   @Override

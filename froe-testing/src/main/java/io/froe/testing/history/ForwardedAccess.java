@@ -1,5 +1,7 @@
 package io.froe.testing.history;
 
+import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
+import com.google.bigtable.admin.v2.DropRowRangeRequest;
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.Cell;
 import com.google.bigtable.v2.CheckAndMutateRowRequest;
@@ -88,6 +90,11 @@ public record ForwardedAccess(Transport transport, String endpoint, Duration tim
     return collectResponses(BigtableGrpc.getReadModifyWriteRowMethod(), request)
         .thenApply(responses -> responses.get(0))
         .thenApply(ReadModifyWriteRowResponse::getRow);
+  }
+
+  @Override
+  public CompletableFuture<Void> dropRowRange(DropRowRangeRequest request) {
+    return startCall(BigtableTableAdminGrpc.getDropRowRangeMethod(), request, response -> {});
   }
 
   @Override

@@ -7,6 +7,8 @@ public enum OperationKind {
   PUT_WITH_SERVER_TIME,
   DELETE_CELLS,
   DELETE_ROW,
+  /** DropRowRange with a prefix that only this row has. */
+  DROP_ROW_RANGE,
   INCREMENT,
   COMPARE_AND_SET
 }

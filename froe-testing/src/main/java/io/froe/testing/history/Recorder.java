@@ -2,6 +2,7 @@ package io.froe.testing.history;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.bigtable.admin.v2.DropRowRangeRequest;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.ReadRowsRequest;
@@ -110,6 +111,14 @@ final class Recorder {
                           response.getPredicateMatched() == (write.expectedRegister != 0)
                               ? 1L
                               : 0L);
+          case DROP_ROW_RANGE ->
+              access
+                  .dropRowRange(
+                      DropRowRangeRequest.newBuilder()
+                          .setName(tableName)
+                          .setRowKeyPrefix(ByteString.copyFromUtf8(write.row.key))
+                          .build())
+                  .thenApply(unused -> 0L);
           default -> access.mutateRow(createRequest(write)).thenApply(unused -> 0L);
         };
     return result.handle(

@@ -108,7 +108,7 @@ final class RequestGenerator {
     if (choice < 78) {
       return choice < 67 ? OperationKind.INCREMENT : OperationKind.COMPARE_AND_SET;
     }
-    return drawBlindWriteKind();
+    return choice == 78 ? OperationKind.DROP_ROW_RANGE : drawBlindWriteKind();
   }
 
   private OperationKind drawBlindWriteKind() {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.bigtable.admin.v2.ColumnFamily;
 import com.google.bigtable.admin.v2.CreateTableRequest;
 import com.google.bigtable.admin.v2.GcRule;
+import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
 import com.google.bigtable.admin.v2.Table;
 import com.google.bigtable.admin.v2.Type;
 import com.google.bigtable.v2.Cell;
@@ -38,6 +39,7 @@ public final class RowCodec {
   private static final String REWRITTEN_FAMILY = "rewritten";
   private static final String STAMPED_FAMILY = "stamped";
   private static final String COUNTER_FAMILY = "counter";
+  private static final String UNUSED_FAMILY = "unused";
   private static final ByteString QUALIFIER = ByteString.copyFromUtf8("v");
   private static final long FIXED_TIMESTAMP = 1000;
 
@@ -80,6 +82,25 @@ public final class RowCodec {
     return request.build();
   }
 
+  /** Returns a change of the schema that changes no result of the workload. */
+  public static ModifyColumnFamiliesRequest createNeutralSchemaChange(
+      String tableName, int choice) {
+    ModifyColumnFamiliesRequest.Builder request =
+        ModifyColumnFamiliesRequest.newBuilder().setName(tableName);
+    var change = request.addModificationsBuilder();
+    switch (choice % 4) {
+      case 0 -> change.setId(UNUSED_FAMILY).setCreate(ColumnFamily.getDefaultInstance());
+      case 1 -> change.setId(UNUSED_FAMILY).setDrop(true);
+      default ->
+          change
+              .setId(choice % 4 == 2 ? FIXED_FAMILY : REWRITTEN_FAMILY)
+              .getUpdateBuilder()
+              .getGcRuleBuilder()
+              .setMaxNumVersions(1 + choice / 4 % 3);
+    }
+    return request.build();
+  }
+
   /** Returns mutations that replace one cell by {@code value}, and add one to the sum. */
   public static List<Mutation> createCountedPut(ByteString value) {
     return List.of(createSetCell(FIXED_FAMILY, FIXED_TIMESTAMP, value), createAddition(1));
@@ -110,7 +131,7 @@ public final class RowCodec {
               Mutation.newBuilder()
                   .setDeleteFromRow(Mutation.DeleteFromRow.getDefaultInstance())
                   .build());
-      case READ, INCREMENT, COMPARE_AND_SET ->
+      case READ, DROP_ROW_RANGE, INCREMENT, COMPARE_AND_SET ->
           throw new IllegalArgumentException("kind=" + kind + " is not a blind write");
     };
   }

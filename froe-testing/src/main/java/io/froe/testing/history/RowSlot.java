@@ -35,12 +35,12 @@ final class RowSlot {
 
   RowSlot(String prefix) {
     this.prefix = prefix;
-    row = new TrackedRow(prefix + "/0");
+    row = new TrackedRow(prefix + "/0/");
   }
 
   TrackedRow getRow() {
     if (row.unknownWriteCount >= MAX_UNKNOWN_WRITES) {
-      row = new TrackedRow(prefix + "/" + ++generation);
+      row = new TrackedRow(prefix + "/" + ++generation + "/");
     }
     return row;
   }

@@ -36,7 +36,7 @@ public record RowState(long register, long stampedRegister, long counter, long s
       case PUT -> new RowState(id, stampedRegister, counter, sum + amount);
       case PUT_WITH_SERVER_TIME -> new RowState(register, id, counter, sum + amount);
       case DELETE_CELLS -> new RowState(0, stampedRegister, counter, sum + amount);
-      case DELETE_ROW -> EMPTY;
+      case DELETE_ROW, DROP_ROW_RANGE -> EMPTY;
       case INCREMENT ->
           hasResult && operation.result() != counter + amount
               ? null

@@ -1,5 +1,6 @@
 package io.froe.testing.history;
 
+import com.google.bigtable.admin.v2.DropRowRangeRequest;
 import com.google.bigtable.v2.CheckAndMutateRowRequest;
 import com.google.bigtable.v2.CheckAndMutateRowResponse;
 import com.google.bigtable.v2.MutateRowRequest;
@@ -27,6 +28,8 @@ public interface TableAccess {
   CompletableFuture<CheckAndMutateRowResponse> checkAndMutateRow(CheckAndMutateRowRequest request);
 
   CompletableFuture<Row> readModifyWriteRow(ReadModifyWriteRowRequest request);
+
+  CompletableFuture<Void> dropRowRange(DropRowRangeRequest request);
 
   CompletableFuture<List<Row>> readRows(ReadRowsRequest request);
 }

@@ -1,5 +1,6 @@
 package io.froe.testing.simulation;
 
+import com.google.bigtable.admin.v2.DeleteTableRequest;
 import com.google.protobuf.ByteString;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.DrainServerRequest;
@@ -11,6 +12,7 @@ import io.froe.simulation.SimulatedHdfs;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.Simulation;
 import io.froe.simulation.StorageNode;
+import io.froe.testing.history.RowCodec;
 import io.froe.testing.history.WorkloadOptions;
 import io.grpc.MethodDescriptor;
 import java.io.IOException;
@@ -102,6 +104,13 @@ final class FaultActions {
   /** Leaves a server that only clients reach, so that only its read lease stops its reads. */
   Runnable cutAllButClients(String name) {
     return combineRepairs(List.of(cutControlPlane(name), cutFileStore(name)));
+  }
+
+  /** Leaves a server that holds its lock and serves, but commits nothing. */
+  Runnable cutCoordinators(String name) {
+    List<String> coordinators = cluster.getCoordinatorNames();
+    coordinators.forEach(coordinator -> cluster.setLinkOpen(name, coordinator, false));
+    return () -> coordinators.forEach(coordinator -> cluster.setLinkOpen(name, coordinator, true));
   }
 
   Runnable cutFileStore(String name) {
@@ -256,6 +265,26 @@ final class FaultActions {
             startCall(
                 AdminServiceGrpc.getDrainServerMethod(), drain.toBuilder().setCancel(true).build());
       }
+    }
+    return NO_REPAIR;
+  }
+
+  /** Changes the workload's families, or creates or deletes another table. */
+  Runnable changeSchema() {
+    String otherTable = options.tableName() + "-other";
+    switch (random.nextInt(4)) {
+      case 0 ->
+          startCall(
+              AdminServiceGrpc.getCreateTableMethod(),
+              RowCodec.createTableRequest(otherTable, List.of("g", "p")));
+      case 1 ->
+          startCall(
+              AdminServiceGrpc.getDeleteTableMethod(),
+              DeleteTableRequest.newBuilder().setName(otherTable).build());
+      default ->
+          startCall(
+              AdminServiceGrpc.getModifyColumnFamiliesMethod(),
+              RowCodec.createNeutralSchemaChange(options.tableName(), random.nextInt(12)));
     }
     return NO_REPAIR;
   }

@@ -2,6 +2,8 @@ package io.froe.testing.simulation;
 
 import com.google.common.hash.Hashing;
 import io.froe.runtime.Cancellable;
+import io.froe.simulation.FileFault;
+import io.froe.simulation.FileOperation;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.Simulation;
 import java.time.Duration;
@@ -12,10 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Injects overlapping faults of any kind, at random times and at random probes. The run checks
- * safety throughout, and P4 only after all of them are repaired.
+ * Injects overlapping faults of any kind, at random times, probes and file operations. The run
+ * checks safety throughout, and P4 only after all of them are repaired.
  *
  * <p>Each run enables a random subset of the kinds and of the probes, so that some runs repeat a
  * few faults many times instead of diluting them among all.
@@ -31,7 +34,9 @@ final class OverlappingFaults {
   private final Map<Object, Runnable> pendingRepairs = new LinkedHashMap<>();
   private final Map<String, Integer> countsByProbe = new HashMap<>();
   private final int probeSalt;
+  private final FileOperation triggerOperation;
   private int remainingProbeFaults;
+  private int remainingFileFaults;
   private boolean isEnded;
 
   OverlappingFaults(SimulatedCluster cluster, FaultActions actions) {
@@ -41,6 +46,11 @@ final class OverlappingFaults {
     random = simulation.getRandom().split();
     probeSalt = random.nextInt();
     remainingProbeFaults = random.nextInt(MAX_PROBE_FAULTS + 1);
+    remainingFileFaults = random.nextInt(MAX_PROBE_FAULTS + 1);
+    triggerOperation =
+        random.nextBoolean()
+            ? FileOperation.SYNC
+            : actions.drawElement(List.of(FileOperation.values()));
     enabledFaults.add(() -> actions.failNode(actions.drawServer()));
     for (Supplier<Runnable> fault : listFaults()) {
       if (random.nextInt(5) < 2) {
@@ -52,6 +62,7 @@ final class OverlappingFaults {
   /** Runs the simulation with faults for {@code duration}, then repairs all of them. */
   void injectFaults(Duration duration) {
     Cancellable probeListener = simulation.addProbeListener(this::handleProbe);
+    Cancellable fileListener = cluster.getHdfs().addFaultInjector(this::handleFileOperation);
     long endNanos = simulation.getNowNanos() + duration.toNanos();
     long meanGapMillis = simulation.drawLogUniform(300, 3000);
     while (simulation.getNowNanos() < endNanos) {
@@ -64,6 +75,7 @@ final class OverlappingFaults {
       }
     }
     probeListener.cancel();
+    fileListener.cancel();
     isEnded = true;
     pendingRepairs.values().forEach(Runnable::run);
     pendingRepairs.clear();
@@ -82,6 +94,9 @@ final class OverlappingFaults {
         () -> actions.failDataNode(actions.drawElement(cluster.getHdfs().getNodes())),
         () -> actions.failDataNode(actions.drawElement(cluster.getHdfs().getNodes())),
         () -> actions.cutRackPower(random.nextInt(3)),
+        () -> actions.cutCoordinators(actions.drawServer()),
+        actions::changeSchema,
+        actions::changeSchema,
         actions::cutAllPower,
         actions::blockLink,
         actions::resetConnections,
@@ -112,23 +127,42 @@ final class OverlappingFaults {
     }
     remainingProbeFaults--;
     simulation.countProbe("fault.at-probe");
-    scheduleRepair(
-        switch (random.nextInt(6)) {
-          case 0, 1 -> actions.crashNode(process.getName());
-          case 2, 3 -> actions.pauseNode(process.getName());
-          case 4 -> actions.crashNode(actions.drawCoordinator());
-          default -> {
-            // The running task is in the middle of a step, so another fault waits for its end.
-            simulation.schedule(Duration.ZERO, this::injectUnlessEnded);
-            yield FaultActions.NO_REPAIR;
-          }
-        });
+    int choice = random.nextInt(8);
+    if (choice < 3) {
+      String name = process.getName();
+      scheduleRepair(choice == 0 ? actions.crashNode(name) : actions.pauseNode(name));
+    } else {
+      injectSoon(choice < 5 ? () -> actions.failNode(process.getName()) : drawFollowingFault());
+    }
   }
 
-  private void injectUnlessEnded() {
-    if (!isEnded) {
-      scheduleRepair(actions.drawElement(enabledFaults).get());
+  /** Interrupts a write to the file store, so that it is torn or its outcome is unknown. */
+  private @Nullable FileFault handleFileOperation(
+      SimulatedProcess process, FileOperation operation, String path) {
+    if (operation == triggerOperation && remainingFileFaults > 0 && random.nextInt(10) == 0) {
+      remainingFileFaults--;
+      simulation.countProbe("fault.at-file-operation");
+      injectSoon(
+          random.nextBoolean() ? () -> actions.crashNode(process.getName()) : drawFollowingFault());
     }
+    return null;
+  }
+
+  private Supplier<Runnable> drawFollowingFault() {
+    return random.nextInt(3) == 0
+        ? () -> actions.crashNode(actions.drawCoordinator())
+        : actions.drawElement(enabledFaults);
+  }
+
+  /** Injects the fault within the next few calls of the running task. */
+  private void injectSoon(Supplier<Runnable> fault) {
+    simulation.schedule(
+        Duration.ofNanos(simulation.drawLogUniform(20_000, 5_000_000)),
+        () -> {
+          if (!isEnded) {
+            scheduleRepair(fault.get());
+          }
+        });
   }
 
   private void scheduleRepair(Runnable repair) {

@@ -61,12 +61,14 @@ public final class RandomRun {
         SimulatedCluster.createBuilder(seed)
             .setServerCount(2 + random.nextInt(3))
             .setCoordinatorCount(1 + random.nextInt(4) / 3 + (random.nextInt(5) > 0 ? 1 : 0))
-            .setDataNodeCount(4 + random.nextInt(3));
+            .setDataNodeCount(4 + random.nextInt(3))
+            .setMaxClockDrift(random.nextBoolean() ? 0.04 : 0);
     RandomSettings.drawSettings(random).forEach(builder::putSetting);
     hasOnlyToleratedFaults = random.nextInt(4) == 0;
     if (hasOnlyToleratedFaults) {
       // As with the shipped sizes, a minute without a coordinator must not throttle writes.
       builder.putSetting("log.throttle-factor", "1000").putSetting("server.memory", "32MB");
+      builder.putSetting("split.max-bytes-per-second", "0");
     }
     overrides.forEach(builder::putSetting);
     cluster = (isTraced ? builder.enableTrace() : builder).build();

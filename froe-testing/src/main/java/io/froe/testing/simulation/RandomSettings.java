@@ -10,6 +10,7 @@ final class RandomSettings {
   /** Each line is a key and its candidate values. A repeated value is likelier. */
   private static final List<String> CHOICES =
       """
+      api.max-queued-reads 2 2048 2048
       api.page-size 100B 2KB 512KB
       assignment.recovery-size-per-owner 1KB 16KB 100MB
       assignment.startup-wait 500ms 5s
@@ -26,10 +27,12 @@ final class RandomSettings {
       compaction.max-files 3 16
       compaction.min-files 2 3 6
       compaction.min-interval 2s 30s
+      flush.memory-fraction 0.02 0.55 0.55
       flush.recovered-deferral 100ms 5s
       flush.size 4KB 32KB 256MB 256MB
       gc.delete-delay 0 1s 5s
       gc.scan-interval 2s 10s 10m
+      liveness.unresponsive-timeout 3s 15s
       lock.session-timeout 1s 4s 4s
       log.batch-size 300B 2KB 128KB
       log.codec lz4 none
@@ -43,12 +46,15 @@ final class RandomSettings {
       range.auto-merge true false
       range.auto-split true false
       range.early-writes true false
-      range.merge-delay 2s 10m
+      range.merge-delay 50ms 500ms 10m
       range.split-size 6KB 24KB 6GB
       server.coordinator-timeout 1s 10s
+      server.heartbeat-interval 150ms 500ms 500ms
       server.memory 512KB 2MB 8MB
+      server.range-report-interval 100ms 2s
       split.claim-timeout 5ms 200ms 1500ms
       split.fetch-size 500B 2MB
+      split.max-bytes-per-second 0 0 8KB 64KB
       split.replay-memory-fraction 0.001 0.02 0.4 0.4
       split.task-size 1KB 4KB 32MB
       split.worker-memory-fraction 0.002 0.1

@@ -80,6 +80,7 @@ public final class SimulatedCluster implements AutoCloseable {
   private final SimulatedProcess clientProcess;
   private final Transport clientTransport;
   private final SimulatedAdmin admin;
+  private final double maxClockDrift;
   private @Nullable FroeClient client;
   private int tableCount;
 
@@ -95,6 +96,7 @@ public final class SimulatedCluster implements AutoCloseable {
     clientProcess = simulation.createProcess(CLIENT_HOST);
     clientTransport = network.connect(clientProcess);
     admin = new SimulatedAdmin(this);
+    maxClockDrift = builder.maxClockDrift;
   }
 
   /** Starts from three servers, two coordinators and six DataNodes. */
@@ -209,6 +211,9 @@ public final class SimulatedCluster implements AutoCloseable {
     checkState(!nodesByName.containsKey(name) || !getProcess(name).isAlive(), "%s runs", name);
     SimulatedProcess process = simulation.createProcess(name);
     process.setClockOffset(clockOffsetsByName.getOrDefault(name, Duration.ZERO));
+    if (maxClockDrift > 0) {
+      process.setClockRate(1 + simulation.getRandom().nextDouble(-maxClockDrift, maxClockDrift));
+    }
     process.addCrashListener(() -> checkHaltCause(process));
     Settings nodeSettings =
         settings.withValues(
@@ -344,6 +349,7 @@ public final class SimulatedCluster implements AutoCloseable {
     private int serverCount = 3;
     private int coordinatorCount = 2;
     private int dataNodeCount = 6;
+    private double maxClockDrift;
 
     private Builder(Simulation simulation) {
       this.simulation = simulation;
@@ -364,6 +370,13 @@ public final class SimulatedCluster implements AutoCloseable {
     @CanIgnoreReturnValue
     public Builder setDataNodeCount(int count) {
       dataNodeCount = count;
+      return this;
+    }
+
+    /** Gives each node a monotonic clock whose rate is off by up to {@code fraction}. */
+    @CanIgnoreReturnValue
+    public Builder setMaxClockDrift(double fraction) {
+      maxClockDrift = fraction;
       return this;
     }
 
