@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import io.froe.cli.config.Role;
+import org.apache.zookeeper.metrics.prometheus.PrometheusMetricsProvider;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 
 /** Runs one ZooKeeper server: alone, or as a member of {@code zookeeper.endpoints}. */
@@ -39,6 +41,9 @@ final class ZooKeeperDaemon {
     values.put("preAllocSize", "1024");
     values.put("autopurge.purgeInterval", "1");
     values.put("admin.enableServer", "false");
+    values.put("metricsProvider.className", PrometheusMetricsProvider.class.getName());
+    values.put("metricsProvider.httpHost", settings.get(RuntimeSettings.NODE_HOST));
+    values.put("metricsProvider.httpPort", Integer.toString(settings.get(RuntimeSettings.NODE_PORT) + Role.HTTP_PORT_OFFSET));
     List<HostAndPort> members = settings.get(DaemonSettings.ZOOKEEPER_ENDPOINTS);
     if (members.size() > 1) {
       int ownIndex = members.indexOf(HostAndPort.fromString(RuntimeSettings.getEndpoint(settings)));

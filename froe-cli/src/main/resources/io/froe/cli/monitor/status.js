@@ -7,7 +7,8 @@ const POLL_MILLIS = 1000;
 const MAX_RECOVERY_ROWS = 25;
 const MAX_RANGE_ROWS = 500;
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
-const selection = { server: undefined, recovery: undefined };
+// The address holds the selection, so that it can be shared.
+const selection = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
 
 async function callApi(method, request = {}) {
   const token = sessionStorage.getItem("token");
@@ -28,6 +29,7 @@ function renderInto(id, ...children) {
 function createSelector(kind, value, properties, ...children) {
   const onclick = () => {
     selection[kind] = value;
+    history.replaceState(null, "", `#${new URLSearchParams(selection)}`);
     refreshPage();
   };
   return createElement("button", { id: `${kind}:${value}`, onclick, ariaPressed: selection[kind] === value, ...properties }, ...children);

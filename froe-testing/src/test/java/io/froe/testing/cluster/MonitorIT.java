@@ -1,0 +1,153 @@
+package io.froe.testing.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.hash.Hashing;
+import io.froe.cli.Main;
+import io.froe.cli.cluster.ClusterSpec;
+import io.froe.cli.cluster.LocalCluster;
+import io.froe.cli.cluster.Node;
+import io.froe.cli.config.Role;
+import io.froe.runtime.Settings;
+import io.froe.transport.security.Credentials;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Needs Chromium and OpenSSL on the PATH. */
+@Tag("full")
+@Timeout(600)
+class MonitorIT {
+  private static final String MARKUP = "<img src=x onerror=alert(1)>";
+
+  @Test
+  void showsRecoveryInBrowserAndExportsMetrics() throws Exception {
+    Path directory = TestClusters.createDirectory(MonitorIT.class);
+    try (LocalCluster cluster = startCluster(directory, Map.of())) {
+      String endpoint = "--endpoint=" + cluster.getNode("server-1").getEndpoint();
+      assertThat(Main.runCommand("table", "create", "t", "--family=f", "--split=" + MARKUP, endpoint)).isZero();
+      assertThat(Main.runCommand("set", "t", "!", "f:q=1", endpoint)).isZero();
+      assertThat(Main.runCommand("set", "t", "z", "f:q=1", endpoint)).isZero();
+      HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+      StringBuilder metrics = new StringBuilder();
+      for (Node node : cluster.getNodes()) {
+        boolean isHdfs = node.role() == Role.DATANODE || node.role() == Role.NAMENODE;
+        HttpResponse<String> response =
+            fetchUrl(client, "http://" + node.getHttpEndpoint() + (isHdfs ? "/prom" : "/metrics"), "");
+        assertThat(response.statusCode()).as(node.name()).isEqualTo(200);
+        metrics.append(response.body());
+      }
+      for (String file : List.of("deploy/alerts.yml", "docs/monitoring.md")) {
+        Pattern.compile("froe_[a-z_]+")
+            .matcher(Files.readString(Path.of("..", file)))
+            .results()
+            .forEach(name -> assertThat(metrics.indexOf(name.group())).as(name.group()).isNotNegative());
+      }
+      assertThat(Main.runCommand("admin", "fence", "server-0", endpoint)).isZero();
+      assertThat(Main.runCommand("read", "t", "!", "z", endpoint)).isZero();
+
+      String page =
+          renderPage(directory, "http://" + cluster.getNode("coordinator-0").getHttpEndpoint() + "/#server=server-1");
+      assertThat(page)
+          .contains("Recovery of server-0", "Declare dead", "bar attempt finished", "Ranges of server-1", "rack-1")
+          .contains("&lt;img src=x onerror=alert(1)&gt;")
+          .doesNotContain("<img");
+    }
+  }
+
+  @Test
+  void servesAndRecoversWithTls() throws Exception {
+    Path directory = TestClusters.createDirectory(Credentials.class);
+    Path keys = directory.resolve("keys");
+    runProgram(List.of("../deploy/create-certificate", keys.toString(), "node", "127.0.0.1"));
+    Path token = Files.writeString(keys.resolve("token"), "secret\n");
+    Path tokens = Files.writeString(keys.resolve("tokens"), "read " + Hashing.sha256().hashString("secret", UTF_8));
+    String caFile = keys.resolve("ca.pem").toString();
+    Map<String, String> security =
+        Map.of(
+            "security.ca-file", caFile,
+            "security.certificate-file", keys.resolve("127.0.0.1.pem").toString(),
+            "security.key-file", keys.resolve("127.0.0.1.key").toString(),
+            "security.accepted-tokens-file", tokens.toString());
+    try (LocalCluster cluster = startCluster(directory, security)) {
+      Map<String, String> reader = Map.of("security.ca-file", caFile, "security.token-file", token.toString());
+      assertThat(runCommand(cluster, security, "table create t --family=f --split=m")).isZero();
+      assertThat(runCommand(cluster, security, "set t a f:q=1")).isZero();
+      assertThat(runCommand(cluster, security, "set t z f:q=1")).isZero();
+      assertThat(runCommand(cluster, reader, "set t b f:q=1 --timeout=5s")).isNotZero();
+      assertThat(runCommand(cluster, reader, "admin fence server-1 --timeout=5s")).isNotZero();
+      cluster.killNode("server-0");
+      assertThat(runCommand(cluster, reader, "read t a")).isZero();
+      assertThat(runCommand(cluster, reader, "read t z")).isZero();
+      assertThat(runCommand(cluster, reader, "read t b")).isEqualTo(4);
+
+      HttpClient client =
+          HttpClient.newBuilder().sslContext(Credentials.loadFrom(Settings.createFrom(reader)).createSslContext()).build();
+      String base = "https://" + cluster.getNode("coordinator-0").getHttpEndpoint();
+      for (String path : List.of("/metrics", "/api/ListServers")) {
+        assertThat(fetchUrl(client, base + path, "wrong").statusCode()).isEqualTo(401);
+        assertThat(fetchUrl(client, base + path, "secret").statusCode()).isEqualTo(200);
+      }
+      assertThat(fetchUrl(client, base + "/health", "").statusCode()).isEqualTo(200);
+      assertThat(fetchUrl(client, base + "/ready", "").statusCode()).isEqualTo(200);
+    }
+  }
+
+  private static LocalCluster startCluster(Path directory, Map<String, String> settings) throws IOException {
+    return LocalCluster.startCluster(
+        ClusterSpec.createBuilder(directory.resolve("cluster"))
+            .setServerCount(2)
+            .setDataNodeCount(3)
+            .setCoordinatorCount(1)
+            .putSettings(TestClusters.SMALL_MACHINE_SETTINGS)
+            .putSettings(settings)
+            .build());
+  }
+
+  private static int runCommand(LocalCluster cluster, Map<String, String> settings, String command) {
+    List<String> arguments = new ArrayList<>(List.of(command.split(" ", -1)));
+    arguments.add("--endpoint=" + cluster.getNode("server-1").getEndpoint());
+    settings.forEach((key, value) -> arguments.add("--set=" + key + "=" + value));
+    return Main.runCommand(arguments.toArray(String[]::new));
+  }
+
+  private static HttpResponse<String> fetchUrl(HttpClient client, String url, String token) throws Exception {
+    return client.send(
+        HttpRequest.newBuilder(URI.create(url)).header("Authorization", "Bearer " + token).build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+
+  /** Returns the page's DOM after its scripts have run. */
+  private static String renderPage(Path directory, String url) throws Exception {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
+                "--disable-background-networking", "--disable-component-update", "--disable-sync",
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+                "--user-data-dir=" + directory.resolve("browser"), "--virtual-time-budget=3500", "--dump-dom", url));
+    if (System.getProperty("user.name").equals("root")) {
+      command.add("--no-sandbox");
+    }
+    return runProgram(command);
+  }
+
+  private static String runProgram(List<String> command) throws Exception {
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as("%s: %s", command, output).isZero();
+    return output;
+  }
+}
