@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.net.HostAndPort;
 import io.froe.cli.config.ConfigFiles;
 import io.froe.cli.config.DaemonSettings;
+import io.froe.cli.config.Role;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import java.io.IOException;
@@ -13,7 +14,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.froe.cli.config.Role;
 import org.apache.zookeeper.metrics.prometheus.PrometheusMetricsProvider;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 
@@ -43,7 +43,9 @@ final class ZooKeeperDaemon {
     values.put("admin.enableServer", "false");
     values.put("metricsProvider.className", PrometheusMetricsProvider.class.getName());
     values.put("metricsProvider.httpHost", settings.get(RuntimeSettings.NODE_HOST));
-    values.put("metricsProvider.httpPort", Integer.toString(settings.get(RuntimeSettings.NODE_PORT) + Role.HTTP_PORT_OFFSET));
+    values.put(
+        "metricsProvider.httpPort",
+        Integer.toString(settings.get(RuntimeSettings.NODE_PORT) + Role.HTTP_PORT_OFFSET));
     List<HostAndPort> members = settings.get(DaemonSettings.ZOOKEEPER_ENDPOINTS);
     if (members.size() > 1) {
       int ownIndex = members.indexOf(HostAndPort.fromString(RuntimeSettings.getEndpoint(settings)));

@@ -37,7 +37,9 @@ class MonitorIT {
     Path directory = TestClusters.createDirectory(MonitorIT.class);
     try (LocalCluster cluster = startCluster(directory, Map.of())) {
       String endpoint = "--endpoint=" + cluster.getNode("server-1").getEndpoint();
-      assertThat(Main.runCommand("table", "create", "t", "--family=f", "--split=" + MARKUP, endpoint)).isZero();
+      assertThat(
+              Main.runCommand("table", "create", "t", "--family=f", "--split=" + MARKUP, endpoint))
+          .isZero();
       assertThat(Main.runCommand("set", "t", "!", "f:q=1", endpoint)).isZero();
       assertThat(Main.runCommand("set", "t", "z", "f:q=1", endpoint)).isZero();
       HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -45,7 +47,8 @@ class MonitorIT {
       for (Node node : cluster.getNodes()) {
         boolean isHdfs = node.role() == Role.DATANODE || node.role() == Role.NAMENODE;
         HttpResponse<String> response =
-            fetchUrl(client, "http://" + node.getHttpEndpoint() + (isHdfs ? "/prom" : "/metrics"), "");
+            fetchUrl(
+                client, "http://" + node.getHttpEndpoint() + (isHdfs ? "/prom" : "/metrics"), "");
         assertThat(response.statusCode()).as(node.name()).isEqualTo(200);
         metrics.append(response.body());
       }
@@ -53,15 +56,23 @@ class MonitorIT {
         Pattern.compile("froe_[a-z_]+")
             .matcher(Files.readString(Path.of("..", file)))
             .results()
-            .forEach(name -> assertThat(metrics.indexOf(name.group())).as(name.group()).isNotNegative());
+            .forEach(
+                name -> assertThat(metrics.indexOf(name.group())).as(name.group()).isNotNegative());
       }
       assertThat(Main.runCommand("admin", "fence", "server-0", endpoint)).isZero();
       assertThat(Main.runCommand("read", "t", "!", "z", endpoint)).isZero();
 
       String page =
-          renderPage(directory, "http://" + cluster.getNode("coordinator-0").getHttpEndpoint() + "/#server=server-1");
+          renderPage(
+              directory,
+              "http://" + cluster.getNode("coordinator-0").getHttpEndpoint() + "/#server=server-1");
       assertThat(page)
-          .contains("Recovery of server-0", "Declare dead", "bar attempt finished", "Ranges of server-1", "rack-1")
+          .contains(
+              "Recovery of server-0",
+              "Declare dead",
+              "bar attempt finished",
+              "Ranges of server-1",
+              "rack-1")
           .contains("&lt;img src=x onerror=alert(1)&gt;")
           .doesNotContain("<img");
     }
@@ -73,7 +84,9 @@ class MonitorIT {
     Path keys = directory.resolve("keys");
     runProgram(List.of("../deploy/create-certificate", keys.toString(), "node", "127.0.0.1"));
     Path token = Files.writeString(keys.resolve("token"), "secret\n");
-    Path tokens = Files.writeString(keys.resolve("tokens"), "read " + Hashing.sha256().hashString("secret", UTF_8));
+    Path tokens =
+        Files.writeString(
+            keys.resolve("tokens"), "read " + Hashing.sha256().hashString("secret", UTF_8));
     String caFile = keys.resolve("ca.pem").toString();
     Map<String, String> security =
         Map.of(
@@ -82,7 +95,8 @@ class MonitorIT {
             "security.key-file", keys.resolve("127.0.0.1.key").toString(),
             "security.accepted-tokens-file", tokens.toString());
     try (LocalCluster cluster = startCluster(directory, security)) {
-      Map<String, String> reader = Map.of("security.ca-file", caFile, "security.token-file", token.toString());
+      Map<String, String> reader =
+          Map.of("security.ca-file", caFile, "security.token-file", token.toString());
       assertThat(runCommand(cluster, security, "table create t --family=f --split=m")).isZero();
       assertThat(runCommand(cluster, security, "set t a f:q=1")).isZero();
       assertThat(runCommand(cluster, security, "set t z f:q=1")).isZero();
@@ -94,7 +108,9 @@ class MonitorIT {
       assertThat(runCommand(cluster, reader, "read t b")).isEqualTo(4);
 
       HttpClient client =
-          HttpClient.newBuilder().sslContext(Credentials.loadFrom(Settings.createFrom(reader)).createSslContext()).build();
+          HttpClient.newBuilder()
+              .sslContext(Credentials.loadFrom(Settings.createFrom(reader)).createSslContext())
+              .build();
       String base = "https://" + cluster.getNode("coordinator-0").getHttpEndpoint();
       for (String path : List.of("/metrics", "/api/ListServers")) {
         assertThat(fetchUrl(client, base + path, "wrong").statusCode()).isEqualTo(401);
@@ -105,7 +121,8 @@ class MonitorIT {
     }
   }
 
-  private static LocalCluster startCluster(Path directory, Map<String, String> settings) throws IOException {
+  private static LocalCluster startCluster(Path directory, Map<String, String> settings)
+      throws IOException {
     return LocalCluster.startCluster(
         ClusterSpec.createBuilder(directory.resolve("cluster"))
             .setServerCount(2)
@@ -116,14 +133,16 @@ class MonitorIT {
             .build());
   }
 
-  private static int runCommand(LocalCluster cluster, Map<String, String> settings, String command) {
+  private static int runCommand(
+      LocalCluster cluster, Map<String, String> settings, String command) {
     List<String> arguments = new ArrayList<>(List.of(command.split(" ", -1)));
     arguments.add("--endpoint=" + cluster.getNode("server-1").getEndpoint());
     settings.forEach((key, value) -> arguments.add("--set=" + key + "=" + value));
     return Main.runCommand(arguments.toArray(String[]::new));
   }
 
-  private static HttpResponse<String> fetchUrl(HttpClient client, String url, String token) throws Exception {
+  private static HttpResponse<String> fetchUrl(HttpClient client, String url, String token)
+      throws Exception {
     return client.send(
         HttpRequest.newBuilder(URI.create(url)).header("Authorization", "Bearer " + token).build(),
         HttpResponse.BodyHandlers.ofString());
@@ -134,10 +153,19 @@ class MonitorIT {
     List<String> command =
         new ArrayList<>(
             List.of(
-                "chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
-                "--disable-background-networking", "--disable-component-update", "--disable-sync",
+                "chromium",
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
                 "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                "--user-data-dir=" + directory.resolve("browser"), "--virtual-time-budget=3500", "--dump-dom", url));
+                "--user-data-dir=" + directory.resolve("browser"),
+                "--virtual-time-budget=3500",
+                "--dump-dom",
+                url));
     if (System.getProperty("user.name").equals("root")) {
       command.add("--no-sandbox");
     }

@@ -1,0 +1,108 @@
+package io.froe.testing.architecture;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .withImportOption(location -> !location.contains("io/froe/protocol/"))
+          .importPackages("io.froe");
+  private static final String[] SIMULATED_PACKAGES = {
+    "io.froe.storage..", "io.froe.coordinator..", "io.froe.server..", "io.froe.client.."
+  };
+
+  @Test
+  void modulesDependOneWay() {
+    layeredArchitecture()
+        .consideringOnlyDependenciesInLayers()
+        .layer("runtime")
+        .definedBy("io.froe.runtime..")
+        .layer("transport")
+        .definedBy("io.froe.transport..")
+        .layer("client")
+        .definedBy("io.froe.client..")
+        .layer("storage")
+        .definedBy("io.froe.storage..")
+        .layer("coordinator")
+        .definedBy("io.froe.coordinator..")
+        .layer("server")
+        .definedBy("io.froe.server..")
+        .layer("tests")
+        .definedBy("io.froe.simulation..", "io.froe.testing..")
+        .layer("tools")
+        .definedBy("io.froe.cli..", "io.froe.bench..")
+        .whereLayer("runtime")
+        .mayNotAccessAnyLayer()
+        .whereLayer("transport")
+        .mayOnlyAccessLayers("runtime")
+        .whereLayer("client")
+        .mayOnlyAccessLayers("runtime", "transport")
+        .whereLayer("storage")
+        .mayOnlyAccessLayers("runtime")
+        .whereLayer("coordinator")
+        .mayOnlyAccessLayers("runtime", "transport", "storage")
+        .whereLayer("server")
+        .mayOnlyAccessLayers("runtime", "transport", "storage", "client")
+        .whereLayer("tests")
+        .mayNotBeAccessedByAnyLayer()
+        .check(CLASSES);
+  }
+
+  @Test
+  void packagesHaveNoCycles() {
+    slices().matching("io.froe.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void storageDoesNotUseGrpc() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.froe.storage..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.grpc..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyTheFileStoreUsesHadoopOrZooKeeper() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(SIMULATED_PACKAGES)
+        .and()
+        .resideOutsideOfPackage("io.froe.storage.filestore..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("org.apache.hadoop..", "org.apache.zookeeper..", "org.apache.curator..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void simulatedCodeGetsTimeAndThreadsFromTheEnvironment() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(SIMULATED_PACKAGES)
+        .and()
+        .resideOutsideOfPackages("io.froe.storage.filestore..", "io.froe.client.google..")
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Thread.class, "start")
+        .orShould()
+        .callMethod(Thread.class, "sleep", long.class)
+        .orShould()
+        .callMethod(CompletableFuture.class, "get")
+        .check(CLASSES);
+  }
+}
