@@ -35,6 +35,7 @@ final class ReadConnections {
   private final Transport transport;
   private final String endpoint;
   private final Connection[] connections;
+  private final AtomicInteger rotationCount = new AtomicInteger();
   private volatile boolean isClosed;
 
   ReadConnections(Transport transport, String endpoint, int connectionCount) {
@@ -48,7 +49,7 @@ final class ReadConnections {
   CompletableFuture<RangeResponse> readPage(RangeRequest request) {
     long maxRowCount = getMaxRowCount(request.getScan());
     int load = (int) Math.min(BUSY_LOAD, 1 + maxRowCount / ROWS_PER_LOAD_UNIT);
-    Read read = new Read(chooseConnection(), request, load);
+    Read read = new Read(load < BUSY_LOAD ? chooseConnection() : rotateConnection(), request, load);
     try {
       read.start(
           maxRowCount <= MAX_STREAMED_ROWS
@@ -88,6 +89,17 @@ final class ReadConnections {
       }
     }
     return best;
+  }
+
+  /**
+   * Returns another connection for each page of a long scan. Its next page is requested on the
+   * thread that is about to parse the last one, where a request on the same connection would wait.
+   * The first connection is left to small reads if there are enough.
+   */
+  private Connection rotateConnection() {
+    int first = connections.length > 2 ? 1 : 0;
+    int count = connections.length - first;
+    return connections[first + Math.floorMod(rotationCount.getAndIncrement(), count)];
   }
 
   private final class Connection {

@@ -128,6 +128,9 @@ public final class Entry {
 
   /** Returns whether this entry's sequence is later than {@code sequence}. */
   public boolean isAfter(Sequence sequence) {
+    if (sequence.epoch() == 0 && sequence.counter() == 0) {
+      return true; // The common mask, Sequence.MIN, precedes every edit.
+    }
     int position = getEpochOffset();
     long epoch = Bytes.getVarint(buffer, position);
     if (epoch != sequence.epoch()) {
@@ -175,8 +178,9 @@ public final class Entry {
   }
 
   public boolean hasSameRow(Entry other) {
-    return getRowLength() == other.getRowLength()
-        && Entries.compareRows(buffer, offset, other.buffer, other.offset) == 0;
+    return (offset == other.offset && buffer == other.buffer)
+        || (getRowLength() == other.getRowLength()
+            && Entries.compareRows(buffer, offset, other.buffer, other.offset) == 0);
   }
 
   /** Returns whether row, family and qualifier are all equal. */

@@ -18,8 +18,9 @@ public final class MergingCursor implements CellCursor {
     final CellCursor cursor;
     final Entry entry = new Entry();
 
-    /** The first 8 bytes of the row key, which decide most comparisons. */
-    long rowPrefix;
+    // The first 16 bytes of the row key, which decide most comparisons.
+    long firstWord;
+    long secondWord;
 
     Input(CellCursor cursor) {
       this.cursor = cursor;
@@ -30,7 +31,11 @@ public final class MergingCursor implements CellCursor {
         return false;
       }
       entry.wrap(next.getBuffer(), next.getOffset());
-      rowPrefix = Bytes.getPrefix(next.getBuffer(), next.getRowOffset(), next.getRowLength());
+      int rowOffset = next.getRowOffset();
+      int rowLength = next.getRowLength();
+      firstWord = Bytes.getPrefix(next.getBuffer(), rowOffset, rowLength);
+      secondWord =
+          Bytes.getPrefix(next.getBuffer(), rowOffset + Long.BYTES, rowLength - Long.BYTES);
       return true;
     }
   }
@@ -80,7 +85,7 @@ public final class MergingCursor implements CellCursor {
     Input input = inputs[heap[0]];
     byte[] previousBuffer = input.entry.getBuffer();
     int previousOffset = input.entry.getOffset();
-    long previousPrefix = input.rowPrefix;
+    long previousWords = input.firstWord ^ input.secondWord;
     while (true) {
       replaceSmallest(input.cursor.next());
       if (heapSize == 0) {
@@ -89,7 +94,7 @@ public final class MergingCursor implements CellCursor {
       Input smallest = inputs[heap[0]];
       Entry entry = smallest.entry;
       if (smallest == input
-          || smallest.rowPrefix != previousPrefix
+          || (smallest.firstWord ^ smallest.secondWord) != previousWords
           || Entries.compare(entry.getBuffer(), entry.getOffset(), previousBuffer, previousOffset)
               != 0) {
         return entry;
@@ -154,8 +159,11 @@ public final class MergingCursor implements CellCursor {
   private boolean isBelow(int leftIndex, int rightIndex) {
     Input left = inputs[leftIndex];
     Input right = inputs[rightIndex];
-    return left.rowPrefix != right.rowPrefix
-        ? Long.compareUnsigned(left.rowPrefix, right.rowPrefix) < 0
+    if (left.firstWord != right.firstWord) {
+      return Long.compareUnsigned(left.firstWord, right.firstWord) < 0;
+    }
+    return left.secondWord != right.secondWord
+        ? Long.compareUnsigned(left.secondWord, right.secondWord) < 0
         : left.entry.compareKey(right.entry) < 0;
   }
 }

@@ -33,6 +33,7 @@ final class CellResolver {
   private Sequence rowMask = Sequence.MIN;
   private Sequence familyMask = Sequence.MIN;
   private @Nullable Family family;
+  private boolean isRowEnded;
   private boolean hasFamily;
   private boolean hasColumn;
 
@@ -60,6 +61,7 @@ final class CellResolver {
     row.wrap(first.getBuffer(), first.getOffset());
     rangeEdits.moveToRow(row);
     rowMask = rangeEdits.getDropSequence();
+    isRowEnded = false;
     hasFamily = false;
     hasColumn = false;
   }
@@ -76,8 +78,7 @@ final class CellResolver {
 
   /** Returns the row's next visible cell, valid until the next call, or null at the row's end. */
   @Nullable Entry nextCell() throws IOException {
-    Entry entry;
-    while ((entry = walker.getCurrent()) != null && entry.hasSameRow(row)) {
+    for (Entry entry = findEntryOfRow(); entry != null; entry = findEntryOfRow()) {
       if (entry.isAfter(readPoint)) {
         checkDiscardable(entry);
         walker.advance();
@@ -93,10 +94,16 @@ final class CellResolver {
 
   /** Moves the walker past the current row, unless it already is. */
   void skipRow() throws IOException {
-    Entry entry = walker.getCurrent();
-    if (entry != null && entry.hasSameRow(row)) {
+    if (findEntryOfRow() != null) {
       walker.skipTo(SeekKeys.afterRow(row));
     }
+  }
+
+  /** Returns the walker's current entry if it is in the current row. */
+  private @Nullable Entry findEntryOfRow() {
+    Entry entry = walker.getCurrent();
+    isRowEnded = isRowEnded || entry == null || !entry.hasSameRow(row);
+    return isRowEnded ? null : entry;
   }
 
   /** Returns true if {@code entry} starts a selected column, and otherwise moves past it. */

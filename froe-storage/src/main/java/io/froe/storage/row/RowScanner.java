@@ -92,7 +92,7 @@ final class RowScanner implements RowCursor {
     if (entry == null) {
       return null;
     }
-    List<Cell> cells = new ArrayList<>(2);
+    List<Cell> cells = List.of();
     long rowBytes = 0;
     while (entry != null) {
       Cell cell =
@@ -101,7 +101,7 @@ final class RowScanner implements RowCursor {
               entry.getQualifier(),
               entry.getTimestamp(),
               entry.getValue());
-      cells.add(cell);
+      cells = appendCell(cells, cell);
       rowBytes += CELL_OVERHEAD_BYTES + entry.getQualifierLength() + cell.value().size();
       if (rowBytes > MAX_CACHED_ONLY_ROW_BYTES && readMode == ReadMode.CACHED_ONLY) {
         throw new WouldBlockException();
@@ -112,6 +112,20 @@ final class RowScanner implements RowCursor {
       entry = cells.size() < maxCells ? resolver.nextCell() : null;
     }
     return new Row(resolver.getRow().getRow(), cells);
+  }
+
+  /** Most rows have one cell, whose list is then one small object. */
+  private static List<Cell> appendCell(List<Cell> cells, Cell cell) {
+    if (cells.isEmpty()) {
+      return List.of(cell);
+    }
+    List<Cell> grown = cells;
+    if (cells.size() == 1) {
+      grown = new ArrayList<>();
+      grown.add(cells.get(0));
+    }
+    grown.add(cell);
+    return grown;
   }
 
   @Override

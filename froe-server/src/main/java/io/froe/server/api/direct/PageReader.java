@@ -120,7 +120,7 @@ final class PageReader {
   /** Returns false if the row must start the next page. */
   private boolean addRow(Row row) throws InvalidRequestException {
     List<Cell> cells = row.cells().isEmpty() ? row.cells() : filter.apply(row);
-    if (!cells.isEmpty() && !writer.addRow(new Row(row.key(), cells), MAX_PAGE_BYTES)) {
+    if (!cells.isEmpty() && !writer.addRow(row.key(), cells, MAX_PAGE_BYTES)) {
       if (writer.getRowCount() > 0) {
         return false;
       }
@@ -135,7 +135,8 @@ final class PageReader {
     lastKey = row.key();
     isLastRowRemoved = cells.isEmpty();
     examinedBytes += ROW_OVERHEAD_BYTES + row.key().size();
-    for (Cell cell : row.cells()) {
+    for (int i = 0; i < row.cells().size(); i++) {
+      Cell cell = row.cells().get(i);
       examinedBytes += cell.qualifier().size() + cell.value().size() + Long.BYTES;
     }
     return true;
