@@ -1,5 +1,7 @@
 package io.froe.storage.cell;
 
+import com.google.common.hash.Hashing;
+
 /**
  * Reads and compares encoded entries in place, each given as a buffer and the entry's offset.
  *
@@ -86,6 +88,11 @@ public final class Entries {
       }
     }
     return false;
+  }
+
+  /** Returns the hash of a row key. Bloom filters store it, so it never changes. */
+  public static long hashRow(byte[] row, int rowOffset, int rowLength) {
+    return Hashing.farmHashFingerprint64().hashBytes(row, rowOffset, rowLength).asLong();
   }
 
   public static int compareRows(byte[] left, int leftOffset, byte[] right, int rightOffset) {

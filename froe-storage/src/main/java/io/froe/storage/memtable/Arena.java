@@ -5,8 +5,8 @@ import io.froe.storage.cell.Entry;
 import java.util.Arrays;
 
 /**
- * Append-only storage for entries. An address is a chunk index and an offset, and addresses grow in
- * the order of the appends.
+ * Append-only storage for entries. An address is a chunk index (32 bits), an offset (18) and a
+ * fingerprint of the row key (14). Addresses grow in the order of the appends.
  *
  * <p>One writer. A reader may use any address that the writer has published to it.
  */
@@ -16,6 +16,8 @@ final class Arena {
   /** Below half of the smallest G1 region, so that no chunk is a humongous object. */
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 
+  private static final int FINGERPRINT_BITS = 14;
+  private static final int FINGERPRINT_MASK = (1 << FINGERPRINT_BITS) - 1;
   private static final byte[] EMPTY = {};
 
   private volatile byte[][] chunks = new byte[2][];
@@ -27,6 +29,24 @@ final class Arena {
 
   /** Copies the entry and returns its address. */
   long append(byte[] buffer, int offset) {
+    int rowLength = Entries.getRowLength(buffer, offset);
+    return copyEntry(buffer, offset)
+        | computeFingerprint(buffer, offset + Entries.ROW_OFFSET, rowLength);
+  }
+
+  static int computeFingerprint(byte[] row, int rowOffset, int rowLength) {
+    return (int) Entries.hashRow(row, rowOffset, rowLength) & FINGERPRINT_MASK;
+  }
+
+  static boolean hasFingerprint(long address, int fingerprint) {
+    return (address & FINGERPRINT_MASK) == fingerprint;
+  }
+
+  private static int getOffset(long address) {
+    return (int) address >>> FINGERPRINT_BITS;
+  }
+
+  private long copyEntry(byte[] buffer, int offset) {
     int length = Entries.getLength(buffer, offset);
     if (length > openChunk.length - openChunkOffset) {
       // Chunks are an eighth of the total, which bounds the unused space of a small memtable.
@@ -41,7 +61,7 @@ final class Arena {
       allocatedBytes += chunkBytes;
     }
     System.arraycopy(buffer, offset, openChunk, openChunkOffset, length);
-    long address = openChunkAddress + openChunkOffset;
+    long address = openChunkAddress | (long) openChunkOffset << FINGERPRINT_BITS;
     openChunkOffset += length;
     return address;
   }
@@ -73,17 +93,20 @@ final class Arena {
   }
 
   Entry wrapEntry(long address, Entry view) {
-    return view.wrap(getChunk(address), (int) address);
+    return view.wrap(getChunk(address), getOffset(address));
   }
 
   int compare(long leftAddress, long rightAddress) {
     return Entries.compare(
-        getChunk(leftAddress), (int) leftAddress, getChunk(rightAddress), (int) rightAddress);
+        getChunk(leftAddress),
+        getOffset(leftAddress),
+        getChunk(rightAddress),
+        getOffset(rightAddress));
   }
 
   int compare(long address, Entry target) {
     return Entries.compare(
-        getChunk(address), (int) address, target.getBuffer(), target.getOffset());
+        getChunk(address), getOffset(address), target.getBuffer(), target.getOffset());
   }
 
   /**
@@ -97,7 +120,7 @@ final class Arena {
     for (int i = from; i < to; i++) {
       long address = addresses[i];
       byte[] chunk = table[(int) (address >>> 32)];
-      sum += chunk[(int) address] + chunk[(int) address + 21];
+      sum += chunk[getOffset(address)] + chunk[getOffset(address) + 21];
     }
     return sum;
   }

@@ -1,6 +1,7 @@
 package io.froe.storage.memtable;
 
 import io.froe.storage.cell.Entry;
+import io.froe.storage.cell.SeekKeys;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,22 @@ final class EntryTree {
 
   Object getRoot() {
     return root;
+  }
+
+  /** Checks the fingerprints at the position of {@code row}, and reads no entry of a leaf. */
+  boolean mayContainRow(byte[] row, int fingerprint) {
+    Entry target = SeekKeys.beforeRow(row);
+    Object node = root;
+    while (node instanceof Branch branch) {
+      int index = branch.findChild(arena, target);
+      // If the row starts in a later child, its first entry is the separator of that child.
+      if (index + 1 < branch.getChildCount()
+          && Arena.hasFingerprint(branch.getSeparator(index), fingerprint)) {
+        return true;
+      }
+      node = branch.getChild(index);
+    }
+    return Leaves.mayContainRow((long[]) node, fingerprint);
   }
 
   /**

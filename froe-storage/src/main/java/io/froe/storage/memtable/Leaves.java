@@ -50,6 +50,16 @@ final class Leaves {
     return true;
   }
 
+  /** Returns false if no published address of {@code leaf} has the row's fingerprint. */
+  static boolean mayContainRow(long[] leaf, int fingerprint) {
+    for (int i = getEnd(leaf) - 1; i >= FIRST_SLOT; i--) {
+      if (Arena.hasFingerprint(leaf[i], fingerprint)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the first index in the sorted {@code [from, to)} whose entry is not below target. */
   static int findLowerBound(Arena arena, long[] addresses, int from, int to, Entry target) {
     while (from < to) {

@@ -76,7 +76,11 @@ public final class Memtable implements CellSource {
 
   @Override
   public boolean mayContainRow(byte[] row, ReadMode readMode) {
-    return !isEmpty();
+    if (isEmpty()) {
+      return false;
+    }
+    int fingerprint = Arena.computeFingerprint(row, 0, row.length);
+    return Leaves.mayContainRow(buffer, fingerprint) || tree.mayContainRow(row, fingerprint);
   }
 
   @Override

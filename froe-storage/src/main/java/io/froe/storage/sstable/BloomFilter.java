@@ -1,7 +1,5 @@
 package io.froe.storage.sstable;
 
-import com.google.common.hash.Hashing;
-
 /** A filter of row keys that keeps all bits of a key in one 64-byte line. Immutable. */
 final class BloomFilter implements CachedBlock {
   private static final int LINE_BYTES = 64;
@@ -15,10 +13,6 @@ final class BloomFilter implements CachedBlock {
       throw new CorruptBlockException("filterLength=" + bits.length + " is not a multiple of 64");
     }
     this.bits = bits;
-  }
-
-  static long hashRow(byte[] buffer, int offset, int length) {
-    return Hashing.farmHashFingerprint64().hashBytes(buffer, offset, length).asLong();
   }
 
   /** Returns the content of a filter of {@code hashes[0, hashCount)}. */

@@ -50,6 +50,22 @@ final class EntryBlock implements CachedBlock {
     return low;
   }
 
+  /** Returns the first index whose row is not below {@code row}, or the count. */
+  int findRowLowerBound(byte[] row) {
+    Entry entry = new Entry();
+    int low = 0;
+    int high = entryCount;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (wrapEntry(middle, entry).compareRow(row) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
   /** Returns the extent of the block that index entry {@code index} describes. */
   BlockHandle getChildHandle(int index) {
     return BlockHandle.decode(content, getEntryEnd(index) - BlockHandle.ENCODED_LENGTH);

@@ -5,10 +5,10 @@ import com.google.protobuf.ByteString;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.storage.cell.CellCursor;
 import io.froe.storage.cell.CellSource;
+import io.froe.storage.cell.Entries;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.RangeEdit;
 import io.froe.storage.cell.ReadMode;
-import io.froe.storage.cell.SeekKeys;
 import io.froe.storage.cell.WouldBlockException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -87,11 +87,11 @@ public final class SsTable implements CellSource, AutoCloseable {
     }
     // A row is in the filter of the partition where it starts.
     EntryBlock root = getRootIndex(readMode);
-    int index = root.findLowerBound(0, SeekKeys.beforeRow(row));
+    int index = root.findRowLowerBound(row);
     return index < root.getEntryCount()
         && reader
             .getFilter(root.getFilterHandle(index), readMode)
-            .mayContain(BloomFilter.hashRow(row, 0, row.length));
+            .mayContain(Entries.hashRow(row, 0, row.length));
   }
 
   @Override

@@ -117,7 +117,7 @@ public final class SsTableWriter {
       rowHashes = Arrays.copyOf(rowHashes, 2 * rowHashCount);
     }
     rowHashes[rowHashCount++] =
-        BloomFilter.hashRow(entry.getBuffer(), entry.getRowOffset(), entry.getRowLength());
+        Entries.hashRow(entry.getBuffer(), entry.getRowOffset(), entry.getRowLength());
   }
 
   private void writeDataBlock() throws IOException {

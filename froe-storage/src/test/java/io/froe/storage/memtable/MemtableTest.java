@@ -1,5 +1,6 @@
 package io.froe.storage.memtable;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +43,8 @@ class MemtableTest {
     assertThat(memtable.isEmpty()).isEqualTo(entryCount == 0);
     assertThat(memtable.getRangeEdits(ReadMode.CACHED_ONLY))
         .hasSize((int) expected.stream().filter(Entry::isRangeEdit).count());
+    assertThat(expected)
+        .allMatch(entry -> memtable.mayContainRow(entry.copyRow(), ReadMode.CACHED_ONLY));
     CellCursor cursor = memtable.openCursor(ReadMode.CACHED_ONLY);
     for (int counter = entryCount + 1; counter <= entryCount + 3000; counter++) {
       addEntry(TestEntries.createRandomEntry(random, prefixLength, counter));
@@ -86,10 +90,22 @@ class MemtableTest {
         Entry entry =
             entries.get(count - 1 - random.nextInt(round % 2 == 0 ? count : Math.min(count, 40)));
         ByteString found = TestEntries.toBytes(memtable.openCursor(ReadMode.BLOCKING).seek(entry));
+        assertThat(memtable.mayContainRow(entry.copyRow(), ReadMode.BLOCKING)).isTrue();
         assertThat(found).isEqualTo(TestEntries.toBytes(entry));
       }
     }
     writer.join();
+  }
+
+  @Test
+  void rulesOutMostAbsentRows() {
+    for (int i = 0; i < 20_000; i += 2) {
+      addEntry(TestEntries.createPut("row" + i, "", 0, i + 1, new byte[0]));
+    }
+
+    assertThat(IntStream.range(0, 10_000).mapToObj(i -> ("row" + (2 * i + 1)).getBytes(UTF_8)))
+        .filteredOn(row -> memtable.mayContainRow(row, ReadMode.BLOCKING))
+        .hasSizeLessThan(150);
   }
 
   @Test
