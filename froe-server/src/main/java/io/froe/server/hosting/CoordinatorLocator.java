@@ -70,7 +70,7 @@ public final class CoordinatorLocator {
     return answer;
   }
 
-  void addChangeListener(Runnable listener) {
+  public void addChangeListener(Runnable listener) {
     changeListeners.add(listener);
   }
 

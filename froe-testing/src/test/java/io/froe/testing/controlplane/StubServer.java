@@ -131,7 +131,8 @@ final class StubServer {
         new StubServer(environment, settings, fileStore, behavior, locator, address);
     transport.listen(address.getEndpoint(), List.of());
     locks.holdServerLock(incarnation);
-    locks.watchCoordinator(endpoint -> server.eventThread.execute(server.session::connect));
+    locator.addChangeListener(() -> server.eventThread.execute(server.session::connect));
+    server.eventThread.execute(server.session::connect);
     server.eventThread.execute(server.splitter::claimTasks);
     environment.scheduleRepeatedly(
         settings.get(RuntimeSettings.HEARTBEAT_INTERVAL),

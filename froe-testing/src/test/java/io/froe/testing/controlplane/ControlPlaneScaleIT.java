@@ -1,0 +1,292 @@
+package io.froe.testing.controlplane;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.FormatMethod;
+import com.google.gson.JsonParser;
+import io.grpc.StatusRuntimeException;
+import io.froe.cli.cluster.ClusterSpec;
+import io.froe.cli.cluster.LocalCluster;
+import io.froe.cli.cluster.Node;
+import io.froe.cli.config.Role;
+import io.froe.cli.lock.CuratorLockService;
+import io.froe.protocol.CoordinatorQuery;
+import io.froe.protocol.CoordinatorStatus;
+import io.froe.protocol.RecoveryEvent;
+import io.froe.protocol.RecoveryStatus;
+import io.froe.runtime.Environment;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import io.froe.runtime.SystemEnvironment;
+import io.froe.storage.filestore.HdfsFileStore;
+import io.froe.transport.GrpcTransport;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.Proxy;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Real coordinators, ZooKeeper and HDFS against hundreds of {@link StubServer}s in this process, each
+ * with its own port, connections and ZooKeeper session. It asserts that exactly the lost servers are
+ * fenced, and prints the figures of docs/scaling.md on lines that start with "scale:".
+ */
+@Tag("full")
+final class ControlPlaneScaleIT {
+  private static final int SERVER_COUNT = Integer.getInteger("froe.scale.servers", 400);
+  private static final int RANGE_COUNT = Integer.getInteger("froe.scale.ranges", 80_000);
+  private static final String COORDINATOR_MEMORY = System.getProperty("froe.scale.memory", "2GB");
+  private static final int RACK_SIZE = 20;
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+  /** Longer than the NameNode caches its metrics, and than a standby takes to load a snapshot. */
+  private static final Duration SETTLE_TIME = Duration.ofSeconds(11);
+
+  private record StubProcess(
+      StubServer server, SystemEnvironment environment, GrpcTransport transport, CuratorLockService locks, int port) {
+    void crash() {
+      environment.close();
+      transport.close();
+    }
+  }
+
+  /** Totals since the start of the processes. */
+  private record Counters(long nanos, long zooKeeperRequests, long nameNodeCalls, Duration coordinatorCpu) {}
+
+  private final StubServer.Behavior behavior = new StubServer.Behavior();
+  private final SystemEnvironment environment = SystemEnvironment.createEmbedded();
+  private final Executor executor = environment.createExecutor("scale", 64);
+  private List<StubProcess> stubs = List.of();
+  private LocalCluster cluster;
+  private HdfsFileStore fileStore;
+
+  @AfterEach
+  void stopProcesses() throws IOException {
+    stopStubs(stubs);
+    environment.close();
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @Test
+  void survivesRackLossTakeoverAndColdStart(@TempDir Path directory) throws IOException {
+    cluster =
+        LocalCluster.startCluster(
+            ClusterSpec.createBuilder(directory)
+                .setServerCount(0)
+                .setCoordinatorCount(2)
+                .setDataNodeCount(6)
+                .putSetting("coordinator.memory", COORDINATOR_MEMORY)
+                .build());
+    fileStore = HdfsFileStore.connect(cluster.getSettings());
+    behavior.parsesRoutes = false;
+    stubs = startStubs(IntStream.range(0, SERVER_COUNT).mapToObj(index -> 0).toList());
+    awaitStatus(status -> status.getConnectedServerCount() == SERVER_COUNT);
+
+    long start = System.nanoTime();
+    cluster.getAdminClient().callAdmin(TIMEOUT, stub -> stub.createTable(ControlPlane.createTableRequest(RANGE_COUNT)));
+    awaitServing(SERVER_COUNT);
+    printFigure("create table: seconds=%.2f", measureSeconds(start));
+    start = System.nanoTime();
+    joinFutures(stubs.stream().map(stub -> stub.server.flushAllRanges(10)).toList());
+    printFigure("commits: perSecond=%.0f", RANGE_COUNT / measureSeconds(start));
+
+    loseRack();
+    takeOver();
+    restartCluster();
+  }
+
+  private void loseRack() throws IOException {
+    List<StubProcess> rack = stubs.subList(0, RACK_SIZE);
+    joinFutures(
+        rack.stream()
+            .map(stub -> Environment.submitTask(executor, () -> {
+              stub.server.writeLog(30);
+              return true;
+            }))
+            .toList());
+    Counters first = readSettledCounters();
+    Counters second = readSettledCounters();
+    printCounters("idle", first, second);
+
+    long start = System.nanoTime();
+    long startMicros = environment.getWallMicros();
+    stopStubs(rack);
+    awaitServing(SERVER_COUNT - RACK_SIZE);
+    double healSeconds = measureSeconds(start);
+
+    List<RecoveryStatus> recoveries = cluster.getAdminClient().listRecoveries();
+    Map<RecoveryEvent.Phase, Long> lastMillisByPhase = new TreeMap<>();
+    recoveries.stream()
+        .flatMap(recovery -> recovery.getEventsList().stream())
+        .forEach(event -> lastMillisByPhase.merge(event.getPhase(), (event.getTimeMicros() - startMicros) / 1000, Math::max));
+    printFigure("rack loss: seconds=%.2f %s", healSeconds, lastMillisByPhase);
+    printCounters("rack loss", second, readSettledCounters());
+    assertThat(recoveries).hasSize(RACK_SIZE);
+  }
+
+  private void takeOver() throws IOException {
+    String active = cluster.findActiveCoordinator().orElseThrow().name();
+    long term = awaitStatus(status -> true).getVersion().getTerm();
+
+    long start = System.nanoTime();
+    cluster.killNode(active);
+    awaitStatus(status -> status.getVersion().getTerm() > term);
+    double activeSeconds = measureSeconds(start);
+    awaitServing(SERVER_COUNT - RACK_SIZE);
+
+    printFigure("takeover: activeSeconds=%.2f allReportedSeconds=%.2f", activeSeconds, measureSeconds(start));
+    assertThat(cluster.getAdminClient().listRecoveries()).hasSize(RACK_SIZE);
+  }
+
+  private void restartCluster() throws IOException {
+    String active = cluster.findActiveCoordinator().orElseThrow().name();
+    cluster.killNode(active);
+    stopStubs(stubs);
+
+    long start = System.nanoTime();
+    cluster.startNode(active);
+    stubs = startStubs(stubs.stream().map(StubProcess::port).toList());
+    awaitServing(SERVER_COUNT);
+
+    int maxRangeCount = cluster.getAdminClient().listServers().stream().mapToInt(server -> server.getRangeCount()).max().orElseThrow();
+    printFigure("cold start: seconds=%.2f maxRangesPerServer=%d", measureSeconds(start), maxRangeCount);
+  }
+
+  /** A port of 0 stands for any free one. */
+  private List<StubProcess> startStubs(List<Integer> ports) {
+    return joinFutures(
+        IntStream.range(0, ports.size())
+            .mapToObj(index -> Environment.submitTask(executor, () -> startStub(index, ports.get(index))))
+            .toList());
+  }
+
+  private StubProcess startStub(int index, int requestedPort) throws IOException {
+    // An address of its own keeps the port from the outgoing connections of other processes.
+    String host = "127.1." + index / 200 + "." + (index % 200 + 1);
+    int port;
+    try (ServerSocket socket = new ServerSocket(requestedPort, 1, InetAddress.getByName(host))) {
+      port = socket.getLocalPort();
+    }
+    Settings settings =
+        cluster.getSettings()
+            .withValue(RuntimeSettings.NODE_NAME, "server-" + index)
+            .withValue(RuntimeSettings.NODE_HOST, host)
+            .withValue(RuntimeSettings.NODE_PORT, Integer.toString(port));
+    SystemEnvironment stubEnvironment = SystemEnvironment.createEmbedded();
+    GrpcTransport transport = GrpcTransport.create(settings);
+    CuratorLockService locks = CuratorLockService.connect(settings, transport);
+    return new StubProcess(
+        StubServer.startServer(stubEnvironment, settings, fileStore, locks, transport, behavior),
+        stubEnvironment, transport, locks, port);
+  }
+
+  private void stopStubs(List<StubProcess> processes) {
+    processes.forEach(StubProcess::crash);
+    processes.forEach(process -> executor.execute(process.locks::close));
+  }
+
+  private void awaitServing(int serverCount) {
+    awaitStatus(
+        status ->
+            status.getLiveServerCount() == serverCount
+                && status.getServingRangeCount() == RANGE_COUNT
+                && status.getActiveRecoveryCount() == 0);
+  }
+
+  private CoordinatorStatus awaitStatus(Predicate<CoordinatorStatus> condition) {
+    long start = System.nanoTime();
+    while (true) {
+      for (Node node : cluster.getNodes(Role.COORDINATOR)) {
+        CoordinatorStatus status = readStatus(node);
+        if (status.getIsActive() && condition.test(status)) {
+          return status;
+        }
+      }
+      assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(TIMEOUT);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(25));
+    }
+  }
+
+  private CoordinatorStatus readStatus(Node node) {
+    try {
+      return cluster.getAdminClient().createStub(node.getEndpoint(), TIMEOUT).getCoordinatorStatus(CoordinatorQuery.getDefaultInstance());
+    } catch (StatusRuntimeException e) {
+      return CoordinatorStatus.getDefaultInstance();
+    }
+  }
+
+  private Counters readSettledCounters() throws IOException {
+    Uninterruptibles.sleepUninterruptibly(SETTLE_TIME);
+    String active = cluster.findActiveCoordinator().orElseThrow().name();
+    Duration cpu = cluster.findProcess(active).orElseThrow().info().totalCpuDuration().orElseThrow();
+    return new Counters(System.nanoTime(), countZooKeeperRequests(), countNameNodeCalls(), cpu);
+  }
+
+  private long countZooKeeperRequests() throws IOException {
+    Node node = cluster.getNodes(Role.ZOOKEEPER).get(0);
+    try (Socket socket = new Socket(node.host(), node.port())) {
+      socket.getOutputStream().write("srvr".getBytes(UTF_8));
+      Matcher matcher = Pattern.compile("Received: ([0-9]+)").matcher(new String(socket.getInputStream().readAllBytes(), UTF_8));
+      assertThat(matcher.find()).isTrue();
+      return Long.parseLong(matcher.group(1));
+    }
+  }
+
+  /** Counts the calls of clients, and leaves out those of DataNodes. */
+  private long countNameNodeCalls() throws IOException {
+    Node node = cluster.getNodes(Role.NAMENODE).get(0);
+    String query = "/jmx?qry=Hadoop:service=NameNode,name=RpcDetailedActivityForPort" + node.port();
+    try (InputStream input = URI.create("http://" + node.getHttpEndpoint() + query).toURL().openConnection(Proxy.NO_PROXY).getInputStream()) {
+      return JsonParser.parseString(new String(input.readAllBytes(), UTF_8))
+          .getAsJsonObject().getAsJsonArray("beans").get(0).getAsJsonObject().entrySet().stream()
+          .filter(entry -> entry.getKey().matches("(?!Overall|SendHeartbeat|BlockRe|CommitBlock|.*Exception).*NumOps"))
+          .mapToLong(entry -> entry.getValue().getAsLong())
+          .sum();
+    }
+  }
+
+  private static void printCounters(String name, Counters before, Counters after) {
+    printFigure(
+        "%s window: seconds=%.1f zooKeeperRequests=%d nameNodeCalls=%d coordinatorCpuSeconds=%.1f",
+        name,
+        (after.nanos - before.nanos) / 1e9,
+        after.zooKeeperRequests - before.zooKeeperRequests,
+        after.nameNodeCalls - before.nameNodeCalls,
+        after.coordinatorCpu.minus(before.coordinatorCpu).toMillis() / 1e3);
+  }
+
+  @FormatMethod
+  private static void printFigure(String format, Object... arguments) {
+    System.out.println("scale: " + String.format(format, arguments));
+  }
+
+  private static double measureSeconds(long startNanos) {
+    return (System.nanoTime() - startNanos) / 1e9;
+  }
+
+  private static <T> List<T> joinFutures(List<CompletableFuture<T>> futures) {
+    return futures.stream().map(CompletableFuture::join).toList();
+  }
+}
