@@ -1,0 +1,29 @@
+# When to fence a server
+
+## Problem
+
+Fencing is always safe, but a wrong one costs a recovery, and a wrong one of every server costs the
+cluster. A crash must be acted on within milliseconds.
+
+## Choices
+
+- **Crash:** a broken stream starts port checks at 2 ms, doubling. One check is not enough, because a
+  dying process may close its connections before its listening socket.
+- **A lost lock alone fences nobody.** The design spares servers that still answer only when many locks
+  expire at once. Sparing them always needs no threshold, and costs nothing: ZooKeeper pings at a third
+  of the session timeout, so a truly silent server has missed two thirds of it when its lock expires,
+  and the rule asks for one half.
+- **A stalled log needs a witness.** "Most other servers sync" is not evidence during an HDFS outage,
+  because idle servers report no stall. The coordinator appends a record of its own, and the timeout
+  runs from that sync. Without this, the fence record would sit in the log buffer and take effect just
+  as HDFS returned (`LivenessTest.sparesOnlyWriterDuringFileStoreOutage`).
+- **Timeouts restart when a common cause ends.** Otherwise the last servers to reconnect after a
+  partition are a silent minority with a long silence, and are fenced at once.
+- **The coordinator discounts its own pauses.** If its timer ran late, silence counts from then.
+
+## Cold start
+
+Waiting for a fixed number of servers needs a setting that operators forget; assigning at once puts
+every range and every log on the first server. The catalog knows the previous endpoints, so assignment
+waits for that many, or for 5 s without a new registration. A takeover must not wait like this for a
+server that is really dead, so the rule ends as soon as a server that still owns ranges reconnects.
