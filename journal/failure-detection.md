@@ -27,3 +27,10 @@ Waiting for a fixed number of servers needs a setting that operators forget; ass
 every range and every log on the first server. The catalog knows the previous endpoints, so assignment
 waits for that many, or for 5 s without a new registration. A takeover must not wait like this for a
 server that is really dead, so the rule ends as soon as a server that still owns ranges reconnects.
+
+## Bug: a lock that was not yet taken counted as expired
+
+With 400 stub servers starting on an overloaded machine, two were fenced for "its lock expired" under
+3 s after registering, while ZooKeeper had expired no session. They had registered before their lock
+was visible, and were then starved for 2 s. The claim above, that a missing lock implies a long silence,
+holds only for a lock that existed. A new server now gets the grace period until its lock is first seen.

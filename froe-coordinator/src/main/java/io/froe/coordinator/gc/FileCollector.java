@@ -122,7 +122,8 @@ public final class FileCollector implements CatalogListener {
 
   private void scanRoot(String root, Function<Long, FileTask> scanner) throws IOException {
     for (FileEntry entry : fileStore.listDirectory(root)) {
-      Long incarnation = Longs.tryParse(entry.name().replaceFirst("-sealed$", ""));
+      Long incarnation =
+          Longs.tryParse(entry.name().replaceFirst(StorePaths.SEALED_SUFFIX + "$", ""));
       if (incarnation != null && incarnation > 0) {
         runTask(scanner.apply(incarnation));
       }

@@ -42,6 +42,8 @@ public final class LivenessMonitor implements CatalogListener, SessionListener {
     final CatalogServer server;
     // Null until the server's first message in this term.
     @Nullable Long lastMessageNanos;
+    // Set from a first registration until the lock is seen: a lock not yet taken has not expired.
+    boolean isTakingLock;
     boolean isCheckingPort;
     boolean isStalled;
     // When the catalog log synced during the server's current stall.
@@ -130,12 +132,15 @@ public final class LivenessMonitor implements CatalogListener, SessionListener {
     majorityStalledNanos = isMajority(stalled) ? now : majorityStalledNanos;
     long timeoutNanos = unresponsiveTimeout.toNanos();
     LockView locks = lockView.get();
+    for (Health health : healthByIncarnation.values()) {
+      health.isTakingLock = health.isTakingLock && !locks.holdsLock(health.server.getIncarnation());
+    }
     for (Health health : silent) {
       long silence = measureSilence(health, now);
       if (locks.holders().isPresent()
           && !locks.holdsLock(health.server.getIncarnation())
           && now - locks.reachableSinceNanos() >= graceNanos
-          && (!isMajoritySilent || silence >= graceNanos)) {
+          && (silence >= graceNanos || !(isMajoritySilent || health.isTakingLock))) {
         fenceServer(health, "liveness.lock-expired", "its lock expired");
       } else if (Math.min(silence, now - majoritySilentNanos) >= timeoutNanos) {
         fenceServer(health, "liveness.unresponsive", "it sends no heartbeats");
@@ -157,6 +162,7 @@ public final class LivenessMonitor implements CatalogListener, SessionListener {
         healthByIncarnation.computeIfAbsent(server.getIncarnation(), unused -> new Health(server));
     health.lastMessageNanos = session.getLastMessageNanos();
     if (isFirst) {
+      health.isTakingLock = true;
       String endpoint = server.getAddress().getEndpoint();
       List<Health> rivals =
           selectServers(other -> other.server.getAddress().getEndpoint().equals(endpoint));

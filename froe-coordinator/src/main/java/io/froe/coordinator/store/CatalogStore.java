@@ -90,6 +90,9 @@ public final class CatalogStore {
     CompletableFuture<LogWriter> newWriter =
         Environment.submitTask(executor, () -> createWriter(directory, loop));
     loop.addStopListener(() -> newWriter.thenAccept(LogWriter::close));
+    CatalogDirectory.parseNumbers(entries, LOG_PREFIX)
+        .forEach(logTerm -> sealer.noteRenamed(directory.getLogDirectory(logTerm)));
+    executor.execute(this::noteRenamedServerLogs);
     LoadedSnapshot snapshot = loadSnapshot(directory, entries);
     preloaded = null;
     List<LogExtent> extents = replayLogs(directory, entries, snapshot, predecessorState.get());
@@ -118,6 +121,21 @@ public final class CatalogStore {
         loop,
         new SnapshotWriter(
             environment, settings, fileStore, executor, directory, writer, inheritedBytes));
+  }
+
+  /**
+   * Lets the waits for interrupted seals of servers' logs overlap the one for the catalog's log.
+   */
+  private void noteRenamedServerLogs() {
+    try {
+      for (FileEntry entry : fileStore.listDirectory(StorePaths.LOG_ROOT)) {
+        if (entry.name().endsWith(StorePaths.SEALED_SUFFIX)) {
+          sealer.noteRenamed(StorePaths.LOG_ROOT + "/" + entry.name());
+        }
+      }
+    } catch (IOException e) {
+      logger.info("Cannot list the logs of servers: {}", e.toString());
+    }
   }
 
   private void formatIfMissing() throws IOException {

@@ -8,6 +8,7 @@ import java.util.regex.Pattern;
 public final class StorePaths {
   public static final String LOG_ROOT = "/logs";
   public static final String DATA_ROOT = "/data";
+  public static final String SEALED_SUFFIX = "-sealed";
 
   private static final Pattern DATA_FILE_NAME = Pattern.compile("([0-9]{1,18})\\.sst");
 
@@ -18,7 +19,7 @@ public final class StorePaths {
   }
 
   public static String getSealedLogDirectory(long incarnation) {
-    return getLogDirectory(incarnation) + "-sealed";
+    return getLogDirectory(incarnation) + SEALED_SUFFIX;
   }
 
   public static String getDataDirectory(long incarnation) {

@@ -1,5 +1,8 @@
 package io.froe.storage.wal;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
@@ -24,12 +27,15 @@ import org.slf4j.LoggerFactory;
 public final class LogSealer {
   private static final Logger logger = LoggerFactory.getLogger(LogSealer.class);
   private static final int THREAD_COUNT = 16;
+  private static final int MAX_NOTED_DIRECTORY_COUNT = 10_000;
   private static final Duration RENAME_RETRY_DELAY = Duration.ofMillis(100);
 
   private final Environment environment;
   private final FileStore fileStore;
   private final Settings settings;
   private final Executor executor;
+  private final Cache<String, Long> renameNanosByDirectory =
+      CacheBuilder.newBuilder().maximumSize(MAX_NOTED_DIRECTORY_COUNT).build();
 
   public LogSealer(Environment environment, FileStore fileStore, Settings settings) {
     this.environment = environment;
@@ -71,6 +77,19 @@ public final class LogSealer {
   }
 
   /**
+   * Notes that a log directory has been renamed to {@code sealedDirectory}, so that the wait for a
+   * file that cannot be closed counts from now, not from a later attempt to seal it. Never blocks.
+   *
+   * @return the time since the first such note
+   */
+  @CanIgnoreReturnValue
+  public Duration noteRenamed(String sealedDirectory) {
+    long now = environment.getMonotonicNanos();
+    Long firstNanos = renameNanosByDirectory.asMap().putIfAbsent(sealedDirectory, now);
+    return Duration.ofNanos(firstNanos == null ? 0 : now - firstNanos);
+  }
+
+  /**
    * Seals a log whose directory has been renamed to {@code sealedDirectory}.
    *
    * @param firstFileNumber lower files have been trimmed, and are left out
@@ -80,13 +99,18 @@ public final class LogSealer {
       String sealedDirectory, long firstFileNumber, WriterState writerState, SealListener listener)
       throws IOException {
     return new SealAttempt(environment, fileStore, settings, executor, sealedDirectory, listener)
-        .sealFiles(Math.max(firstFileNumber, LogFileNames.FIRST_FILE_NUMBER), writerState);
+        .sealFiles(
+            Math.max(firstFileNumber, LogFileNames.FIRST_FILE_NUMBER),
+            writerState,
+            noteRenamed(sealedDirectory));
   }
 
   private boolean tryRename(String source, String destination) throws FileNotFoundException {
     IOException failure;
     try {
       fileStore.rename(source, destination);
+      // An earlier note saw a rename that a NameNode failover has undone.
+      renameNanosByDirectory.invalidate(destination);
       return true;
     } catch (IOException e) {
       failure = e;

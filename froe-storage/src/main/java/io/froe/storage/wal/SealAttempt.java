@@ -69,6 +69,9 @@ final class SealAttempt {
   private final Deque<LogExtent> extents = new ArrayDeque<>();
   private Duration fallbackDelay;
 
+  /** The least time between the rename and the start of this attempt. */
+  private Duration renameAge = Duration.ZERO;
+
   SealAttempt(
       Environment environment,
       FileStore fileStore,
@@ -86,7 +89,9 @@ final class SealAttempt {
     fallbackDelay = addClockMargin(settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY));
   }
 
-  SealedLog sealFiles(long firstFileNumber, WriterState writerState) throws IOException {
+  SealedLog sealFiles(long firstFileNumber, WriterState writerState, Duration timeSinceRename)
+      throws IOException {
+    renameAge = timeSinceRename;
     NavigableSet<Long> numbers = listFileNumbers(firstFileNumber);
     NavigableSet<Long> closedNumbers = findClosedFiles(numbers, writerState);
     for (long number : closedNumbers) {
@@ -199,7 +204,7 @@ final class SealAttempt {
   }
 
   private FencedFile.Preamble awaitOpenFile(long number) throws IOException {
-    Duration nextFallback = Duration.ZERO;
+    Duration nextFallback = FALLBACK_RETRY_DELAY;
     while (true) {
       for (LeaseRecovery recovery : recoveriesByFileNumber.headMap(number, true).values()) {
         recovery.pollClosed();
@@ -208,8 +213,8 @@ final class SealAttempt {
         return retryStep(() -> getFile(number).readPreamble(/* isClosed= */ true));
       }
       Duration elapsed = getElapsedTime();
-      if (elapsed.compareTo(Comparators.max(fallbackDelay, nextFallback)) >= 0) {
-        FencedFile.Preamble preamble = tryReadOpenFile(number, elapsed);
+      if (elapsed.compareTo(Comparators.max(fallbackDelay.minus(renameAge), nextFallback)) >= 0) {
+        FencedFile.Preamble preamble = tryReadOpenFile(number, elapsed.plus(renameAge));
         if (preamble != null) {
           return preamble;
         }

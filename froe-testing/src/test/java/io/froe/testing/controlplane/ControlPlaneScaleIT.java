@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.gson.JsonParser;
-import io.grpc.StatusRuntimeException;
 import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.cli.cluster.Node;
@@ -22,6 +21,7 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
 import io.froe.storage.filestore.HdfsFileStore;
 import io.froe.transport.GrpcTransport;
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -31,7 +31,6 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -47,9 +46,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Real coordinators, ZooKeeper and HDFS against hundreds of {@link StubServer}s in this process, each
- * with its own port, connections and ZooKeeper session. It asserts that exactly the lost servers are
- * fenced, and prints the figures of docs/scaling.md on lines that start with "scale:".
+ * Real coordinators, ZooKeeper and HDFS against hundreds of {@link StubServer}s in this process,
+ * each with its own port, connections and ZooKeeper session. It asserts that exactly the lost
+ * servers are fenced, and prints the figures of docs/scaling.md on lines that start with "scale:".
  */
 @Tag("full")
 final class ControlPlaneScaleIT {
@@ -63,7 +62,11 @@ final class ControlPlaneScaleIT {
   private static final Duration SETTLE_TIME = Duration.ofSeconds(11);
 
   private record StubProcess(
-      StubServer server, SystemEnvironment environment, GrpcTransport transport, CuratorLockService locks, int port) {
+      StubServer server,
+      SystemEnvironment environment,
+      GrpcTransport transport,
+      CuratorLockService locks,
+      int port) {
     void crash() {
       environment.close();
       transport.close();
@@ -71,7 +74,8 @@ final class ControlPlaneScaleIT {
   }
 
   /** Totals since the start of the processes. */
-  private record Counters(long nanos, long zooKeeperRequests, long nameNodeCalls, Duration coordinatorCpu) {}
+  private record Counters(
+      long nanos, long zooKeeperRequests, long nameNodeCalls, Duration coordinatorCpu) {}
 
   private final StubServer.Behavior behavior = new StubServer.Behavior();
   private final SystemEnvironment environment = SystemEnvironment.createEmbedded();
@@ -102,11 +106,13 @@ final class ControlPlaneScaleIT {
     fileStore = HdfsFileStore.connect(cluster.getSettings());
     behavior.parsesRoutes = false;
     stubs = startStubs(IntStream.range(0, SERVER_COUNT).mapToObj(index -> 0).toList());
-    awaitStatus(status -> status.getConnectedServerCount() == SERVER_COUNT);
+    awaitServers(SERVER_COUNT, 0);
 
     long start = System.nanoTime();
-    cluster.getAdminClient().callAdmin(TIMEOUT, stub -> stub.createTable(ControlPlane.createTableRequest(RANGE_COUNT)));
-    awaitServing(SERVER_COUNT);
+    cluster
+        .getAdminClient()
+        .callAdmin(TIMEOUT, stub -> stub.createTable(ControlPlane.createTableRequest(RANGE_COUNT)));
+    awaitServers(SERVER_COUNT, RANGE_COUNT);
     printFigure("create table: seconds=%.2f", measureSeconds(start));
     start = System.nanoTime();
     joinFutures(stubs.stream().map(stub -> stub.server.flushAllRanges(10)).toList());
@@ -121,10 +127,14 @@ final class ControlPlaneScaleIT {
     List<StubProcess> rack = stubs.subList(0, RACK_SIZE);
     joinFutures(
         rack.stream()
-            .map(stub -> Environment.submitTask(executor, () -> {
-              stub.server.writeLog(30);
-              return true;
-            }))
+            .map(
+                stub ->
+                    Environment.submitTask(
+                        executor,
+                        () -> {
+                          stub.server.writeLog(30);
+                          return true;
+                        }))
             .toList());
     Counters first = readSettledCounters();
     Counters second = readSettledCounters();
@@ -133,14 +143,17 @@ final class ControlPlaneScaleIT {
     long start = System.nanoTime();
     long startMicros = environment.getWallMicros();
     stopStubs(rack);
-    awaitServing(SERVER_COUNT - RACK_SIZE);
+    awaitServers(SERVER_COUNT - RACK_SIZE, RANGE_COUNT);
     double healSeconds = measureSeconds(start);
 
     List<RecoveryStatus> recoveries = cluster.getAdminClient().listRecoveries();
     Map<RecoveryEvent.Phase, Long> lastMillisByPhase = new TreeMap<>();
     recoveries.stream()
         .flatMap(recovery -> recovery.getEventsList().stream())
-        .forEach(event -> lastMillisByPhase.merge(event.getPhase(), (event.getTimeMicros() - startMicros) / 1000, Math::max));
+        .forEach(
+            event ->
+                lastMillisByPhase.merge(
+                    event.getPhase(), (event.getTimeMicros() - startMicros) / 1000, Math::max));
     printFigure("rack loss: seconds=%.2f %s", healSeconds, lastMillisByPhase);
     printCounters("rack loss", second, readSettledCounters());
     assertThat(recoveries).hasSize(RACK_SIZE);
@@ -154,9 +167,11 @@ final class ControlPlaneScaleIT {
     cluster.killNode(active);
     awaitStatus(status -> status.getVersion().getTerm() > term);
     double activeSeconds = measureSeconds(start);
-    awaitServing(SERVER_COUNT - RACK_SIZE);
+    awaitServers(SERVER_COUNT - RACK_SIZE, RANGE_COUNT);
 
-    printFigure("takeover: activeSeconds=%.2f allReportedSeconds=%.2f", activeSeconds, measureSeconds(start));
+    printFigure(
+        "takeover: activeSeconds=%.2f allReportedSeconds=%.2f",
+        activeSeconds, measureSeconds(start));
     assertThat(cluster.getAdminClient().listRecoveries()).hasSize(RACK_SIZE);
   }
 
@@ -168,17 +183,23 @@ final class ControlPlaneScaleIT {
     long start = System.nanoTime();
     cluster.startNode(active);
     stubs = startStubs(stubs.stream().map(StubProcess::port).toList());
-    awaitServing(SERVER_COUNT);
+    awaitServers(SERVER_COUNT, RANGE_COUNT);
 
-    int maxRangeCount = cluster.getAdminClient().listServers().stream().mapToInt(server -> server.getRangeCount()).max().orElseThrow();
-    printFigure("cold start: seconds=%.2f maxRangesPerServer=%d", measureSeconds(start), maxRangeCount);
+    int maxRangeCount =
+        cluster.getAdminClient().listServers().stream()
+            .mapToInt(server -> server.getRangeCount())
+            .max()
+            .orElseThrow();
+    printFigure(
+        "cold start: seconds=%.2f maxRangesPerServer=%d", measureSeconds(start), maxRangeCount);
   }
 
   /** A port of 0 stands for any free one. */
   private List<StubProcess> startStubs(List<Integer> ports) {
     return joinFutures(
         IntStream.range(0, ports.size())
-            .mapToObj(index -> Environment.submitTask(executor, () -> startStub(index, ports.get(index))))
+            .mapToObj(
+                index -> Environment.submitTask(executor, () -> startStub(index, ports.get(index))))
             .toList());
   }
 
@@ -190,7 +211,8 @@ final class ControlPlaneScaleIT {
       port = socket.getLocalPort();
     }
     Settings settings =
-        cluster.getSettings()
+        cluster
+            .getSettings()
             .withValue(RuntimeSettings.NODE_NAME, "server-" + index)
             .withValue(RuntimeSettings.NODE_HOST, host)
             .withValue(RuntimeSettings.NODE_PORT, Integer.toString(port));
@@ -199,7 +221,10 @@ final class ControlPlaneScaleIT {
     CuratorLockService locks = CuratorLockService.connect(settings, transport);
     return new StubProcess(
         StubServer.startServer(stubEnvironment, settings, fileStore, locks, transport, behavior),
-        stubEnvironment, transport, locks, port);
+        stubEnvironment,
+        transport,
+        locks,
+        port);
   }
 
   private void stopStubs(List<StubProcess> processes) {
@@ -207,12 +232,16 @@ final class ControlPlaneScaleIT {
     processes.forEach(process -> executor.execute(process.locks::close));
   }
 
-  private void awaitServing(int serverCount) {
+  /** Waits until the servers are connected and the ranges serve, and no other server was fenced. */
+  private void awaitServers(int serverCount, int rangeCount) {
     awaitStatus(
-        status ->
-            status.getLiveServerCount() == serverCount
-                && status.getServingRangeCount() == RANGE_COUNT
-                && status.getActiveRecoveryCount() == 0);
+        status -> {
+          assertThat(stubs.stream().filter(stub -> stub.server.session.isFenced)).isEmpty();
+          return status.getLiveServerCount() == serverCount
+              && status.getConnectedServerCount() == serverCount
+              && status.getServingRangeCount() == rangeCount
+              && status.getActiveRecoveryCount() == 0;
+        });
   }
 
   private CoordinatorStatus awaitStatus(Predicate<CoordinatorStatus> condition) {
@@ -231,7 +260,10 @@ final class ControlPlaneScaleIT {
 
   private CoordinatorStatus readStatus(Node node) {
     try {
-      return cluster.getAdminClient().createStub(node.getEndpoint(), TIMEOUT).getCoordinatorStatus(CoordinatorQuery.getDefaultInstance());
+      return cluster
+          .getAdminClient()
+          .createStub(node.getEndpoint(), TIMEOUT)
+          .getCoordinatorStatus(CoordinatorQuery.getDefaultInstance());
     } catch (StatusRuntimeException e) {
       return CoordinatorStatus.getDefaultInstance();
     }
@@ -240,7 +272,8 @@ final class ControlPlaneScaleIT {
   private Counters readSettledCounters() throws IOException {
     Uninterruptibles.sleepUninterruptibly(SETTLE_TIME);
     String active = cluster.findActiveCoordinator().orElseThrow().name();
-    Duration cpu = cluster.findProcess(active).orElseThrow().info().totalCpuDuration().orElseThrow();
+    Duration cpu =
+        cluster.findProcess(active).orElseThrow().info().totalCpuDuration().orElseThrow();
     return new Counters(System.nanoTime(), countZooKeeperRequests(), countNameNodeCalls(), cpu);
   }
 
@@ -248,7 +281,9 @@ final class ControlPlaneScaleIT {
     Node node = cluster.getNodes(Role.ZOOKEEPER).get(0);
     try (Socket socket = new Socket(node.host(), node.port())) {
       socket.getOutputStream().write("srvr".getBytes(UTF_8));
-      Matcher matcher = Pattern.compile("Received: ([0-9]+)").matcher(new String(socket.getInputStream().readAllBytes(), UTF_8));
+      Matcher matcher =
+          Pattern.compile("Received: ([0-9]+)")
+              .matcher(new String(socket.getInputStream().readAllBytes(), UTF_8));
       assertThat(matcher.find()).isTrue();
       return Long.parseLong(matcher.group(1));
     }
@@ -258,10 +293,23 @@ final class ControlPlaneScaleIT {
   private long countNameNodeCalls() throws IOException {
     Node node = cluster.getNodes(Role.NAMENODE).get(0);
     String query = "/jmx?qry=Hadoop:service=NameNode,name=RpcDetailedActivityForPort" + node.port();
-    try (InputStream input = URI.create("http://" + node.getHttpEndpoint() + query).toURL().openConnection(Proxy.NO_PROXY).getInputStream()) {
+    try (InputStream input =
+        URI.create("http://" + node.getHttpEndpoint() + query)
+            .toURL()
+            .openConnection(Proxy.NO_PROXY)
+            .getInputStream()) {
       return JsonParser.parseString(new String(input.readAllBytes(), UTF_8))
-          .getAsJsonObject().getAsJsonArray("beans").get(0).getAsJsonObject().entrySet().stream()
-          .filter(entry -> entry.getKey().matches("(?!Overall|SendHeartbeat|BlockRe|CommitBlock|.*Exception).*NumOps"))
+          .getAsJsonObject()
+          .getAsJsonArray("beans")
+          .get(0)
+          .getAsJsonObject()
+          .entrySet()
+          .stream()
+          .filter(
+              entry ->
+                  entry
+                      .getKey()
+                      .matches("(?!Overall|SendHeartbeat|BlockRe|CommitBlock|.*Exception).*NumOps"))
           .mapToLong(entry -> entry.getValue().getAsLong())
           .sum();
     }

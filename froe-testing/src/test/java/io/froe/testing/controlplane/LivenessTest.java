@@ -10,6 +10,7 @@ import io.froe.protocol.RecoveryStatus;
 import io.froe.protocol.ServerState;
 import io.froe.protocol.ServerStatus;
 import io.froe.simulation.SimulatedProcess;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -62,6 +63,20 @@ final class LivenessTest {
     cluster.runSeconds(20);
 
     assertThat(listEpochs()).isEqualTo(epochs);
+  }
+
+  @Test
+  void sparesNewServerThatPausesBeforeItHasItsLock() {
+    cluster.runSeconds(11);
+    cluster.locks.setNotificationDelay(
+        cluster.awaitActiveCoordinator().getHost(), Duration.ofSeconds(5));
+    SimulatedProcess newServer = getProcess(cluster.startServers(5, 1).get(0));
+
+    newServer.pause();
+    cluster.runSeconds(3);
+    newServer.resume();
+
+    assertNobodyFenced();
   }
 
   @Test

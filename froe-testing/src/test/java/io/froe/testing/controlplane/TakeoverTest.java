@@ -101,6 +101,25 @@ final class TakeoverTest {
     assertFileCount(40);
   }
 
+  @Test
+  void waitsOnceForAllLogsThatCannotBeClosed() {
+    cluster.writeLog(server, 1);
+    cluster.hdfs.setLeaseRecoveryDelay(Duration.ofHours(1));
+    var firstCrash = cluster.simulation.triggerOnProbe("wal.seal-listed", SimulatedProcess::crash);
+    getProcess(server).crash();
+    cluster.await(firstCrash);
+    SimulatedProcess interrupted =
+        cluster.await(cluster.simulation.triggerOnProbe("wal.seal-listed", process -> {}));
+    cluster.runSeconds(1);
+
+    interrupted.crash();
+    cluster.startCoordinator("coordinator-2");
+
+    assertThat(cluster.awaitServing()).isBetween(22.0, 32.0);
+    assertThat(cluster.simulation.getProbeCount("wal.seal-timed-fallback"))
+        .isGreaterThanOrEqualTo(3);
+  }
+
   /** F38. */
   @Test
   void rejectsSupersededCoordinatorAfterCleanup() {
