@@ -111,7 +111,7 @@ final class FileCalls {
       boolean isResponseLost,
       Effect<T> effect,
       CompletableFuture<T> response) {
-    if (operation.needsNameNode() && !hdfs.isNameNodeAvailable()) {
+    if (operation.needsNameNode() && !hdfs.canReachNameNode(process)) {
       long delay = simulation.drawLogUniform(20_000_000, SimulatedHdfs.SOCKET_TIMEOUT_NANOS);
       failLater(response, delay, "NameNode is unavailable", operation, path);
       return;

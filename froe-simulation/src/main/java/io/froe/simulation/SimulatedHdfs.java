@@ -46,6 +46,7 @@ public final class SimulatedHdfs {
   private final List<StorageNode> nodes = new ArrayList<>();
   private final List<FaultInjector> injectors = new CopyOnWriteArrayList<>();
   private final Set<String> unreachableHosts = new HashSet<>();
+  private final Set<String> hostsWithoutNameNode = new HashSet<>();
   private final long[] operationCounts = new long[FileOperation.values().length];
   private boolean isNameNodeAvailable = true;
   private double faultProbability;
@@ -145,6 +146,16 @@ public final class SimulatedHdfs {
     }
   }
 
+  /** While unreachable, the host's processes see an outage of the NameNode. */
+  public void setNameNodeReachable(String host, boolean isReachable) {
+    simulation.writeTrace(() -> "NameNode reachable=" + isReachable + " from " + host);
+    if (isReachable) {
+      hostsWithoutNameNode.remove(host);
+    } else {
+      hostsWithoutNameNode.add(host);
+    }
+  }
+
   /** Gives this fraction of all calls a random {@link FileFault}. */
   public void setFaultProbability(double probability) {
     faultProbability = probability;
@@ -190,8 +201,9 @@ public final class SimulatedHdfs {
     return operationCounts[indexOf(operation)];
   }
 
-  boolean isNameNodeAvailable() {
-    return isNameNodeAvailable;
+  boolean canReachNameNode(@Nullable SimulatedProcess process) {
+    return isNameNodeAvailable
+        && (process == null || !hostsWithoutNameNode.contains(process.getHost()));
   }
 
   boolean isHostReachable(String host) {
@@ -224,9 +236,7 @@ public final class SimulatedHdfs {
     List<StorageNode> candidates = new ArrayList<>();
     for (StorageNode node : nodes) {
       boolean looksAlive =
-          includesPausedNodes
-              && node.isPaused()
-              && node.getFailureAgeNanos() < WRITE_AVOIDANCE_NANOS;
+          includesPausedNodes && node.isPaused() && isMistakenForAlive(node);
       if ((node.isResponsive() || looksAlive)
           && file.replicas.stream().noneMatch(replica -> replica.node == node)) {
         candidates.add(simulation.getRandom().nextInt(candidates.size() + 1), node);
@@ -247,6 +257,7 @@ public final class SimulatedHdfs {
       file.isRecoveryStuck =
           simulation.drawBoolean(stuckRecoveryProbability)
               && file.replicas.stream().allMatch(replica -> replica.state == ReplicaState.WRITING);
+      file.isRecoveryLost = file.isRecoveryStuck && simulation.drawBoolean(0.5);
     }
     file.isLeaseRevoked = true;
     long attempt = ++file.recoveryAttempt;
@@ -292,8 +303,18 @@ public final class SimulatedHdfs {
     }
   }
 
+  /** The client avoids a silent node almost at once, but the NameNode may overrule it. */
+  private boolean isMistakenForAlive(StorageNode node) {
+    long ageNanos = node.getFailureAgeNanos();
+    return ageNanos < HEARTBEAT_NANOS
+        || (ageNanos < WRITE_AVOIDANCE_NANOS && simulation.drawBoolean(0.2));
+  }
+
   /** A recovery that interrupts a sync usually loses the replica whose fsync it interrupted. */
   private void fenceWriter(StoredFile file) {
+    if (file.isRecoveryStuck && file.isRecoveryLost) {
+      return;
+    }
     if (!file.isPipelineBroken
         && file.isSyncInProgress
         && file.getResponsiveReplicas().size() == REPLICA_COUNT

@@ -56,6 +56,9 @@ final class StoredFile {
   /** Lease recovery fails until a DataNode of the file restarts. */
   boolean isRecoveryStuck;
 
+  /** The stuck recovery does not even reach the pipeline, so the writer syncs on. */
+  boolean isRecoveryLost;
+
   long recoveryAttempt;
 
   StoredFile(boolean isDirectory) {

@@ -106,6 +106,19 @@ final class FaultActions {
     return combineRepairs(List.of(cutControlPlane(name), cutFileStore(name)));
   }
 
+  /** Fences a working server that clients still reach, and that cannot find out. */
+  Runnable createZombie(String name) {
+    boolean canSync = random.nextBoolean();
+    Runnable repair = canSync ? cutControlPlane(name) : cutAllButClients(name);
+    hdfs.setNameNodeReachable(name, false);
+    if (canSync && random.nextBoolean()) {
+      // Only the expiry of the directory check can then stop the writer.
+      hdfs.setStuckRecoveryProbability(1);
+    }
+    fenceServer(name);
+    return combineRepairs(List.of(repair, () -> hdfs.setNameNodeReachable(name, true)));
+  }
+
   /** Leaves a server that holds its lock and serves, but commits nothing. */
   Runnable cutCoordinators(String name) {
     List<String> coordinators = cluster.getCoordinatorNames();
@@ -254,10 +267,7 @@ final class FaultActions {
               SplitRangeRequest.newBuilder().setTable(table).setSplitKey(key).build());
       case 5 -> startCall(AdminServiceGrpc.getFlushRangesMethod(), selection);
       case 6 -> startCall(AdminServiceGrpc.getCompactRangesMethod(), selection);
-      case 7 ->
-          startCall(
-              AdminServiceGrpc.getFenceServerMethod(),
-              FenceServerRequest.newBuilder().setServer(server).build());
+      case 7 -> fenceServer(server);
       default -> {
         DrainServerRequest drain = DrainServerRequest.newBuilder().setServer(server).build();
         startCall(AdminServiceGrpc.getDrainServerMethod(), drain);
@@ -291,6 +301,12 @@ final class FaultActions {
 
   static Runnable combineRepairs(List<Runnable> repairs) {
     return () -> repairs.forEach(Runnable::run);
+  }
+
+  private void fenceServer(String name) {
+    startCall(
+        AdminServiceGrpc.getFenceServerMethod(),
+        FenceServerRequest.newBuilder().setServer(name).build());
   }
 
   private <Q> void startCall(MethodDescriptor<Q, ?> method, Q request) {

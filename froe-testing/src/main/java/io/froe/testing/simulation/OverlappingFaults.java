@@ -95,6 +95,8 @@ final class OverlappingFaults {
         () -> actions.failDataNode(actions.drawElement(cluster.getHdfs().getNodes())),
         () -> actions.cutRackPower(random.nextInt(3)),
         () -> actions.cutCoordinators(actions.drawServer()),
+        () -> actions.createZombie(actions.drawServer()),
+        () -> actions.createZombie(actions.drawServer()),
         actions::changeSchema,
         actions::changeSchema,
         actions::cutAllPower,

@@ -187,7 +187,7 @@ public final class RandomRun {
   private void setBackgroundFaults(boolean isEnabled) {
     simulation.setTaskStallProbability(drawProbability(isEnabled, 0.02));
     cluster.getHdfs().setFaultProbability(drawProbability(isEnabled, 0.05));
-    cluster.getHdfs().setStuckRecoveryProbability(drawProbability(isEnabled, 0.5));
+    cluster.getHdfs().setStuckRecoveryProbability(drawProbability(isEnabled, 1.5));
     cluster
         .getHdfs()
         .setLeaseRecoveryDelay(Duration.ofMillis((long) drawProbability(isEnabled, 4000)));

@@ -37,7 +37,7 @@ final class RandomSettings {
       log.batch-size 300B 2KB 128KB
       log.codec lz4 none
       log.directory-check-interval 200ms 500ms
-      log.directory-check-validity 5s 20s
+      log.directory-check-validity 2s 5s 20s
       log.file-size 2KB 8KB 32KB 200MB
       log.max-files 3 8 30
       log.max-sync-size 2KB 4MB
