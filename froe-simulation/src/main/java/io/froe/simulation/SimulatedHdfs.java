@@ -235,8 +235,7 @@ public final class SimulatedHdfs {
   void placeReplicas(StoredFile file, Set<String> avoidedNodes, boolean includesPausedNodes) {
     List<StorageNode> candidates = new ArrayList<>();
     for (StorageNode node : nodes) {
-      boolean looksAlive =
-          includesPausedNodes && node.isPaused() && isMistakenForAlive(node);
+      boolean looksAlive = includesPausedNodes && node.isPaused() && isMistakenForAlive(node);
       if ((node.isResponsive() || looksAlive)
           && file.replicas.stream().noneMatch(replica -> replica.node == node)) {
         candidates.add(simulation.getRandom().nextInt(candidates.size() + 1), node);

@@ -141,7 +141,9 @@ final class SimulatedWritableFile implements WritableFile {
   }
 
   private void allocateBlock() {
-    if (file.writtenLength > 0 && hdfs.canReachNameNode(calls.getProcess()) && !file.isLeaseRevoked) {
+    if (file.writtenLength > 0
+        && hdfs.canReachNameNode(calls.getProcess())
+        && !file.isLeaseRevoked) {
       hdfs.placeReplicas(file, avoidedNodes, true);
       file.hasBlock = !file.replicas.isEmpty();
       pipelineNodes =
@@ -156,7 +158,8 @@ final class SimulatedWritableFile implements WritableFile {
     file.isSyncInProgress = false;
     boolean isFirstSync = file.reportedLength == 0;
     boolean needsLease = isFirstSync || operation == FileOperation.CLOSE;
-    if (needsLease && (file.isLeaseRevoked || file.isDeleted || !hdfs.canReachNameNode(calls.getProcess()))) {
+    if (needsLease
+        && (file.isLeaseRevoked || file.isDeleted || !hdfs.canReachNameNode(calls.getProcess()))) {
       throw new IOException("path=" + path + " has lost its lease, or the NameNode is unavailable");
     }
     SimulatedProcess process = calls.getProcess();
@@ -188,7 +191,9 @@ final class SimulatedWritableFile implements WritableFile {
 
   private void repairPipeline() throws IOException {
     boolean canRepair =
-        maxLength == DATA_FILE_LENGTH && !file.isLeaseRevoked && hdfs.canReachNameNode(calls.getProcess());
+        maxLength == DATA_FILE_LENGTH
+            && !file.isLeaseRevoked
+            && hdfs.canReachNameNode(calls.getProcess());
     if (!canRepair || file.getResponsiveReplicas().isEmpty()) {
       throw new IOException("the pipeline of path=" + path + " has failed");
     }

@@ -1,0 +1,64 @@
+# A deterministic simulation of blocking code
+
+## Problem
+
+Recovery bugs need a particular interleaving of three or four processes, and a failure that cannot be
+replayed cannot be diagnosed. The product reads and writes HDFS through a blocking client, and Java
+17 has no coroutines.
+
+## Options
+
+| option | why not, or its cost |
+|---|---|
+| Callbacks only, on one thread | Every flush, compaction and seal would be a chain of futures, only to suit the tests. Not built |
+| Blocking calls that return at once | No other process could act between two file operations, where most known failures occur. Not built |
+| One thread for each blocked task, and only one runs (chosen) | A handover costs a futex wake-up: 64,000 of them took 3.9 s on a 32-core virtual machine, 60 µs each |
+
+Handovers are avoided where possible. A task that blocks runs the following timer and network
+callbacks on its own thread, and continues without a handover if its own wake-up is next. A file
+operation is one block, not a request and a response.
+
+A seed is about 28,000 events and 21 virtual seconds (mean of 1,000 seeds). The first 100 seeds took
+72 CPU seconds on one core, including JIT compilation, on a machine under other load. The profile is
+flat. The same 100 seeds gave the same event count in two JVMs, one of them pinned to a core.
+
+## Does it find anything?
+
+The first 600 seeds found nothing, which proved little. So safeguards were removed one at a time, and
+the faults were changed where a removal went unnoticed. Figures are for the random runs alone, from
+seed 1:
+
+| removed | first failing seeds |
+|---|---|
+| the read lease | 1, 9, 12 |
+| lease recovery | 1, 3, 4 |
+| the token check | 2, 3, 4 |
+| rejection of a fenced server's commits | 16, alone in 150 |
+| the tail copy | 116, alone in 150 |
+| the coordinator's wait for the read lease | no stale read in 150; 139 after the change below |
+| the expiry of the directory check | none in 200 |
+| the file watermark; the version check on coordinator messages | none in 150 |
+
+A server that was cut off lost its lease long before its lock expired, so the wait never mattered. The
+runs now fence such a server at the moment they cut it off. The last three safeguards need a message
+or a sync that the random faults rarely produce, and have scripted tests.
+
+The probe counts showed other gaps in the first 3,000 seeds: 3 had a torn log tail, 2 merged ranges,
+and 1 fenced an unresponsive server. The file model delivered nearly every unsynced batch whole,
+because it drew the cut over the whole file instead of the unsynced part. Faults were also never
+injected during a file operation, only between two.
+
+## Wrong guesses in the harness
+
+Each of these reported a violation that was none. No limit was changed.
+
+- A wait for "all ranges serve" returned while two fenced servers had halted and not been restarted.
+  The next fault then took the last server (seed 28).
+- A probe that started before the client had routes took the new owner for the only one, so a
+  recovering range counted as healthy (seed 2229).
+- With a drawn log limit of 6 KB, a coordinator outage of 26 s throttled healthy ranges. The shipped
+  limit covers a minute, so runs that check P4 keep that margin (seed 1069).
+- New files in the model ignored that a DataNode was silent for 7 s. `HdfsFileStore` avoids such a
+  node after 150 ms, and chaos runs measured a pause of 0.3 s.
+
+Seed numbers refer to the commits of that time.
