@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.cli.command.Polling;
 import io.froe.cli.config.DaemonSettings;
 import io.froe.cli.config.Role;
+import io.froe.cli.datanode.GuardedDatasetFactory;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.storage.filestore.DiskRollbackGuard;
@@ -154,6 +155,9 @@ final class HdfsDaemons {
         "dfs.datanode.hostname",
         hostName.isEmpty() ? settings.get(RuntimeSettings.NODE_HOST) : hostName);
     setDefault("dfs.datanode.data.dir", directory.resolve("blocks").toUri().toString());
+    setDefault("dfs.datanode.fsdataset.factory", GuardedDatasetFactory.class.getName());
+    // A recovery call may hold its handler while it asks the other DataNodes.
+    setDefault("dfs.datanode.handler.count", "32");
     setDefault("dfs.datanode.address", formatAddress(0));
     setDefault("dfs.datanode.http.address", formatAddress(Role.HTTP_PORT_OFFSET));
     setDefault("dfs.datanode.ipc.address", formatAddress(2));

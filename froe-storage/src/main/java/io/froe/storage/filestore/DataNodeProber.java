@@ -81,7 +81,7 @@ final class DataNodeProber {
 
   /**
    * Asks all replicas of an unfinished block at once, and returns the first visible length of at
-   * least {@code minLength}. A replica whose DataNode has restarted reports -1. Blocks.
+   * least {@code minLength}. A replica whose DataNode has restarted reports a negative one. Blocks.
    */
   OptionalLong findVisibleLength(LocatedBlock block, long minLength) {
     CompletableFuture<OptionalLong> result = new CompletableFuture<>();

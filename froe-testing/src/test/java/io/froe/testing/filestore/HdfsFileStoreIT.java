@@ -224,6 +224,30 @@ class HdfsFileStoreIT extends FileStoreContract {
   }
 
   @Test
+  void keepsAcknowledgedRecordsWhenRestartedReplicasAreShortOrCorrupt() throws IOException {
+    CountingLog log = hdfs.startLog("/short");
+    log.writeRecords(100);
+    String path = log.getCurrentPath();
+    List<Node> nodes = hdfs.findReplicaNodes(path);
+    Path shortBlock = hdfs.findBlockFile(nodes.get(0), path);
+    long oldLength = Files.size(shortBlock);
+    log.writeRecords(10_000);
+    log.stopWriterTasks();
+    hdfs.killNodes(nodes);
+    try (FileChannel block = FileChannel.open(shortBlock, WRITE)) {
+      block.truncate(oldLength);
+    }
+    corruptReplica(nodes.get(1), path);
+    hdfs.startNodes(nodes.subList(0, 1));
+    hdfs.store.recoverLease(path);
+    hdfs.environment.sleep(Duration.ofSeconds(1));
+    assertThat(hdfs.store.isFileClosed(path)).isFalse();
+    hdfs.startNodes(nodes);
+
+    log.assertRecovered(log.startSeal());
+  }
+
+  @Test
   @Tag("full")
   void postponesLeaseRecoveryWhileOnlyAnEmptiedDataNodeAnswers() throws IOException {
     CountingLog log = hdfs.startLog("/emptied");
@@ -237,6 +261,7 @@ class HdfsFileStoreIT extends FileStoreContract {
     hdfs.startNodes(nodes.subList(0, 1));
 
     assertThatThrownBy(() -> hdfs.store.recoverLease(path)).hasMessageContaining("postponed");
+    hdfs.forceLeaseRecovery(path);
     CompletableFuture<SealedLog> seal = log.startSeal();
     hdfs.environment.sleep(Duration.ofSeconds(3));
     assertThat(seal).isNotDone();

@@ -77,6 +77,13 @@ final class HdfsFixture implements AutoCloseable {
     }
   }
 
+  /** Starts a recovery without Froe's client, as the NameNode does when a lease expires. */
+  void forceLeaseRecovery(String path) throws IOException {
+    inspector
+        .getNamenode()
+        .recoverLease(settings.get(HdfsSettings.ROOT) + path, inspector.getClientName());
+  }
+
   void killNodes(List<Node> nodes) throws IOException {
     cluster.killNodes(nodes.stream().map(Node::name).toList());
   }
