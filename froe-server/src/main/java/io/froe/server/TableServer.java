@@ -21,6 +21,7 @@ import io.froe.server.hosting.CoordinatorSession;
 import io.froe.server.hosting.HostingSettings;
 import io.froe.server.hosting.RangeHosting;
 import io.froe.server.recovery.RangeReplayer;
+import io.froe.server.recovery.RecoveryWarmUp;
 import io.froe.server.recovery.SplitWorker;
 import io.froe.storage.range.RangeContext;
 import io.froe.storage.sstable.BlockCache;
@@ -160,6 +161,7 @@ public final class TableServer {
     lockService.holdServerLock(incarnation.id());
     session.addConnectListener(() -> isReady = true);
     worker.start(address);
+    new RecoveryWarmUp(context, fileStore, transport, worker).start();
     hosting.start(routingTable::apply);
     logger.info(
         "{} listens at {} as incarnation={}",

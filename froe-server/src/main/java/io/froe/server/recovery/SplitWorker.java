@@ -45,6 +45,9 @@ import org.slf4j.LoggerFactory;
 public final class SplitWorker {
   private static final Logger logger = LoggerFactory.getLogger(SplitWorker.class);
 
+  /** The incarnation for outputs of which the coordinator is not told. No server has it. */
+  static final long PRIVATE_LOG = 0;
+
   /** The part of the worker's memory for open blocks; outputs get the rest. */
   private static final double BUFFER_FRACTION = 0.1;
 
@@ -141,6 +144,16 @@ public final class SplitWorker {
     return output.readBlocks(task, request.getBlockIndex(), fetchBytes);
   }
 
+  void deleteOutputs(long incarnation) {
+    List<ScratchFile> files = outputs.removeLog(incarnation);
+    fetchExecutor.execute(() -> files.forEach(ScratchFile::delete));
+    runner.releaseBuffers();
+  }
+
+  private List<Long> getHeldLogs() {
+    return outputs.getLogs().stream().filter(incarnation -> incarnation != PRIVATE_LOG).toList();
+  }
+
   private void registerAgain() {
     synchronized (this) {
       needsRegistration = true;
@@ -163,13 +176,13 @@ public final class SplitWorker {
       return reportAttempts(
           ReportAttemptsRequest.newBuilder()
               .setIsRegistration(true)
-              .addAllOutputs(outputs.getOutputs().stream().map(this::describeOutput).toList()));
+              .addAllOutputs(getHeldLogs().stream().flatMap(log -> outputs.getOutputs(log).stream()).map(this::describeOutput).toList()));
     }
     ClaimTasksRequest request =
         ClaimTasksRequest.newBuilder()
             .setWorker(address)
             .setFreeSlotCount(freeSlotCount)
-            .addAllHeldLogs(outputs.getLogs())
+            .addAllHeldLogs(getHeldLogs())
             .build();
     return queue
         .startCall(SplitQueueServiceGrpc.getClaimTasksMethod(), request)
@@ -184,9 +197,7 @@ public final class SplitWorker {
     for (long incarnation : response.getObsoleteLogsList()) {
       logger.info("Deleting the split outputs of the log of incarnation={}", incarnation);
       environment.reachProbe("split.outputs-deleted");
-      List<ScratchFile> files = outputs.removeLog(incarnation);
-      fetchExecutor.execute(() -> files.forEach(ScratchFile::delete));
-      runner.releaseBuffers();
+      deleteOutputs(incarnation);
     }
     response.getTasksList().forEach(task -> taskExecutor.execute(() -> runClaimedTask(task)));
   }

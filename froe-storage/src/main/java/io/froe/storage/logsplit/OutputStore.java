@@ -53,8 +53,9 @@ public final class OutputStore {
     return log == null ? null : log.outputsById.get(outputId);
   }
 
-  public synchronized List<SplitOutput> getOutputs() {
-    return logs.values().stream().flatMap(log -> log.outputsById.values().stream()).toList();
+  public synchronized List<SplitOutput> getOutputs(long incarnation) {
+    LogOutputs log = logs.get(incarnation);
+    return log == null ? List.of() : List.copyOf(log.outputsById.values());
   }
 
   /** Returns the incarnations of the logs that have outputs or running attempts. */

@@ -41,6 +41,12 @@ public final class SplitSettings {
               + " memtables. Further edits go to SSTables before their range opens.");
   public static final Setting<Long> FETCH_SIZE =
       Setting.defineSize("split.fetch-size", "2MB", "Piece bytes in one response of a worker.");
+  public static final Setting<Long> WARM_UP_SIZE =
+      Setting.defineSize(
+          "split.warm-up-size",
+          "200MB",
+          "Bytes of its own log that a server splits and replays once, after it has written that"
+              + " much, so that a recovery runs compiled code. 0: no warm-up.");
   public static final Setting<Duration> CLAIM_TIMEOUT =
       Setting.defineDuration(
           "split.claim-timeout",
