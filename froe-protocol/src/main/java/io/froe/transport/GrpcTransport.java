@@ -36,6 +36,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   private static final int KEEPALIVE_SECONDS = 10;
 
   private final Credentials credentials;
+  private final BulkStreams bulkStreams;
   private final Map<PeerKey, Peer> peersByKey = new ConcurrentHashMap<>();
   private final Queue<Server> servers = new ConcurrentLinkedQueue<>();
 
@@ -45,6 +46,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
 
   private GrpcTransport(Credentials credentials) {
     this.credentials = credentials;
+    bulkStreams = new BulkStreams(credentials);
   }
 
   public static GrpcTransport create(Settings settings) {
@@ -115,7 +117,13 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   }
 
   @Override
+  public BulkStreams getBulkStreams() {
+    return bulkStreams;
+  }
+
+  @Override
   public void close() {
+    bulkStreams.close();
     servers.forEach(Server::shutdownNow);
     peersByKey.values().forEach(peer -> peer.channel.shutdownNow());
   }

@@ -1,5 +1,6 @@
 package io.froe.transport;
 
+import org.jspecify.annotations.Nullable;
 import io.grpc.Channel;
 import io.grpc.Deadline;
 import io.grpc.ServerServiceDefinition;
@@ -26,6 +27,11 @@ public interface Transport {
 
   /** Serves {@code services} at {@code host:port} until the process ends. */
   void listen(String endpoint, List<ServerServiceDefinition> services) throws IOException;
+
+  /** Returns the path for large transfers, or null if this transport carries only gRPC. */
+  default @Nullable BulkStreams getBulkStreams() {
+    return null;
+  }
 
   /** Completes with true only if a new connection is refused: no process listens at the port. */
   CompletableFuture<Boolean> checkConnectionRefused(String endpoint, Duration timeout);

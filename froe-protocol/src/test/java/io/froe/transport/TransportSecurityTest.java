@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.CheckAndMutateRowRequest;
 import com.google.bigtable.v2.MutateRowRequest;
@@ -95,6 +96,20 @@ class TransportSecurityTest {
   }
 
   @Test
+  void servesBulkStreamsOnlyToNodes() throws IOException {
+    String bulkEndpoint =
+        BulkStreamsTest.startListener(server, (request, response) -> response.acceptFrame(request, 0, 1));
+    HeldCertificate otherCa = new HeldCertificate.Builder().certificateAuthority(0).build();
+
+    assertThat(countBulkFrames(bulkEndpoint, createCertificateSettings("node", CA))).isOne();
+    assertThatThrownBy(() -> countBulkFrames(bulkEndpoint, createCertificateSettings("admin", CA)))
+        .hasMessageContaining("role=ADMIN");
+    for (Settings settings : List.of(Settings.DEFAULTS, createCertificateSettings("node", otherCa))) {
+      assertThatThrownBy(() -> countBulkFrames(bulkEndpoint, settings)).isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
   void refusesToListenBeyondLoopbackWithoutTls() {
     try (GrpcTransport transport = GrpcTransport.create(Settings.DEFAULTS)) {
       assertThatThrownBy(() -> transport.listen("0.0.0.0:0", List.of()))
@@ -163,6 +178,14 @@ class TransportSecurityTest {
             "security.ca-file", writeFile(CA.certificatePem()),
             "security.certificate-file", writeFile(certificate.certificatePem()),
             "security.key-file", writeFile(certificate.privateKeyPkcs8Pem())));
+  }
+
+  private static int countBulkFrames(String bulkEndpoint, Settings settings) throws IOException {
+    int[] frameCount = {0};
+    try (GrpcTransport client = GrpcTransport.create(settings)) {
+      client.getBulkStreams().readResponse(bulkEndpoint, new byte[1], Duration.ofSeconds(30), (buffer, offset, length) -> frameCount[0]++);
+    }
+    return frameCount[0];
   }
 
   private static String writeFile(String content) throws IOException {

@@ -19,7 +19,8 @@ import java.util.Set;
  * first is its endpoint, and the second serves HTTP.
  */
 public enum Role {
-  SERVER(8086, 2),
+  /** gRPC, HTTP, pieces of a log split. */
+  SERVER(8086, 3),
   COORDINATOR(8090, 2),
   /** Data transfer, HTTP, RPC, internal HTTP proxy. */
   DATANODE(9866, 4),

@@ -11,7 +11,8 @@ import io.froe.protocol.WatchOutputsResponse;
 import io.froe.runtime.Environment;
 import io.froe.server.recovery.FetchPlanner.Fetch;
 import io.froe.server.recovery.FetchPlanner.Source;
-import io.froe.storage.logsplit.BlockDecoder;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +38,7 @@ final class LogReplay {
   private final QueueClient.PollLoop watchLoop;
   private final FetchPlanner<RangeReplay> planner;
   private final Map<RangeReplay, Long> epochsByRange = new LinkedHashMap<>();
+  private final Deque<PieceFetcher> idleFetchers = new ArrayDeque<>();
   private final long startNanos;
 
   private WatchOutputsRequest watchRequest;
@@ -117,7 +119,10 @@ final class LogReplay {
   }
 
   private void runFetches() {
-    BlockDecoder decoder = new BlockDecoder();
+    PieceFetcher fetcher;
+    synchronized (this) {
+      fetcher = idleFetchers.isEmpty() ? context.fetcherFactory().get() : idleFetchers.pop();
+    }
     while (true) {
       Fetch<RangeReplay> fetch;
       Map<Long, RangeReplay> rangesByEpoch = new HashMap<>();
@@ -125,12 +130,13 @@ final class LogReplay {
         fetch = planner.startFetch();
         if (fetch == null) {
           fetchTaskCount--;
+          idleFetchers.push(fetcher);
           return;
         }
         fetch.ranges().forEach(range -> rangesByEpoch.put(epochsByRange.get(range), range));
       }
       try {
-        finishFetch(fetch, runFetch(fetch.source(), rangesByEpoch, decoder));
+        finishFetch(fetch, runFetch(fetch.source(), rangesByEpoch, fetcher));
       } catch (IOException e) {
         failFetch(fetch, e);
       }
@@ -138,32 +144,27 @@ final class LogReplay {
   }
 
   /** Returns the number of bytes fetched. */
-  private long runFetch(Source source, Map<Long, RangeReplay> rangesByEpoch, BlockDecoder decoder)
+  private long runFetch(Source source, Map<Long, RangeReplay> rangesByEpoch, PieceFetcher fetcher)
       throws IOException {
     SplitTask.Builder task = SplitTask.newBuilder().setSpan(source.getSpan());
     rangesByEpoch.forEach(
         (epoch, range) -> task.putFlushedCounters(epoch, range.getRun().getFlushedCounter(epoch)));
-    long[] byteCount = {0};
     PieceFetcher.BlockConsumer consumer =
-        block -> {
-          decoder.decodeBlock(block);
+        decoder -> {
           RangeReplay range = rangesByEpoch.get(decoder.getEpoch());
           if (range == null) {
             throw new IOException(
                 "block has epoch=" + decoder.getEpoch() + ", not a requested one");
           }
           range.getRun().addBlock(decoder);
-          byteCount[0] += block.size();
           context.memory().enforceBudget();
         };
     if (source.isLocalSplit()) {
       environment.reachProbe("replay.local-split");
-      context.fetcher().splitLocally(task.build(), consumer);
-    } else {
-      environment.reachProbe("replay.fetch-started");
-      context.fetcher().fetchPieces(source.output(), task.build(), consumer);
+      return fetcher.splitLocally(task.build(), consumer);
     }
-    return byteCount[0];
+    environment.reachProbe("replay.fetch-started");
+    return fetcher.fetchPieces(source.output(), task.build(), consumer);
   }
 
   private void finishFetch(Fetch<RangeReplay> fetch, long byteCount) {

@@ -8,27 +8,32 @@ import io.froe.protocol.SplitTask;
 import io.froe.protocol.TaskOutput;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
+import io.froe.storage.logsplit.BlockDecoder;
 import io.froe.storage.logsplit.SplitSettings;
+import io.froe.transport.BulkStreams;
+import io.froe.transport.FrameConsumer;
 import io.froe.transport.Transport;
 import io.froe.transport.UnaryCalls;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 
 /**
- * Reads the blocks of some epochs from an output, on another server or on this one. Thread-safe.
+ * Reads and decodes the blocks of some epochs from an output: directly if it is on this server,
+ * else over a bulk stream if the worker offers one, else over gRPC. Not thread-safe.
  */
 final class PieceFetcher {
   /** May block. */
   interface BlockConsumer {
-    void acceptBlock(ByteString block) throws IOException;
+    void acceptBlock(BlockDecoder block) throws IOException;
   }
 
   private final Environment environment;
   private final Transport transport;
   private final SplitWorker localWorker;
   private final Duration fetchTimeout;
+  private final BlockDecoder decoder = new BlockDecoder();
+  private long byteCount;
 
   PieceFetcher(
       Environment environment, Settings settings, Transport transport, SplitWorker localWorker) {
@@ -39,42 +44,51 @@ final class PieceFetcher {
   }
 
   /** Runs {@code task} on this server and the calling thread, and passes on its blocks. */
-  void splitLocally(SplitTask task, BlockConsumer consumer) throws IOException {
-    fetchPieces(localWorker.runTask(task), task, consumer);
+  long splitLocally(SplitTask task, BlockConsumer consumer) throws IOException {
+    return fetchPieces(localWorker.runTask(task), task, consumer);
   }
 
-  /** Returns normally only after it has passed on every block that {@code task} asks for. */
-  void fetchPieces(TaskOutput output, SplitTask task, BlockConsumer consumer) throws IOException {
-    FetchBlocksRequest.Builder request =
-        FetchBlocksRequest.newBuilder().setOutputId(output.getId()).setTask(task);
-    CompletableFuture<FetchBlocksResponse> nextResponse = startFetch(output, request.build());
-    FetchBlocksResponse response;
-    do {
+  /** Returns the number of bytes, after it has passed on every block that {@code task} asks for. */
+  long fetchPieces(TaskOutput output, SplitTask task, BlockConsumer consumer) throws IOException {
+    FetchBlocksRequest request =
+        FetchBlocksRequest.newBuilder().setOutputId(output.getId()).setTask(task).build();
+    byteCount = 0;
+    FrameConsumer blocks =
+        (buffer, offset, length) -> {
+          decoder.decodeBlock(buffer, offset, length);
+          consumer.acceptBlock(decoder);
+          byteCount += length;
+        };
+    BulkStreams streams = transport.getBulkStreams();
+    if (output.getWorker().getIncarnation() == localWorker.getIncarnation()) {
+      localWorker.readAllBlocks(request, blocks);
+    } else if (streams != null && !output.getBulkEndpoint().isEmpty()) {
+      streams.readResponse(output.getBulkEndpoint(), request.toByteArray(), fetchTimeout, blocks);
+    } else {
+      fetchPages(output.getWorker().getEndpoint(), request, blocks);
+    }
+    return byteCount;
+  }
+
+  private void fetchPages(String endpoint, FetchBlocksRequest request, FrameConsumer blocks)
+      throws IOException {
+    FetchBlocksResponse page = FetchBlocksResponse.getDefaultInstance();
+    while (!page.getIsLast()) {
       try {
-        response = environment.await(nextResponse);
+        page =
+            environment.await(
+                UnaryCalls.startCall(
+                    transport.getChannel(endpoint),
+                    PieceServiceGrpc.getFetchBlocksMethod(),
+                    request.toBuilder().setBlockIndex(page.getNextBlockIndex()).build(),
+                    transport.createDeadline(fetchTimeout)));
       } catch (StatusRuntimeException e) {
         throw new IOException(e.getMessage(), e);
       }
-      if (!response.getIsLast()) {
-        request.setBlockIndex(response.getNextBlockIndex());
-        nextResponse = startFetch(output, request.build());
-      }
-      for (ByteString block : response.getBlocksList()) {
-        consumer.acceptBlock(block);
+      for (ByteString block : page.getBlocksList()) {
+        blocks.acceptFrame(block.toByteArray(), 0, block.size());
       }
       environment.reachProbe("replay.blocks-added");
-    } while (!response.getIsLast());
-  }
-
-  private CompletableFuture<FetchBlocksResponse> startFetch(
-      TaskOutput output, FetchBlocksRequest request) throws IOException {
-    if (output.getWorker().getIncarnation() == localWorker.getIncarnation()) {
-      return CompletableFuture.completedFuture(localWorker.readBlocks(request));
     }
-    return UnaryCalls.startCall(
-        transport.getChannel(output.getWorker().getEndpoint()),
-        PieceServiceGrpc.getFetchBlocksMethod(),
-        request,
-        transport.createDeadline(fetchTimeout));
   }
 }

@@ -68,7 +68,7 @@ public final class RangeReplayer implements Replayer {
         new ReplayContext(
             environment,
             new QueueClient(environment, settings, transport, link),
-            new PieceFetcher(environment, settings, transport, worker),
+            () -> new PieceFetcher(environment, settings, transport, worker),
             memory,
             environment.createExecutor("replay-fetch", threadCount),
             threadCount);

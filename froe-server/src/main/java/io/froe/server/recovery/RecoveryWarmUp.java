@@ -16,7 +16,6 @@ import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.storage.edit.EditReader;
-import io.froe.storage.logsplit.BlockDecoder;
 import io.froe.storage.logsplit.ReplayMemory;
 import io.froe.storage.logsplit.RunAssembler;
 import io.froe.storage.logsplit.SplitSettings;
@@ -54,7 +53,7 @@ public final class RecoveryWarmUp {
   private final LogWriter log;
   private final FileStore fileStore;
   private final SplitWorker worker;
-  private final PieceFetcher fetcher;
+  private final Transport transport;
   private final long fileBytes;
   private final long recordBytes;
 
@@ -65,7 +64,7 @@ public final class RecoveryWarmUp {
     log = context.getLog();
     this.fileStore = fileStore;
     this.worker = worker;
-    fetcher = new PieceFetcher(environment, settings, transport, worker);
+    this.transport = transport;
     fileBytes = settings.get(LogSettings.FILE_SIZE);
     recordBytes =
         Math.min(
@@ -133,7 +132,7 @@ public final class RecoveryWarmUp {
         (record, offset, length) ->
             runsByEpoch.computeIfAbsent(
                 EditReader.getEpoch(record, offset), epoch -> createRun(epoch, memory)));
-    BlockDecoder decoder = new BlockDecoder();
+    PieceFetcher fetcher = new PieceFetcher(environment, settings, transport, worker);
     for (int i = 0; i < TASK_COUNT; i++) {
       // Out of order, as in a recovery.
       long start = spanLength * (3L * i % TASK_COUNT);
@@ -153,10 +152,7 @@ public final class RecoveryWarmUp {
       fetcher.fetchPieces(
           output.build(),
           task.build(),
-          block -> {
-            decoder.decodeBlock(block);
-            requireNonNull(runsByEpoch.get(decoder.getEpoch())).addBlock(decoder);
-          });
+          block -> requireNonNull(runsByEpoch.get(block.getEpoch())).addBlock(block));
     }
     for (Map.Entry<Long, RunAssembler> entry : runsByEpoch.entrySet()) {
       entry.getValue().finishRun(/* logsWithGaps= */ List.of(createPendingLog(entry.getKey())));

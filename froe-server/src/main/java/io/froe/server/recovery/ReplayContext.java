@@ -3,12 +3,13 @@ package io.froe.server.recovery;
 import io.froe.runtime.Environment;
 import io.froe.storage.logsplit.ReplayMemory;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** What all replays on one server share. */
 record ReplayContext(
     Environment environment,
     QueueClient queue,
-    PieceFetcher fetcher,
+    Supplier<PieceFetcher> fetcherFactory,
     ReplayMemory memory,
     Executor executor,
     int threadCount) {}

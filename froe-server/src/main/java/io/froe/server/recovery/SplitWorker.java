@@ -2,6 +2,11 @@ package io.froe.server.recovery;
 
 import static io.froe.storage.logsplit.LogSpans.describeSpan;
 
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
+import io.froe.transport.BulkStreams;
+import io.froe.transport.FrameConsumer;
+import org.jspecify.annotations.Nullable;
 import io.froe.protocol.ClaimTasksRequest;
 import io.froe.protocol.ClaimTasksResponse;
 import io.froe.protocol.FailedAttempt;
@@ -48,6 +53,8 @@ public final class SplitWorker {
   /** The incarnation for outputs of which the coordinator is not told. No server has it. */
   static final long PRIVATE_LOG = 0;
 
+  private static final int BULK_PORT_OFFSET = 2;
+
   /** The part of the worker's memory for open blocks; outputs get the rest. */
   private static final double BUFFER_FRACTION = 0.1;
 
@@ -61,7 +68,9 @@ public final class SplitWorker {
   private final Executor taskExecutor;
   private final Executor fetchExecutor;
   private final long fetchBytes;
+  private final @Nullable BulkStreams bulkStreams;
 
+  private volatile String bulkEndpoint = "";
   private volatile ServerAddress address = ServerAddress.getDefaultInstance();
   private boolean needsRegistration = true;
   private int runningTaskCount;
@@ -87,6 +96,7 @@ public final class SplitWorker {
     taskExecutor = environment.createExecutor("split-task", threadCount);
     fetchExecutor = environment.createExecutor("split-serve", threadCount);
     fetchBytes = settings.get(SplitSettings.FETCH_SIZE);
+    bulkStreams = settings.get(SplitSettings.BULK_STREAMS) ? transport.getBulkStreams() : null;
     queue = new QueueClient(environment, settings, transport, link);
     claimLoop = queue.createLoop(this::pollQueue);
     environment
@@ -107,7 +117,7 @@ public final class SplitWorker {
                 fetchExecutor,
                 () -> {
                   try {
-                    return readBlocks(request);
+                    return readPage(request);
                   } catch (IOException e) {
                     throw Status.DATA_LOSS.withDescription(e.getMessage()).asException();
                   }
@@ -118,8 +128,14 @@ public final class SplitWorker {
   }
 
   /** Starts to claim tasks for the server at {@code serverAddress}, which serves the service. */
-  public void start(ServerAddress serverAddress) {
+  public void start(ServerAddress serverAddress) throws IOException {
     address = serverAddress;
+    if (bulkStreams != null) {
+      HostAndPort endpoint = HostAndPort.fromString(serverAddress.getEndpoint());
+      bulkEndpoint = HostAndPort.fromParts(endpoint.getHost(), endpoint.getPort() + BULK_PORT_OFFSET).toString();
+      bulkStreams.listen(
+          bulkEndpoint, (request, response) -> readAllBlocks(FetchBlocksRequest.parseFrom(request), response));
+    }
     link.addConnectListener(this::registerAgain);
     claimLoop.restartLoop();
   }
@@ -134,14 +150,30 @@ public final class SplitWorker {
   }
 
   /** Blocks. */
-  FetchBlocksResponse readBlocks(FetchBlocksRequest request) throws IOException {
+  void readAllBlocks(FetchBlocksRequest request, FrameConsumer consumer) throws IOException {
+    getOutput(request).readBlocks(request.getTask(), 0, Long.MAX_VALUE, consumer);
+  }
+
+  private FetchBlocksResponse readPage(FetchBlocksRequest request) throws IOException {
+    SplitOutput output = getOutput(request);
+    FetchBlocksResponse.Builder page = FetchBlocksResponse.newBuilder();
+    int nextIndex =
+        output.readBlocks(
+            request.getTask(),
+            request.getBlockIndex(),
+            fetchBytes,
+            (buffer, offset, length) -> page.addBlocks(ByteString.copyFrom(buffer, offset, length)));
+    return page.setNextBlockIndex(nextIndex).setIsLast(nextIndex == output.getBlockCount()).build();
+  }
+
+  private SplitOutput getOutput(FetchBlocksRequest request) throws IOException {
     SplitTask task = request.getTask();
     SplitOutput output = outputs.findOutput(task.getSpan().getIncarnation(), request.getOutputId());
     if (output == null) {
       throw new IOException(
           String.format("server=%s has no outputId=%x", address.getName(), request.getOutputId()));
     }
-    return output.readBlocks(task, request.getBlockIndex(), fetchBytes);
+    return output;
   }
 
   void deleteOutputs(long incarnation) {
@@ -246,6 +278,7 @@ public final class SplitWorker {
         .setId(output.getId())
         .setSpan(output.getTask().getSpan())
         .setWorker(address)
+        .setBulkEndpoint(bulkEndpoint)
         .build();
   }
 }

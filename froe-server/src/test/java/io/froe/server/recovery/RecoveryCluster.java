@@ -136,6 +136,7 @@ final class RecoveryCluster implements AutoCloseable {
     final SimulatedScratchStore scratchStore;
     final RangeContext rangeContext;
     final RangeReplayer replayer;
+    final RecoveryWarmUp warmUp;
     final List<CommitRequest> commits = new ArrayList<>();
     final Set<Long> openAttempts = new TreeSet<>();
 
@@ -168,6 +169,7 @@ final class RecoveryCluster implements AutoCloseable {
               .setName(process.getName())
               .setEndpoint(endpoint)
               .build());
+      warmUp = new RecoveryWarmUp(rangeContext, fileStore, transport, worker);
     }
 
     Range openRange(RangeDescriptor descriptor, Map<Long, SealedLog> sealedLogs) {

@@ -20,20 +20,22 @@ public final class BlockDecoder {
   private final EntryEncoder entries = new EntryEncoder(0);
   private final RangeSet<Long> counters = TreeRangeSet.create();
   private byte[] block = {};
-  private int blockLength;
+  private int recordsStart;
+  private int blockEnd;
   private long epoch;
   private int entryCount;
   private long maxServerTimestamp;
   private TokenTable tokens = new TokenTable();
 
-  /** Decodes all records of {@code bytes}; a counter that occurs twice is decoded once. */
-  public void decodeBlock(ByteString bytes) throws IOException {
-    blockLength = bytes.size();
-    if (block.length < blockLength + Long.BYTES) {
-      block = new byte[blockLength + blockLength / 8 + Long.BYTES];
-    }
-    bytes.copyTo(block, 0);
-    PieceBlock.verifyBlock(block, 0, blockLength);
+  /**
+   * Decodes all records of a block; a counter that occurs twice is decoded once. The bytes must not
+   * change until the block has been added to its run.
+   */
+  public void decodeBlock(byte[] buffer, int offset, int length) throws IOException {
+    PieceBlock.verifyBlock(buffer, offset, length);
+    block = buffer;
+    recordsStart = offset + PieceBlock.HEADER_LENGTH;
+    blockEnd = offset + length;
     decodeExcept(ImmutableRangeSet.of());
   }
 
@@ -45,8 +47,8 @@ public final class BlockDecoder {
     maxServerTimestamp = 0;
     tokens = new TokenTable();
     try {
-      epoch = EditReader.getEpoch(block, Bytes.skipVarint(block, PieceBlock.HEADER_LENGTH));
-      for (int position = PieceBlock.HEADER_LENGTH; position < blockLength; ) {
+      epoch = EditReader.getEpoch(block, Bytes.skipVarint(block, recordsStart));
+      for (int position = recordsStart; position < blockEnd; ) {
         position = decodeInterval(position, skipped);
       }
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
@@ -66,7 +68,7 @@ public final class BlockDecoder {
     long limit = Math.min(findNextMember(skipped, first), findNextMember(counters, first));
     long next = first + 1;
     decodeRecord();
-    while (position < blockLength && next < limit) {
+    while (position < blockEnd && next < limit) {
       int end = openRecord(position);
       if (reader.getCounter() != next) {
         break;
@@ -91,7 +93,7 @@ public final class BlockDecoder {
   private int openRecord(int position) {
     long length = Bytes.getVarint(block, position);
     int start = Bytes.skipVarint(block, position);
-    if (length < 0 || length > blockLength - start) {
+    if (length < 0 || length > blockEnd - start) {
       throw new IllegalArgumentException("record of length=" + length + " ends after the block");
     }
     reader.reset(block, start, (int) length);

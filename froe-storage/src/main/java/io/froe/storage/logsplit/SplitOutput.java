@@ -1,5 +1,9 @@
 package io.froe.storage.logsplit;
 
+import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.Arrays;
+import io.froe.transport.FrameConsumer;
 import com.google.protobuf.UnsafeByteOperations;
 import io.froe.protocol.FetchBlocksResponse;
 import io.froe.protocol.SplitTask;
@@ -37,40 +41,47 @@ public final class SplitOutput {
     return task;
   }
 
+  public int getBlockCount() {
+    return blocks.size();
+  }
+
   /**
-   * Returns the blocks of the epochs of {@code request}, from {@code blockIndex} until they reach
-   * {@code maxBytes}.
+   * Passes the blocks of the epochs of {@code request} to {@code consumer}, from {@code blockIndex}
+   * until they reach {@code maxBytes}.
    *
+   * @return the index at which to continue; {@link #getBlockCount} if no block is left
    * @throws IOException if this output may lack an edit that {@code request} asks for
    */
-  public FetchBlocksResponse readBlocks(SplitTask request, int blockIndex, long maxBytes)
+  @CanIgnoreReturnValue
+  public int readBlocks(SplitTask request, int blockIndex, long maxBytes, FrameConsumer consumer)
       throws IOException {
     checkCoversRequest(request);
-    FetchBlocksResponse.Builder response = FetchBlocksResponse.newBuilder();
+    long[] epochs = Longs.toArray(request.getFlushedCountersMap().keySet());
+    Arrays.sort(epochs);
+    byte[] buffer = {};
     long byteCount = 0;
-    int index = blockIndex;
-    for (; index < blocks.size(); index++) {
+    for (int index = blockIndex; index < blocks.size(); index++) {
       Block block = blocks.get(index);
-      if (request.containsFlushedCounters(block.epoch())) {
-        if (byteCount > 0 && byteCount >= maxBytes) {
-          break;
+      if (Arrays.binarySearch(epochs, block.epoch()) < 0) {
+        continue;
+      }
+      if (byteCount > 0 && byteCount >= maxBytes) {
+        return index;
+      }
+      if (block instanceof FileBlock stored) {
+        if (buffer.length < stored.length) {
+          buffer = new byte[stored.length + stored.length / 16];
         }
-        Slice slice = readBlock(block);
-        response.addBlocks(
-            UnsafeByteOperations.unsafeWrap(slice.slab(), slice.offset(), slice.length()));
+        stored.file.readFully(stored.position, buffer, 0, stored.length);
+        consumer.acceptFrame(buffer, 0, stored.length);
+        byteCount += stored.length;
+      } else {
+        Slice slice = ((MemoryBlock) block).slice;
+        consumer.acceptFrame(slice.slab(), slice.offset(), slice.length());
         byteCount += slice.length();
       }
     }
-    return response.setNextBlockIndex(index).setIsLast(index >= blocks.size()).build();
-  }
-
-  private static Slice readBlock(Block block) throws IOException {
-    if (block instanceof FileBlock stored) {
-      byte[] bytes = new byte[stored.length];
-      stored.file.readFully(stored.position, bytes, 0, bytes.length);
-      return new Slice(bytes, 0, bytes.length);
-    }
-    return ((MemoryBlock) block).slice;
+    return blocks.size();
   }
 
   /** The filter came from soft state. Unchecked, a wrong one would look like an idle range. */

@@ -39,8 +39,17 @@ public final class SplitSettings {
           0.4,
           "Part of server.memory for replayed edits, within the budget that they share with"
               + " memtables. Further edits go to SSTables before their range opens.");
+
+  /**
+   * Over gRPC a recovery takes more CPU and delays healthy ranges, but a server needs one port less.
+   * See {@code journal/heal-time.md}.
+   */
+  public static final Setting<Boolean> BULK_STREAMS =
+      Setting.defineBoolean(
+          "split.bulk-streams", true, "Serve pieces at node.port + 2, and not over gRPC at node.port.");
+
   public static final Setting<Long> FETCH_SIZE =
-      Setting.defineSize("split.fetch-size", "2MB", "Piece bytes in one response of a worker.");
+      Setting.defineSize("split.fetch-size", "2MB", "Piece bytes in one gRPC response.");
   public static final Setting<Long> WARM_UP_SIZE =
       Setting.defineSize(
           "split.warm-up-size",

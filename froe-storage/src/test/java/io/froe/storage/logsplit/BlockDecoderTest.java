@@ -65,14 +65,14 @@ class BlockDecoderTest {
   @Test
   void rejectsEveryTruncationAndEveryFlippedBit() {
     for (int length = 0; length < BLOCK.length; length++) {
-      ByteString truncated = ByteString.copyFrom(BLOCK, 0, length);
-      assertThatIOException().isThrownBy(() -> decoder.decodeBlock(truncated));
+      byte[] truncated = Arrays.copyOf(BLOCK, length);
+      assertThatIOException().isThrownBy(() -> decoder.decodeBlock(truncated, 0, truncated.length));
     }
     for (int bit = 0; bit < Byte.SIZE * BLOCK.length; bit++) {
       byte[] damaged = BLOCK.clone();
       damaged[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
       assertThatIOException()
-          .isThrownBy(() -> decoder.decodeBlock(ByteString.copyFrom(damaged)))
+          .isThrownBy(() -> decoder.decodeBlock(damaged, 0, damaged.length))
           .withMessageContaining("actualChecksum");
     }
   }
@@ -89,7 +89,7 @@ class BlockDecoderTest {
       }
       PieceBlock.writeHeader(block, block.length);
       try {
-        decoder.decodeBlock(ByteString.copyFrom(block));
+        decoder.decodeBlock(block, 0, block.length);
         Segment segment = new Segment(/* memoryBudget= */ 1 << 20);
         segment.addEntries(decoder);
         segment.sortEntries();

@@ -51,7 +51,8 @@ final class TestEdits {
 
   static BlockDecoder decodeRecords(List<byte[]> records) throws IOException {
     BlockDecoder decoder = new BlockDecoder();
-    decoder.decodeBlock(ByteString.copyFrom(createBlock(records)));
+    byte[] block = createBlock(records);
+    decoder.decodeBlock(block, 0, block.length);
     return decoder;
   }
 

@@ -1,0 +1,111 @@
+package io.froe.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.froe.runtime.Settings;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class BulkStreamsTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private final GrpcTransport transport = GrpcTransport.create(Settings.DEFAULTS);
+  private final List<byte[]> frames = new ArrayList<>();
+
+  @AfterEach
+  void closeTransport() {
+    transport.close();
+  }
+
+  @Test
+  void deliversFramesOfAnySizeInOrder() throws IOException {
+    byte[] large = new byte[3 << 20];
+    new Random(1).nextBytes(large);
+    String endpoint =
+        startListener(
+            transport,
+            (request, response) -> {
+              response.acceptFrame(request, 0, request.length);
+              response.acceptFrame(large, 0, large.length);
+              response.acceptFrame(large, 5, 1);
+            });
+
+    readResponse(endpoint, TIMEOUT);
+
+    assertThat(frames).containsExactly(new byte[] {7}, large, new byte[] {large[5]});
+  }
+
+  @Test
+  void reportsTheFailureOfAHandlerAfterItsFrames() throws IOException {
+    String endpoint =
+        startListener(
+            transport,
+            (request, response) -> {
+              response.acceptFrame(request, 0, request.length);
+              throw new IOException("the disk failed");
+            });
+
+    assertThatIOException().isThrownBy(() -> readResponse(endpoint, TIMEOUT)).withMessageContaining("the disk failed");
+    assertThat(frames).hasSize(1);
+  }
+
+  @Test
+  void failsWhenTheConnectionEndsBetweenFrames() throws IOException {
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      CompletableFuture<Void> peer =
+          CompletableFuture.runAsync(
+              () -> {
+                try (Socket socket = listener.accept()) {
+                  assertThat(socket.getInputStream().readNBytes(9)).hasSize(9);
+                  socket.getOutputStream().write(ByteBuffer.allocate(5).putInt(1).array());
+                } catch (IOException e) {
+                  throw new AssertionError(e);
+                }
+              });
+
+      assertThatIOException().isThrownBy(() -> readResponse("127.0.0.1:" + listener.getLocalPort(), TIMEOUT));
+      peer.join();
+      assertThat(frames).hasSize(1);
+    }
+  }
+
+  @Test
+  void timesOutOnASilentPeer() throws IOException {
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      assertThatIOException()
+          .isThrownBy(() -> readResponse("127.0.0.1:" + listener.getLocalPort(), Duration.ofMillis(50)))
+          .withMessageContaining("timed out");
+    }
+  }
+
+  static String startListener(GrpcTransport transport, BulkStreams.Handler handler) throws IOException {
+    String endpoint;
+    try (ServerSocket socket = new ServerSocket(0)) {
+      endpoint = "127.0.0.1:" + socket.getLocalPort();
+    }
+    transport.getBulkStreams().listen(endpoint, handler);
+    return endpoint;
+  }
+
+  private void readResponse(String endpoint, Duration timeout) throws IOException {
+    transport
+        .getBulkStreams()
+        .readResponse(
+            endpoint,
+            new byte[] {7},
+            timeout,
+            (buffer, offset, length) -> frames.add(Arrays.copyOfRange(buffer, offset, offset + length)));
+  }
+}
