@@ -102,16 +102,19 @@ public final class BulkStreams implements Closeable {
    *
    * @param timeout the longest wait for the connection, and for each read
    */
-  public void readResponse(String endpoint, byte[] request, Duration timeout, FrameConsumer consumer)
+  public void readResponse(
+      String endpoint, byte[] request, Duration timeout, FrameConsumer consumer)
       throws IOException {
     HostAndPort address = HostAndPort.fromString(endpoint);
     int timeoutMillis = (int) Math.max(1, timeout.toMillis());
     try (Socket plainSocket = new Socket()) {
-      plainSocket.connect(new InetSocketAddress(address.getHost(), address.getPort()), timeoutMillis);
+      plainSocket.connect(
+          new InetSocketAddress(address.getHost(), address.getPort()), timeoutMillis);
       plainSocket.setSoTimeout(timeoutMillis);
       plainSocket.setTcpNoDelay(true);
       Socket socket = credentials.isEnabled() ? startTls(plainSocket, address) : plainSocket;
-      DataOutputStream output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+      DataOutputStream output =
+          new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
       output.writeInt(MAGIC);
       output.writeInt(request.length);
       output.write(request);
@@ -163,9 +166,11 @@ public final class BulkStreams implements Closeable {
       socket.setSoTimeout(REQUEST_TIMEOUT_MILLIS);
       socket.setTcpNoDelay(true);
       socket.setKeepAlive(true);
-      byte[] request = readRequest(new DataInputStream(new BufferedInputStream(socket.getInputStream())));
+      byte[] request =
+          readRequest(new DataInputStream(new BufferedInputStream(socket.getInputStream())));
       DataOutputStream output =
-          new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), WRITE_BUFFER_BYTES));
+          new DataOutputStream(
+              new BufferedOutputStream(socket.getOutputStream(), WRITE_BUFFER_BYTES));
       try {
         checkNodeRole(socket);
         handler.writeResponse(
@@ -200,7 +205,8 @@ public final class BulkStreams implements Closeable {
     if (socket instanceof SSLSocket secureSocket) {
       AccessRole role = credentials.getAuthenticator().findRole(secureSocket.getSession(), null);
       if (!role.includes(AccessRole.NODE)) {
-        throw new IOException("a bulk stream needs role=NODE, and the certificate gives role=" + role);
+        throw new IOException(
+            "a bulk stream needs role=node, and the certificate gives role=" + role);
       }
     }
   }
@@ -210,7 +216,8 @@ public final class BulkStreams implements Closeable {
         (SSLSocket)
             getSslContext()
                 .getSocketFactory()
-                .createSocket(plainSocket, address.getHost(), address.getPort(), /* autoClose= */ true);
+                .createSocket(
+                    plainSocket, address.getHost(), address.getPort(), /* autoClose= */ true);
     SSLParameters parameters = socket.getSSLParameters();
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
     socket.setSSLParameters(parameters);

@@ -1,6 +1,5 @@
 package io.froe.transport;
 
-import org.jspecify.annotations.Nullable;
 import io.grpc.Channel;
 import io.grpc.Deadline;
 import io.grpc.ServerServiceDefinition;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The network of one process. Thread-safe. Callbacks of calls and services run on network threads,

@@ -57,7 +57,9 @@ class BulkStreamsTest {
               throw new IOException("the disk failed");
             });
 
-    assertThatIOException().isThrownBy(() -> readResponse(endpoint, TIMEOUT)).withMessageContaining("the disk failed");
+    assertThatIOException()
+        .isThrownBy(() -> readResponse(endpoint, TIMEOUT))
+        .withMessageContaining("the disk failed");
     assertThat(frames).hasSize(1);
   }
 
@@ -75,7 +77,8 @@ class BulkStreamsTest {
                 }
               });
 
-      assertThatIOException().isThrownBy(() -> readResponse("127.0.0.1:" + listener.getLocalPort(), TIMEOUT));
+      assertThatIOException()
+          .isThrownBy(() -> readResponse("127.0.0.1:" + listener.getLocalPort(), TIMEOUT));
       peer.join();
       assertThat(frames).hasSize(1);
     }
@@ -85,12 +88,14 @@ class BulkStreamsTest {
   void timesOutOnASilentPeer() throws IOException {
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       assertThatIOException()
-          .isThrownBy(() -> readResponse("127.0.0.1:" + listener.getLocalPort(), Duration.ofMillis(50)))
+          .isThrownBy(
+              () -> readResponse("127.0.0.1:" + listener.getLocalPort(), Duration.ofMillis(50)))
           .withMessageContaining("timed out");
     }
   }
 
-  static String startListener(GrpcTransport transport, BulkStreams.Handler handler) throws IOException {
+  static String startListener(GrpcTransport transport, BulkStreams.Handler handler)
+      throws IOException {
     String endpoint;
     try (ServerSocket socket = new ServerSocket(0)) {
       endpoint = "127.0.0.1:" + socket.getLocalPort();
@@ -106,6 +111,7 @@ class BulkStreamsTest {
             endpoint,
             new byte[] {7},
             timeout,
-            (buffer, offset, length) -> frames.add(Arrays.copyOfRange(buffer, offset, offset + length)));
+            (buffer, offset, length) ->
+                frames.add(Arrays.copyOfRange(buffer, offset, offset + length)));
   }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Duration;
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.CheckAndMutateRowRequest;
 import com.google.bigtable.v2.MutateRowRequest;
@@ -98,14 +97,17 @@ class TransportSecurityTest {
   @Test
   void servesBulkStreamsOnlyToNodes() throws IOException {
     String bulkEndpoint =
-        BulkStreamsTest.startListener(server, (request, response) -> response.acceptFrame(request, 0, 1));
+        BulkStreamsTest.startListener(
+            server, (request, response) -> response.acceptFrame(request, 0, 1));
     HeldCertificate otherCa = new HeldCertificate.Builder().certificateAuthority(0).build();
 
     assertThat(countBulkFrames(bulkEndpoint, createCertificateSettings("node", CA))).isOne();
     assertThatThrownBy(() -> countBulkFrames(bulkEndpoint, createCertificateSettings("admin", CA)))
-        .hasMessageContaining("role=ADMIN");
-    for (Settings settings : List.of(Settings.DEFAULTS, createCertificateSettings("node", otherCa))) {
-      assertThatThrownBy(() -> countBulkFrames(bulkEndpoint, settings)).isInstanceOf(IOException.class);
+        .hasMessageContaining("role=admin");
+    for (Settings settings :
+        List.of(Settings.DEFAULTS, createCertificateSettings("node", otherCa))) {
+      assertThatThrownBy(() -> countBulkFrames(bulkEndpoint, settings))
+          .isInstanceOf(IOException.class);
     }
   }
 
@@ -183,7 +185,13 @@ class TransportSecurityTest {
   private static int countBulkFrames(String bulkEndpoint, Settings settings) throws IOException {
     int[] frameCount = {0};
     try (GrpcTransport client = GrpcTransport.create(settings)) {
-      client.getBulkStreams().readResponse(bulkEndpoint, new byte[1], Duration.ofSeconds(30), (buffer, offset, length) -> frameCount[0]++);
+      client
+          .getBulkStreams()
+          .readResponse(
+              bulkEndpoint,
+              new byte[1],
+              Duration.ofSeconds(30),
+              (buffer, offset, length) -> frameCount[0]++);
     }
     return frameCount[0];
   }

@@ -43,7 +43,8 @@ public final class JavaCommand {
     }
     // A failure takes requests down new paths, which invalidates compiled code. With the default
     // inlining, compiling it again is half of a recovery's CPU time (journal/heal-time.md).
-    command.addAll(List.of("-XX:MaxInlineLevel=8", "-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=150"));
+    command.addAll(
+        List.of("-XX:MaxInlineLevel=8", "-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=150"));
     command.add("-XX:+ExitOnOutOfMemoryError");
     // Otherwise a safepoint can wait for the busy disk that holds the JVM's statistics file.
     command.add("-XX:+PerfDisableSharedMem");

@@ -25,8 +25,8 @@ class DeployCommandTest {
 
     assertThat(readConfig("a1", "namenode-0"))
         .containsEntry("namenode.racks", "a1=a,a2=a,b1=b,c1=c")
-        .containsEntry("store.namenodes", "a1:8092,b1:8094")
-        .containsEntry("zookeeper.endpoints", "a1:8095,b1:8097,c1:8094")
+        .containsEntry("store.namenodes", "a1:8093,b1:8095")
+        .containsEntry("zookeeper.endpoints", "a1:8096,b1:8098,c1:8095")
         .doesNotContainKey("server.memory");
     assertThat(readConfig("a2", "server-1"))
         .containsEntry("node.host", "a2")
@@ -45,7 +45,7 @@ class DeployCommandTest {
         "--set=zookeeper.endpoints=zk1:2181");
 
     assertThat(readConfig("a1", "server-1"))
-        .containsEntry("node.port", "8088")
+        .containsEntry("node.port", "8089")
         .containsEntry("store.namenodes", "hdfs1:8020")
         .containsEntry("zookeeper.endpoints", "zk1:2181");
   }

@@ -2,7 +2,6 @@ package io.froe.server.recovery;
 
 import static java.util.Objects.requireNonNull;
 
-import io.froe.storage.wal.LogSettings;
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.LogSpan;
 import io.froe.protocol.PendingLog;
@@ -21,6 +20,7 @@ import io.froe.storage.logsplit.RunAssembler;
 import io.froe.storage.logsplit.SplitSettings;
 import io.froe.storage.range.RangeContext;
 import io.froe.storage.wal.LogReader;
+import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.LogWriter;
 import io.froe.transport.Transport;
 import java.io.IOException;
@@ -95,7 +95,8 @@ public final class RecoveryWarmUp {
       replayExtent(findLargestClosedFile());
       environment.reachProbe("replay.warm-up-finished");
       logger.info(
-          "Warmed up recovery in {} ms", (environment.getMonotonicNanos() - startNanos) / 1_000_000);
+          "Warmed up recovery in {} ms",
+          (environment.getMonotonicNanos() - startNanos) / 1_000_000);
     } catch (IOException e) {
       // The file may have been trimmed meanwhile.
       logger.info("Abandoned the warm-up, which only makes a recovery faster: {}", e.toString());

@@ -4,9 +4,6 @@ import static io.froe.storage.logsplit.LogSpans.describeSpan;
 
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
-import io.froe.transport.BulkStreams;
-import io.froe.transport.FrameConsumer;
-import org.jspecify.annotations.Nullable;
 import io.froe.protocol.ClaimTasksRequest;
 import io.froe.protocol.ClaimTasksResponse;
 import io.froe.protocol.FailedAttempt;
@@ -28,6 +25,8 @@ import io.froe.server.hosting.CoordinatorLink;
 import io.froe.storage.logsplit.OutputStore;
 import io.froe.storage.logsplit.SplitOutput;
 import io.froe.storage.logsplit.SplitSettings;
+import io.froe.transport.BulkStreams;
+import io.froe.transport.FrameConsumer;
 import io.froe.transport.Transport;
 import io.froe.transport.UnaryCalls;
 import io.grpc.ServerServiceDefinition;
@@ -38,6 +37,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -132,9 +132,12 @@ public final class SplitWorker {
     address = serverAddress;
     if (bulkStreams != null) {
       HostAndPort endpoint = HostAndPort.fromString(serverAddress.getEndpoint());
-      bulkEndpoint = HostAndPort.fromParts(endpoint.getHost(), endpoint.getPort() + BULK_PORT_OFFSET).toString();
+      bulkEndpoint =
+          HostAndPort.fromParts(endpoint.getHost(), endpoint.getPort() + BULK_PORT_OFFSET)
+              .toString();
       bulkStreams.listen(
-          bulkEndpoint, (request, response) -> readAllBlocks(FetchBlocksRequest.parseFrom(request), response));
+          bulkEndpoint,
+          (request, response) -> readAllBlocks(FetchBlocksRequest.parseFrom(request), response));
     }
     link.addConnectListener(this::registerAgain);
     claimLoop.restartLoop();
@@ -151,7 +154,7 @@ public final class SplitWorker {
 
   /** Blocks. */
   void readAllBlocks(FetchBlocksRequest request, FrameConsumer consumer) throws IOException {
-    getOutput(request).readBlocks(request.getTask(), 0, Long.MAX_VALUE, consumer);
+    getOutput(request).readBlocks(request.getTask(), 0, Long.MAX_VALUE, consumer::acceptFrame);
   }
 
   private FetchBlocksResponse readPage(FetchBlocksRequest request) throws IOException {
@@ -162,7 +165,8 @@ public final class SplitWorker {
             request.getTask(),
             request.getBlockIndex(),
             fetchBytes,
-            (buffer, offset, length) -> page.addBlocks(ByteString.copyFrom(buffer, offset, length)));
+            (buffer, offset, length) ->
+                page.addBlocks(ByteString.copyFrom(buffer, offset, length)));
     return page.setNextBlockIndex(nextIndex).setIsLast(nextIndex == output.getBlockCount()).build();
   }
 
@@ -208,7 +212,11 @@ public final class SplitWorker {
       return reportAttempts(
           ReportAttemptsRequest.newBuilder()
               .setIsRegistration(true)
-              .addAllOutputs(getHeldLogs().stream().flatMap(log -> outputs.getOutputs(log).stream()).map(this::describeOutput).toList()));
+              .addAllOutputs(
+                  getHeldLogs().stream()
+                      .flatMap(log -> outputs.getOutputs(log).stream())
+                      .map(this::describeOutput)
+                      .toList()));
     }
     ClaimTasksRequest request =
         ClaimTasksRequest.newBuilder()

@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import com.google.protobuf.ByteString;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.EntryEncoder;
 import io.froe.storage.edit.EditReader;

@@ -2,14 +2,12 @@ package io.froe.storage.logsplit;
 
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.Arrays;
-import io.froe.transport.FrameConsumer;
-import com.google.protobuf.UnsafeByteOperations;
-import io.froe.protocol.FetchBlocksResponse;
 import io.froe.protocol.SplitTask;
 import io.froe.runtime.filestore.ScratchStore.ScratchFile;
 import io.froe.storage.logsplit.SlabAllocator.Slice;
+import io.froe.storage.wal.RecordConsumer;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
@@ -53,7 +51,7 @@ public final class SplitOutput {
    * @throws IOException if this output may lack an edit that {@code request} asks for
    */
   @CanIgnoreReturnValue
-  public int readBlocks(SplitTask request, int blockIndex, long maxBytes, FrameConsumer consumer)
+  public int readBlocks(SplitTask request, int blockIndex, long maxBytes, RecordConsumer consumer)
       throws IOException {
     checkCoversRequest(request);
     long[] epochs = Longs.toArray(request.getFlushedCountersMap().keySet());
@@ -73,11 +71,11 @@ public final class SplitOutput {
           buffer = new byte[stored.length + stored.length / 16];
         }
         stored.file.readFully(stored.position, buffer, 0, stored.length);
-        consumer.acceptFrame(buffer, 0, stored.length);
+        consumer.acceptRecord(buffer, 0, stored.length);
         byteCount += stored.length;
       } else {
         Slice slice = ((MemoryBlock) block).slice;
-        consumer.acceptFrame(slice.slab(), slice.offset(), slice.length());
+        consumer.acceptRecord(slice.slab(), slice.offset(), slice.length());
         byteCount += slice.length();
       }
     }

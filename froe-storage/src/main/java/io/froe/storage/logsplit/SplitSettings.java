@@ -41,12 +41,14 @@ public final class SplitSettings {
               + " memtables. Further edits go to SSTables before their range opens.");
 
   /**
-   * Over gRPC a recovery takes more CPU and delays healthy ranges, but a server needs one port less.
-   * See {@code journal/heal-time.md}.
+   * Over gRPC a recovery takes more CPU and delays healthy ranges, but a server needs one port
+   * less. See {@code journal/heal-time.md}.
    */
   public static final Setting<Boolean> BULK_STREAMS =
       Setting.defineBoolean(
-          "split.bulk-streams", true, "Serve pieces at node.port + 2, and not over gRPC at node.port.");
+          "split.bulk-streams",
+          true,
+          "Serve pieces at node.port + 2, and not over gRPC at node.port.");
 
   public static final Setting<Long> FETCH_SIZE =
       Setting.defineSize("split.fetch-size", "2MB", "Piece bytes in one gRPC response.");
