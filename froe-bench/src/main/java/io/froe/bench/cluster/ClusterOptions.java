@@ -139,6 +139,15 @@ public final class ClusterOptions {
     }
   }
 
+  /** Gives HBase what Froe has by default: several connections, and reads of local block files. */
+  public void addReadDefaults() {
+    addDefaultSetting(StoreSystem.HBASE, "hbase.client.ipc.pool.size", "4");
+    addDefaultSetting(StoreSystem.HBASE, "dfs.client.read.shortcircuit", "true");
+    addDefaultSetting(StoreSystem.HBASE, "dfs.client.use.legacy.blockreader.local", "true");
+    addDefaultSetting(
+        StoreSystem.HBASE, "dfs.block.local-path-access.user", System.getProperty("user.name"));
+  }
+
   /** Sizes the block caches of all servers together, unless the user has set their size. */
   public void setDefaultCacheBytes(long totalBytes) {
     String fraction =

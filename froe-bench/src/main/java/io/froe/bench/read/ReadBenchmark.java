@@ -50,6 +50,7 @@ final class ReadBenchmark implements AutoCloseable {
           (double) deviceCount * options.sampleCount * (RowFormat.KEY_BYTES + format.valueBytes());
       clusterOptions.setDefaultCacheBytes((long) (dataBytes / options.cacheRatio));
     }
+    clusterOptions.addReadDefaults();
     cluster = clusterOptions.startCluster(progress);
     table = new SampleTable(cluster.getDriver(), format, deviceCount, options.sampleCount);
     cpuMeter = new CpuMeter(cluster.getProcessIds());

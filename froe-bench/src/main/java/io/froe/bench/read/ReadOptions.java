@@ -35,7 +35,7 @@ final class ReadOptions {
   int rate;
 
   @Option(names = "--concurrency", description = "Requests in flight in a closed loop.")
-  int concurrency = 512;
+  int concurrency = 384;
 
   @Option(names = "--threads", description = "Threads that generate requests.")
   int threadCount = 4;

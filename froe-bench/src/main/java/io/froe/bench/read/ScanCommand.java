@@ -34,9 +34,11 @@ public final class ScanCommand implements Callable<Integer> {
       description = "Concurrent scans of a full pass; one phase for each value.")
   List<Integer> fullScanCounts = List.of(32, 1);
 
+  @Option(names = "--with-reads", description = "First measure single-row reads of the same table.")
+  boolean measuresReads;
+
   public ScanCommand() {
     dataOptions.deviceCount = 100_000;
-    options.concurrency = 128;
   }
 
   @Override
@@ -47,6 +49,9 @@ public final class ScanCommand implements Callable<Integer> {
     try (ReadBenchmark benchmark =
         new ReadBenchmark(clusterOptions, dataOptions, options, output.createProgress())) {
       benchmark.loadTable();
+      if (measuresReads) {
+        benchmark.measureReads();
+      }
       benchmark.measureDeviceScans(rowLimit);
       fullScanCounts.forEach(benchmark::measureFullScans);
       Phase.Report report = benchmark.createReport();

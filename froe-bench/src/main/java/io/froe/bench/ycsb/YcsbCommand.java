@@ -65,6 +65,7 @@ public final class YcsbCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     checkArgument(recordCount > 0 && threadCount > 0, "--records and --threads must be positive");
+    clusterOptions.addReadDefaults();
     Progress progress = output.createProgress();
     try (BenchCluster cluster =
         clusterOptions.startCluster(progress, YcsbCommand::createSplitKeys)) {

@@ -60,6 +60,19 @@ final class MemtableCursor implements CellCursor {
       selectSmallest();
     }
 
+    void removeBelow(Entry target) {
+      if (smallest == NONE || arena.compare(smallest, target) >= 0) {
+        return;
+      }
+      for (int mask = unreadMask; mask != 0; mask &= mask - 1) {
+        int bit = Integer.numberOfTrailingZeros(mask);
+        if (arena.compare(addresses[start + bit], target) < 0) {
+          unreadMask &= ~(1 << bit);
+        }
+      }
+      selectSmallest();
+    }
+
     void removeSmallest() {
       unreadMask &= ~(1 << smallestBit);
       selectSmallest();
@@ -84,17 +97,35 @@ final class MemtableCursor implements CellCursor {
 
   @Override
   public @Nullable Entry seek(Entry target) {
+    prefetchResult = arena.prefetch(buffer, Leaves.FIRST_SLOT, bufferEnd);
+    seekInTree(target);
+    bufferRest.reset(buffer, Leaves.FIRST_SLOT, bufferEnd, Long.MAX_VALUE, target);
+    return next();
+  }
+
+  @Override
+  public @Nullable Entry seekForward(Entry target) {
+    if (leaf != null) {
+      int sortedEnd = Leaves.getSortedEnd(leaf);
+      if (sortedIndex < sortedEnd && arena.compare(leaf[sortedEnd - 1], target) >= 0) {
+        sortedIndex = Leaves.findLowerBound(arena, leaf, sortedIndex, sortedEnd, target);
+        tailRest.removeBelow(target);
+      } else {
+        seekInTree(target);
+      }
+    }
+    bufferRest.removeBelow(target);
+    return next();
+  }
+
+  private void seekInTree(Entry target) {
     long[] found = path.moveToLeaf(arena, target);
     int sortedEnd = Leaves.getSortedEnd(found);
     int end = Leaves.getEnd(found);
-    prefetchResult =
-        arena.prefetch(found, sortedEnd, end)
-            + arena.prefetch(buffer, Leaves.FIRST_SLOT, bufferEnd);
+    prefetchResult = arena.prefetch(found, sortedEnd, end);
     leaf = found;
     sortedIndex = Leaves.findLowerBound(arena, found, Leaves.FIRST_SLOT, sortedEnd, target);
     tailRest.reset(found, sortedEnd, end, treeAddressLimit, target);
-    bufferRest.reset(buffer, Leaves.FIRST_SLOT, bufferEnd, Long.MAX_VALUE, target);
-    return next();
   }
 
   @Override

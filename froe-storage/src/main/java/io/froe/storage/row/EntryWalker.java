@@ -22,6 +22,7 @@ final class EntryWalker {
   private final CellCursor cursor;
   private final long maxSteps;
   private long stepCount;
+  private boolean wasLastSkipLong;
   private @Nullable Entry current;
 
   EntryWalker(CellCursor cursor, ReadMode readMode) {
@@ -50,12 +51,15 @@ final class EntryWalker {
 
   /** Moves to the first entry not below {@code target}, which is above the current entry. */
   void skipTo(Entry target) throws IOException {
-    for (int i = 0; i < STEPS_BEFORE_SEEK; i++) {
+    // After one long skip, as in a row with many versions of each column, the next is likely long.
+    for (int i = wasLastSkipLong ? 1 : STEPS_BEFORE_SEEK; i > 0; i--) {
       advance();
       if (current == null || current.compareKey(target) >= 0) {
+        wasLastSkipLong = false;
         return;
       }
     }
+    wasLastSkipLong = true;
     countSteps(STEPS_PER_SEEK);
     current = cursor.seekForward(target);
   }
