@@ -65,7 +65,7 @@ final class BigtableServiceTest {
 
   @Test
   void forwardsWritesAndEncodesChunks() {
-    byte[] largeValue = new byte[5 << 20];
+    byte[] largeValue = new byte[9 << 20];
     new Random(1).nextBytes(largeValue);
     writeRow(
         createWrite("h").toBuilder()
@@ -208,6 +208,8 @@ final class BigtableServiceTest {
       stalledCalls.add(startCall(BigtableGrpc.getReadRowsMethod(), FULL_SCAN, 0));
       cluster.simulation.runFor(ofMillis(200));
     }
+    assertThat(cluster.simulation.getProbeCount("api.evict-stalled-scan")).isZero();
+    cluster.simulation.runFor(ofSeconds(2));
     assertThat(cluster.simulation.getProbeCount("api.evict-stalled-scan")).isEqualTo(1);
 
     stalledCalls.forEach(call -> call.clientCall.request(1000));

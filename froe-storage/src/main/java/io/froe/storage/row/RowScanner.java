@@ -20,6 +20,8 @@ final class RowScanner implements RowCursor {
   /** A larger row takes too long to encode on a network thread. */
   private static final long MAX_CACHED_ONLY_ROW_BYTES = 1 << 20;
 
+  private static final long MAX_SMALL_ROW_BYTES = 8 << 20;
+
   private final EntryWalker walker;
   private final CellResolver resolver;
   private final byte[] startKey;
@@ -103,7 +105,7 @@ final class RowScanner implements RowCursor {
               entry.getValue());
       cells = appendCell(cells, cell);
       rowBytes += CELL_OVERHEAD_BYTES + entry.getQualifierLength() + cell.value().size();
-      if (rowBytes > MAX_CACHED_ONLY_ROW_BYTES && readMode == ReadMode.CACHED_ONLY) {
+      if (rowBytes > MAX_CACHED_ONLY_ROW_BYTES && exceedsModeLimit(rowBytes)) {
         throw new WouldBlockException();
       }
       if (rowBytes > MAX_ROW_BYTES) {
@@ -126,6 +128,11 @@ final class RowScanner implements RowCursor {
     }
     grown.add(cell);
     return grown;
+  }
+
+  private boolean exceedsModeLimit(long rowBytes) {
+    return readMode == ReadMode.CACHED_ONLY
+        || (readMode == ReadMode.BLOCKING_SMALL_ROWS && rowBytes > MAX_SMALL_ROW_BYTES);
   }
 
   @Override

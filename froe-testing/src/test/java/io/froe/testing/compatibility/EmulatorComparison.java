@@ -6,6 +6,7 @@ import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
 import com.google.bigtable.admin.v2.ColumnFamily;
 import com.google.bigtable.admin.v2.CreateTableRequest;
 import com.google.bigtable.admin.v2.DropRowRangeRequest;
+import com.google.bigtable.admin.v2.Type;
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.BigtableGrpc.BigtableBlockingStub;
 import com.google.bigtable.v2.FeatureFlags;
@@ -87,6 +88,7 @@ final class EmulatorComparison {
     for (String family : RandomRequests.FAMILIES) {
       request.getTableBuilder().putColumnFamilies(family, ColumnFamily.getDefaultInstance());
     }
+    request.getTableBuilder().putColumnFamilies(RandomRequests.SUM_FAMILY, createSumFamily());
     for (String key : RandomRequests.SPLIT_KEYS) {
       request.addInitialSplitsBuilder().setKey(RandomRequests.toBytes(key));
     }
@@ -94,6 +96,18 @@ final class EmulatorComparison {
       BigtableTableAdminGrpc.newBlockingStub(channel).createTable(request.build());
     }
     return PARENT + "/tables/" + tableId;
+  }
+
+  private static ColumnFamily createSumFamily() {
+    ColumnFamily.Builder family = ColumnFamily.newBuilder();
+    Type.Aggregate.Builder aggregate = family.getValueTypeBuilder().getAggregateTypeBuilder();
+    aggregate
+        .getInputTypeBuilder()
+        .getInt64TypeBuilder()
+        .getEncodingBuilder()
+        .getBigEndianBytesBuilder();
+    aggregate.setSum(Type.Aggregate.Sum.getDefaultInstance());
+    return family.build();
   }
 
   private void dropRows(String tableName, int step) {

@@ -10,8 +10,14 @@ import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.cli.cluster.PortRange;
 import io.froe.cli.config.Role;
+import io.froe.runtime.Failures;
 import io.froe.runtime.Settings;
 import io.froe.transport.GrpcTransport;
+import io.grpc.reflection.v1.ServerReflectionGrpc;
+import io.grpc.reflection.v1.ServerReflectionRequest;
+import io.grpc.reflection.v1.ServerReflectionResponse;
+import io.grpc.reflection.v1.ServiceResponse;
+import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -20,6 +26,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -174,6 +181,33 @@ final class GoogleClientsIT {
         comparison.compareAnswers(seed, 600);
       }
       assertThat(comparison.getNonEmptyReadCount()).isGreaterThan(300);
+    }
+  }
+
+  @Test
+  void describesItsServicesByReflection() throws IOException {
+    CompletableFuture<ServerReflectionResponse> response = new CompletableFuture<>();
+    try (GrpcTransport transport = GrpcTransport.create(Settings.DEFAULTS)) {
+      ServerReflectionGrpc.newStub(transport.getChannel(getServerEndpoint()))
+          .serverReflectionInfo(
+              new StreamObserver<>() {
+                @Override
+                public void onNext(ServerReflectionResponse value) {
+                  response.complete(value);
+                }
+
+                @Override
+                public void onError(Throwable failure) {
+                  response.completeExceptionally(failure);
+                }
+
+                @Override
+                public void onCompleted() {}
+              })
+          .onNext(ServerReflectionRequest.newBuilder().setListServices("").build());
+      assertThat(Failures.joinFuture(response).getListServicesResponse().getServiceList())
+          .extracting(ServiceResponse::getName)
+          .contains("google.bigtable.v2.Bigtable", "google.bigtable.admin.v2.BigtableTableAdmin");
     }
   }
 

@@ -13,6 +13,7 @@ import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.RowFilter;
 import com.google.bigtable.v2.RowRange;
 import com.google.bigtable.v2.TimestampRange;
+import com.google.bigtable.v2.Value;
 import com.google.bigtable.v2.ValueRange;
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -27,6 +28,8 @@ import java.util.stream.Stream;
  */
 final class RandomRequests {
   static final List<String> FAMILIES = List.of("f", "g");
+  // Not min or max, for which the emulator keeps the last input.
+  static final String SUM_FAMILY = "sum";
   static final List<String> SPLIT_KEYS = List.of("a\0", "b", "c");
 
   private static final List<String> ROW_KEYS =
@@ -155,6 +158,14 @@ final class RandomRequests {
               .setFamilyName(drawElement(FAMILIES))
               .setColumnQualifier(drawBytes(QUALIFIERS))
               .setTimeRange(drawTimeRange());
+      case 10 -> mutation.getDeleteFromFamilyBuilder().setFamilyName(SUM_FAMILY);
+      case 11, 12, 13, 14, 15, 16, 17, 18, 19 ->
+          mutation
+              .getAddToCellBuilder()
+              .setFamilyName(SUM_FAMILY)
+              .setColumnQualifier(Value.newBuilder().setRawValue(toBytes("q")))
+              .setTimestamp(Value.newBuilder().setRawTimestampMicros(1000L * random.nextInt(2)))
+              .setInput(Value.newBuilder().setIntValue(random.nextInt(200) - 100));
       default -> mutation.setSetCell(drawSetCell());
     }
     return mutation.build();

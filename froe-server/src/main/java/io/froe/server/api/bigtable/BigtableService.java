@@ -53,7 +53,7 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
     this.environment = environment;
     this.dispatcher = dispatcher;
     this.deadlines = deadlines;
-    stalledScans = new StalledScans(stalledScanBytes);
+    stalledScans = new StalledScans(environment, stalledScanBytes);
   }
 
   public long getStalledScanBytes() {

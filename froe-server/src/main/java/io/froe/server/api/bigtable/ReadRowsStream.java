@@ -60,7 +60,7 @@ final class ReadRowsStream {
     environment.reachProbe("api.evict-stalled-scan");
     failStream(
         Status.UNAVAILABLE.withDescription(
-            "the client stopped reading while stalled scans exceeded limitBytes="
+            "this scan waited longest for its client when unsent rows exceeded limitBytes="
                 + limitBytes
                 + "; resume after the last complete row"));
   }

@@ -22,7 +22,7 @@ public final class ApiSettings {
           "api.scan-memory-fraction",
           0.02,
           "Fraction of server.memory for rows that ReadRows clients are slow to accept. Beyond it,"
-              + " the stream that has stalled longest ends with UNAVAILABLE.");
+              + " streams that have stalled for a second end with UNAVAILABLE.");
   public static final Setting<Double> BACK_PRESSURE_MEMORY_FRACTION =
       Setting.defineDouble(
           "api.back-pressure-memory-fraction",

@@ -48,6 +48,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalOwner implements OwnerConnection {
   private static final long MAX_AWAIT_MILLIS = 10_000;
+  private static final int LARGE_ROW_THREADS = 2;
+  private static final int MAX_QUEUED_LARGE_ROWS = 16;
   private static final int RESPONSE_OVERHEAD_BYTES = 1024;
 
   private final Environment environment;
@@ -56,6 +58,8 @@ public final class LocalOwner implements OwnerConnection {
   // Separate pools, so that scans cannot occupy every thread.
   private final ReadPool rowPool;
   private final ReadPool scanPool;
+  // Few threads, because each may hold two copies of a 256 MB row.
+  private final ReadPool largeRowPool;
   private final BackPressure backPressure;
   private final long maxLeaseWaitBytes;
   private final AtomicLong leaseWaitBytes = new AtomicLong();
@@ -79,6 +83,8 @@ public final class LocalOwner implements OwnerConnection {
     int maxQueuedCount = settings.get(ApiSettings.MAX_QUEUED_READS);
     rowPool = new ReadPool(environment, "row-read", threadCount, maxQueuedCount);
     scanPool = new ReadPool(environment, "scan", (threadCount + 1) / 2, maxQueuedCount);
+    largeRowPool =
+        new ReadPool(environment, "large-row-read", LARGE_ROW_THREADS, MAX_QUEUED_LARGE_ROWS);
     maxLeaseWaitBytes = ApiSettings.getBytes(settings, ApiSettings.BACK_PRESSURE_MEMORY_FRACTION);
     backPressure =
         new BackPressure(
@@ -253,8 +259,12 @@ public final class LocalOwner implements OwnerConnection {
         | RangeUnavailableException
         | IOException
         | RuntimeException e) {
-      if (e instanceof WouldBlockException && mode == ReadMode.CACHED_ONLY) {
-        return pool.submitTask(() -> runAttempt(attempt, ReadMode.BLOCKING, pool, isWrite));
+      if (e instanceof WouldBlockException && mode != ReadMode.BLOCKING) {
+        boolean isLargeRow = mode == ReadMode.BLOCKING_SMALL_ROWS;
+        ReadMode nextMode =
+            isLargeRow || isWrite ? ReadMode.BLOCKING : ReadMode.BLOCKING_SMALL_ROWS;
+        return (isLargeRow ? largeRowPool : pool)
+            .submitTask(() -> runAttempt(attempt, nextMode, pool, isWrite));
       }
       Rejection rejection = Rejections.convertException(e, isWrite);
       // A permanent error can depend on the row, as when it is too large.
