@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
 import io.froe.cli.command.Polling;
+import io.froe.cli.command.Ports;
 import io.froe.cli.config.ConfigFiles;
 import io.froe.cli.daemon.JavaCommand;
-import io.froe.cli.daemon.Ports;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;

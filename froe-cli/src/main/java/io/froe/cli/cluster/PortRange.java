@@ -1,6 +1,6 @@
 package io.froe.cli.cluster;
 
-import io.froe.cli.daemon.Ports;
+import io.froe.cli.command.Ports;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.ServerSocket;

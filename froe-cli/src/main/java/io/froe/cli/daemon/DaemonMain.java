@@ -1,6 +1,7 @@
 package io.froe.cli.daemon;
 
 import io.froe.cli.command.ExitCodes;
+import io.froe.cli.command.Ports;
 import io.froe.cli.config.ConfigFiles;
 import io.froe.cli.config.DaemonSettings;
 import io.froe.cli.config.Role;

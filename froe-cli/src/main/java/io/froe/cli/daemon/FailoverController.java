@@ -9,6 +9,7 @@ import io.froe.runtime.Settings;
 import java.time.Duration;
 import org.apache.curator.utils.ZKPaths;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.apache.hadoop.hdfs.tools.DFSZKFailoverController;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +22,9 @@ import org.slf4j.LoggerFactory;
 final class FailoverController {
   private static final Logger logger = LoggerFactory.getLogger(FailoverController.class);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
+
+  /** The package-private {@code ZKFailoverController.ERR_CODE_NO_ZK}. */
+  private static final int NO_ZOOKEEPER_EXIT_CODE = 6;
 
   private FailoverController() {}
 
@@ -50,19 +54,29 @@ final class FailoverController {
         .buildOrThrow();
   }
 
-  static void startController(Configuration configuration) {
-    Thread thread = new Thread(() -> runController(configuration), "froe-failover-controller");
+  static void startController(Configuration configuration, NameNode nameNode) {
+    Thread thread =
+        new Thread(() -> runController(configuration, nameNode), "froe-failover-controller");
     thread.setDaemon(true);
     thread.start();
   }
 
-  private static void runController(Configuration configuration) {
-    while (true) {
+  private static void runController(Configuration configuration, NameNode nameNode) {
+    Duration standbyDelay =
+        Duration.ofMillis(2 * configuration.getLong("ha.zookeeper.session-timeout.ms", 0));
+    for (boolean isRestart = false; ; isRestart = true) {
       try {
         // Without -force this creates the parent node if it is missing, and erases nothing.
-        DFSZKFailoverController.create(configuration)
-            .run(new String[] {"-formatZK", "-nonInteractive"});
-        int exitCode = DFSZKFailoverController.create(configuration).run(new String[0]);
+        int exitCode =
+            DFSZKFailoverController.create(configuration)
+                .run(new String[] {"-formatZK", "-nonInteractive"});
+        if (exitCode != NO_ZOOKEEPER_EXIT_CODE) {
+          if (isRestart && !nameNode.isActiveState()) {
+            // A wiped ZooKeeper does not know the active NameNode, which exits if it loses.
+            Uninterruptibles.sleepUninterruptibly(standbyDelay);
+          }
+          exitCode = DFSZKFailoverController.create(configuration).run(new String[0]);
+        }
         logger.warn("The failover controller ended with exitCode={}; restarting it", exitCode);
       } catch (Exception e) {
         logger.warn("The failover controller failed; restarting it: {}", e.toString());

@@ -6,6 +6,7 @@ import com.google.common.base.Joiner;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.cli.command.Polling;
+import io.froe.cli.command.Ports;
 import io.froe.cli.config.DaemonSettings;
 import io.froe.cli.config.Role;
 import io.froe.cli.datanode.GuardedDatasetFactory;
@@ -104,7 +105,7 @@ final class HdfsDaemons {
       initializePairMember(index, nameDirectory);
     }
     NameNode nameNode = new NameNode(new Configuration(configuration));
-    FailoverController.startController(configuration);
+    FailoverController.startController(configuration, nameNode);
     return nameNode;
   }
 

@@ -58,11 +58,6 @@ public final class TableCommand {
         "invalid table %s: expected %s",
         name,
         TableConnection.TABLE_DESCRIPTION);
-    List<TableDescriptor> existing = TableConnection.findTables(connection, name);
-    if (!existing.isEmpty()) {
-      throw new FroeException(
-          Code.ALREADY_EXISTS, "table " + existing.get(0).getName() + " exists");
-    }
     CreateTableRequest.Builder request =
         CreateTableRequest.newBuilder()
             .setParent(Objects.requireNonNullElse(matcher.group(1), DEFAULT_PARENT))
@@ -74,6 +69,11 @@ public final class TableCommand {
       request.addInitialSplitsBuilder().setKey(key);
     }
     try (FroeClient client = TableConnection.createClient(connection)) {
+      List<TableDescriptor> existing = TableConnection.findTables(client, name);
+      if (!existing.isEmpty()) {
+        throw new FroeException(
+            Code.ALREADY_EXISTS, "table " + existing.get(0).getName() + " exists");
+      }
       String createdName = Failures.joinFuture(client.createTable(request.build())).getName();
       System.out.println("Created " + createdName);
     }
@@ -82,9 +82,10 @@ public final class TableCommand {
   @Command(name = "list", description = "List all tables.", footer = "  froe table list --json")
   void printTables(@Mixin ConnectionOptions connection, @Mixin OutputOptions output)
       throws IOException {
-    output.printList(
-        "tables",
-        TableConnection.listTables(connection).stream().map(this::describeTable).toList());
+    try (FroeClient client = TableConnection.createClient(connection)) {
+      output.printList(
+          "tables", TableConnection.listTables(client).stream().map(this::describeTable).toList());
+    }
   }
 
   @Command(

@@ -4,15 +4,18 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.Row;
+import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.rpc.Code;
-import io.froe.cli.admin.AdminClient;
 import io.froe.cli.command.ConnectionOptions;
+import io.froe.cli.command.Ports;
 import io.froe.client.FroeClient;
 import io.froe.client.RowScanner;
 import io.froe.client.status.FroeException;
+import io.froe.protocol.GetRoutesRequest;
+import io.froe.protocol.GetRoutesResponse;
+import io.froe.protocol.RoutingServiceGrpc;
 import io.froe.protocol.TableDescriptor;
-import io.froe.protocol.TableQuery;
 import io.froe.runtime.Failures;
 import java.io.IOException;
 import java.time.Duration;
@@ -42,36 +45,52 @@ public final class TableConnection implements AutoCloseable {
 
   /** Connects to the one table whose full name, or the last part of it, is {@code name}. */
   static TableConnection openTable(ConnectionOptions connection, String name) throws IOException {
-    List<TableDescriptor> matches = findTables(connection, name);
-    if (matches.isEmpty()) {
-      throw new FroeException(Code.NOT_FOUND, "table " + name + " does not exist");
+    FroeClient client = createClient(connection);
+    try {
+      List<TableDescriptor> matches = findTables(client, name);
+      if (matches.isEmpty()) {
+        throw new FroeException(Code.NOT_FOUND, "table " + name + " does not exist");
+      }
+      checkArgument(
+          matches.size() == 1,
+          "table %s is ambiguous; use one of %s",
+          name,
+          matches.stream().map(TableDescriptor::getName).toList());
+      return new TableConnection(client, matches.get(0));
+    } catch (IOException | RuntimeException e) {
+      client.close();
+      throw e;
     }
-    checkArgument(
-        matches.size() == 1,
-        "table %s is ambiguous; use one of %s",
-        name,
-        matches.stream().map(TableDescriptor::getName).toList());
-    return new TableConnection(createClient(connection), matches.get(0));
   }
 
-  static List<TableDescriptor> findTables(ConnectionOptions connection, String name)
-      throws IOException {
-    return listTables(connection).stream()
+  static List<TableDescriptor> findTables(FroeClient client, String name) throws IOException {
+    return listTables(client).stream()
         .filter(
             table -> table.getName().equals(name) || table.getName().endsWith("/tables/" + name))
         .toList();
   }
 
-  static List<TableDescriptor> listTables(ConnectionOptions connection) throws IOException {
-    return AdminClient.callOnce(
-            connection,
-            AdminClient.DEFAULT_TIMEOUT,
-            stub -> stub.listTables(TableQuery.getDefaultInstance()))
-        .getTablesList();
+  /** Asks a table server for its routes, so that data commands need no coordinator. */
+  static List<TableDescriptor> listTables(FroeClient client) throws IOException {
+    GetRoutesRequest request = GetRoutesRequest.newBuilder().setTimeoutMillis(1000).build();
+    GetRoutesResponse routes =
+        Failures.joinFuture(
+            client.callServer(
+                RoutingServiceGrpc.getGetRoutesMethod(), request, /* isIdempotent= */ true));
+    if (routes.getUpdatesCount() == 0) {
+      throw new FroeException(Code.UNAVAILABLE, "the server has not yet reached a coordinator");
+    }
+    return routes.getUpdates(0).getTablesList();
   }
 
+  /** Fails at once if nothing listens, whereas the client would retry until its timeout. */
   static FroeClient createClient(ConnectionOptions connection) throws IOException {
-    return FroeClient.create(connection.getEndpoints(), connection.readSettings())
+    List<String> endpoints = connection.getEndpoints();
+    if (endpoints.stream().map(HostAndPort::fromString).noneMatch(Ports::isListening)) {
+      throw new FroeException(
+          Code.UNAVAILABLE, "cannot connect to " + String.join(", ", endpoints));
+    }
+    return FroeClient.create(endpoints, connection.readSettings())
         .withTimeout(connection.getTimeout(DEFAULT_TIMEOUT));
   }
 

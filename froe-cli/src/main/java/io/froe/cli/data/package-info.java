@@ -1,2 +1,2 @@
-/** The commands for tables, families and rows. Depends on admin, command and the client. */
+/** The commands for tables, families and rows. Depends on command and the client. */
 package io.froe.cli.data;

@@ -12,6 +12,7 @@ import io.froe.cli.config.ConfigFiles;
 import io.froe.cli.config.DaemonSettings;
 import io.froe.cli.config.Role;
 import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
 import io.froe.storage.filestore.HdfsSettings;
 import io.froe.transport.security.SecuritySettings;
 import java.io.IOException;
@@ -106,6 +107,9 @@ public final class DeployCommand implements Callable<Integer> {
       settingsByNode.put(node, settings.withValue(DaemonSettings.LOGGING_FILE, logFile));
     }
     writeFiles(settingsByNode);
+    if (countNodes(nodes, Role.DATANODE) == FileStore.REPLICA_COUNT) {
+      System.err.println("froe: with only 3 DataNodes, all writes wait while one of them is down");
+    }
     output.printList("nodes", nodes.stream().map(DeployCommand::describeNode).toList());
     return ExitCodes.SUCCESS;
   }

@@ -2,6 +2,7 @@ package io.froe.cli.transfer;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.LineNumberReader;
 import java.io.UncheckedIOException;
@@ -17,10 +18,11 @@ import org.apache.commons.csv.CSVRecord;
  * The delimiter and the header of a CSV file. The header is the first line that has two values;
  * lines above it are titles or comments.
  *
+ * @param format ignores spaces around fields if the header has one after every delimiter
  * @param skippedLineCount the lines above the header
  * @param matchingRecordCount the sampled records that have as many fields as the header
  */
-record CsvLayout(char delimiter, int skippedLineCount, int fieldCount, int matchingRecordCount) {
+record CsvLayout(CSVFormat format, int skippedLineCount, int fieldCount, int matchingRecordCount) {
   private static final String DELIMITERS = ",;\t|";
   private static final int SAMPLE_LINE_COUNT = 100;
   private static final Comparator<CsvLayout> BY_FIT =
@@ -63,20 +65,23 @@ record CsvLayout(char delimiter, int skippedLineCount, int fieldCount, int match
       if (lines.get(index).startsWith("# ")) {
         continue;
       }
-      List<CSVRecord> records = parseSample(lines.subList(index, lines.size()), delimiter);
+      List<String> fields = Splitter.on(delimiter).splitToList(lines.get(index));
+      boolean isPadded = fields.stream().skip(1).allMatch(field -> field.startsWith(" "));
+      CSVFormat format = createFormat(delimiter).builder().setIgnoreSurroundingSpaces(isPadded).build();
+      List<CSVRecord> records = parseSample(lines.subList(index, lines.size()), format);
       if (!records.isEmpty()
           && records.get(0).stream().filter(name -> !name.isBlank()).count() > 1) {
         int fieldCount = records.get(0).size();
         int matchCount = (int) records.stream().filter(row -> row.size() == fieldCount).count();
-        return Optional.of(new CsvLayout(delimiter, lineOffset + index, fieldCount, matchCount));
+        return Optional.of(new CsvLayout(format, lineOffset + index, fieldCount, matchCount));
       }
     }
     return Optional.empty();
   }
 
-  private static List<CSVRecord> parseSample(List<String> lines, char delimiter) {
+  private static List<CSVRecord> parseSample(List<String> lines, CSVFormat format) {
     List<CSVRecord> records = new ArrayList<>();
-    try (CSVParser parser = CSVParser.parse(String.join("\n", lines), createFormat(delimiter))) {
+    try (CSVParser parser = CSVParser.parse(String.join("\n", lines), format)) {
       parser.forEach(records::add);
     } catch (IOException | UncheckedIOException e) {
       // The sample may end inside a quoted field. The import itself reports invalid quoting.

@@ -46,7 +46,7 @@ final class CsvRowSource implements RowSource {
     for (int index = 0; index < layout.skippedLineCount(); index++) {
       reader.readLine();
     }
-    parser = CsvLayout.createFormat(layout.delimiter()).parse(reader);
+    parser = layout.format().parse(reader);
     records = parser.iterator();
     header = records.next().stream().map(name -> CsvText.parseField(name.strip())).toList();
     try {
@@ -86,6 +86,11 @@ final class CsvRowSource implements RowSource {
   }
 
   @Override
+  public String getKeyColumn() {
+    return header.get(keyIndex);
+  }
+
+  @Override
   public long getLineNumber() {
     return lineNumber;
   }
@@ -99,6 +104,10 @@ final class CsvRowSource implements RowSource {
         header.size());
     checkArgument(
         !record.stream().map(String::strip).toList().equals(header), "the line repeats the header");
+    checkArgument(
+        !record.get(keyIndex).isEmpty(),
+        "the row key is empty in column '%s' (--key-column selects another)",
+        getKeyColumn());
     MutateRowsRequest.Entry.Builder entry = MutateRowsRequest.Entry.newBuilder();
     for (int index = 0; index < record.size(); index++) {
       ByteString value = TextInput.encodeText(CsvText.parseField(record.get(index)));

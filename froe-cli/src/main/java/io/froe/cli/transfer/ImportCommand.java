@@ -41,9 +41,9 @@ public final class ImportCommand implements Callable<Integer> {
         throw new IllegalArgumentException(e.getMessage() + "\nNothing was imported.", e);
       }
       BatchWriter writer = new BatchWriter(connection);
-      long rowCount = input.readRows(file, fileName, cellWriter, "Importing", writer::addRow);
+      Report summary = input.readRows(file, fileName, cellWriter, "Importing", writer::addRow);
       writer.finishWrites();
-      output.printReport(new Report().addField("imported_row_count", rowCount));
+      output.printReport(summary);
     }
     return ExitCodes.SUCCESS;
   }

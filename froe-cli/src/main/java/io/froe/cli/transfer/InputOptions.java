@@ -7,6 +7,8 @@ import com.google.protobuf.ByteString;
 import io.froe.cli.command.ByteText;
 import io.froe.cli.data.CellWriter;
 import io.froe.storage.edit.ApiLimits;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.froe.cli.command.Report;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -54,12 +56,13 @@ final class InputOptions {
   private Charset charset = StandardCharsets.UTF_8;
 
   /**
-   * Passes the rows of {@code file} to {@code consumer}, and returns their number.
+   * Passes the rows of {@code file} to {@code consumer}, and returns a summary.
    *
    * @param fileName the name that the user gave
    * @throws IllegalArgumentException after the last line, with the invalid lines and their causes
    */
-  long readRows(
+  @CanIgnoreReturnValue
+  Report readRows(
       Path file, String fileName, CellWriter cellWriter, String progressLabel, RowConsumer consumer)
       throws IOException {
     double fileLength = (double) Files.size(file);
@@ -84,9 +87,9 @@ final class InputOptions {
           progress.showProgress(++rowCount, () -> input.getPosition() / fileLength);
         }
       }
-    }
     checkArgument(errors.isEmpty(), "%s", String.join("\n", errors));
-    return rowCount;
+    return new Report().addField("imported_row_count", rowCount).addBytesField("key_column", ByteString.copyFromUtf8(source.getKeyColumn()));
+    }
   }
 
   private static MutateRowsRequest.@Nullable Entry readValidRow(RowSource source)

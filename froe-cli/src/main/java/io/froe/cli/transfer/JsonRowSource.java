@@ -79,6 +79,11 @@ final class JsonRowSource implements RowSource {
   }
 
   @Override
+  public String getKeyColumn() {
+    return keyField;
+  }
+
+  @Override
   public long getLineNumber() {
     return lines.getLineNumber();
   }

@@ -13,6 +13,8 @@ interface RowSource {
    */
   MutateRowsRequest.@Nullable Entry readRow() throws IOException;
 
+  String getKeyColumn();
+
   /** Returns the line at which the latest row starts, counted from 1. */
   long getLineNumber();
 }

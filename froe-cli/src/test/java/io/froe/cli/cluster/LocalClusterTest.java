@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import io.froe.cli.daemon.Ports;
+import io.froe.cli.command.Ports;
 import io.froe.runtime.RuntimeSettings;
 import java.io.IOException;
 import java.net.ServerSocket;

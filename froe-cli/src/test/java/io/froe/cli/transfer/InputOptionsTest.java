@@ -36,6 +36,7 @@ class InputOptionsTest {
         "\uFEFFKey;M:city;m:level\r\nd1;Zürich;1,50\r\nd2;;7",
         "device\tcity\tlevel\rd1\tZürich\t1,50\rd2\t\t7\r",
         "Readings,,\n\n key , city , level\n,,\nd1,Zürich,\"1,50\"\n\nd2,,7\n\n",
+        "key, city, level\nd1, Zürich, \"1,50\"\nd2, , 7\n",
         "sep=;\ncity;level;key;\nZürich;1,50;d1;\n;7;d2;\n",
         "# exported on Monday, by cron\n,key,city,level\n,d1,Zürich,\"1,50\"\n,d2,,7\n"
       })

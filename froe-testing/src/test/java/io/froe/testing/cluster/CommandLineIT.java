@@ -74,6 +74,7 @@ class CommandLineIT {
     Result refusal = executeCommand("admin status ENDPOINT");
     assertThat(refusal.exitCode).isEqualTo(ExitCodes.UNAVAILABLE);
     assertThat(refusal.errors).contains(":" + ports.getFirstPort(), "refused");
+    assertThat(executeCommand("count restart ENDPOINT").exitCode).isEqualTo(ExitCodes.UNAVAILABLE);
     runCommand("cluster up --dir DIR");
 
     assertThat(runCommand("read restart row ENDPOINT")).contains("f:q", "\"1\"");

@@ -13,6 +13,10 @@ import io.froe.protocol.ServerAddress;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import org.apache.curator.RetryPolicy;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryUntilElapsed;
 import org.junit.jupiter.api.Test;
 
 /** With {@code --ha}, no single process of HDFS or ZooKeeper is needed. */
@@ -48,6 +52,8 @@ class HighAvailabilityIT {
         cluster.startNode(name);
       }
       cluster.awaitServing(TIMEOUT);
+      wipeZooKeeper(cluster);
+      assertThat(cluster.findActiveNameNode()).hasValue(secondNameNode);
       cluster.pauseNode(secondNameNode.name());
       Polling.waitUntil(
           firstNameNode.name() + " is active",
@@ -60,5 +66,30 @@ class HighAvailabilityIT {
       scenario.verifyHistory();
     }
     TestClusters.deleteDirectory(spec.directory().resolve("data"));
+  }
+
+  /** Returns when a NameNode holds the election lock in the new ensemble. */
+  private static void wipeZooKeeper(LocalCluster cluster) throws IOException {
+    List<Node> members = cluster.getNodes(Role.ZOOKEEPER);
+    for (Node member : members) {
+      cluster.destroyNode(member.name());
+    }
+    for (Node member : members) {
+      cluster.startNode(member.name());
+    }
+    RetryPolicy retryPolicy = new RetryUntilElapsed((int) TIMEOUT.toMillis(), 200);
+    try (CuratorFramework client =
+        CuratorFrameworkFactory.newClient(members.get(0).getEndpoint(), retryPolicy)) {
+      client.start();
+      Polling.waitUntil("a NameNode is elected", TIMEOUT, () -> hasElectedNameNode(client));
+    }
+  }
+
+  private static boolean hasElectedNameNode(CuratorFramework client) throws IOException {
+    try {
+      return client.checkExists().forPath("/froe/namenodes/froe/ActiveBreadCrumb") != null;
+    } catch (Exception e) {
+      throw new IOException(e);
+    }
   }
 }

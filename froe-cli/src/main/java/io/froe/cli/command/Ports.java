@@ -1,4 +1,4 @@
-package io.froe.cli.daemon;
+package io.froe.cli.command;
 
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
