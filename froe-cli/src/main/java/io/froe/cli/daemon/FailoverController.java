@@ -2,31 +2,67 @@ package io.froe.cli.daemon;
 
 import com.google.common.base.Joiner;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.cli.command.Polling;
+import io.froe.cli.command.Ports;
 import io.froe.cli.config.DaemonSettings;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryForever;
 import org.apache.curator.utils.ZKPaths;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.apache.hadoop.hdfs.tools.DFSZKFailoverController;
+import org.apache.zookeeper.data.Stat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs HDFS's failover controller inside the NameNode's process, so that a crash or a pause of the
- * NameNode ends its ZooKeeper session. The controller stops when ZooKeeper is unreachable or has
- * lost its nodes; this class then creates the nodes and starts it again.
+ * NameNode ends its ZooKeeper session, and supervises it.
+ *
+ * <p>The controller does not survive ZooKeeper's faults by itself: it exits during an outage, and
+ * after a wipe it keeps offering its old session to servers that refuse it. The supervisor starts a
+ * new one when it has exited, or when the election's parent node is not the one that it began with.
  */
 final class FailoverController {
   private static final Logger logger = LoggerFactory.getLogger(FailoverController.class);
-  private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(30);
 
-  /** The package-private {@code ZKFailoverController.ERR_CODE_NO_ZK}. */
-  private static final int NO_ZOOKEEPER_EXIT_CODE = 6;
+  private final Configuration configuration;
+  private final NameNode nameNode;
+  private final List<HostAndPort> nameNodeEndpoints;
+  private final String electionPath;
+  private final CuratorFramework client;
+  private boolean hasJoinedElection;
 
-  private FailoverController() {}
+  FailoverController(
+      Configuration configuration, NameNode nameNode, List<HostAndPort> nameNodeEndpoints) {
+    this.configuration = configuration;
+    this.nameNode = nameNode;
+    this.nameNodeEndpoints = nameNodeEndpoints;
+    electionPath =
+        ZKPaths.makePath(
+            configuration.get("ha.zookeeper.parent-znode"),
+            configuration.get("dfs.nameservice.id"));
+    int timeoutMillis = configuration.getInt("ha.zookeeper.session-timeout.ms", 0);
+    client =
+        CuratorFrameworkFactory.builder()
+            .connectString(configuration.get("ha.zookeeper.quorum"))
+            .sessionTimeoutMs(timeoutMillis)
+            .connectionTimeoutMs(timeoutMillis)
+            .retryPolicy(new RetryForever((int) POLL_INTERVAL.toMillis()))
+            .ensembleTracker(false)
+            .build();
+  }
 
   /** Returns the Hadoop settings of automatic failover. */
   static ImmutableMap<String, String> getDefaults(Settings settings) {
@@ -54,34 +90,76 @@ final class FailoverController {
         .buildOrThrow();
   }
 
-  static void startController(Configuration configuration, NameNode nameNode) {
-    Thread thread =
-        new Thread(() -> runController(configuration, nameNode), "froe-failover-controller");
-    thread.setDaemon(true);
-    thread.start();
+  /** Starts the supervisor's thread, and returns at once. */
+  void startSupervisor() {
+    client.start();
+    startThread("froe-failover-supervisor", this::superviseControllers);
   }
 
-  private static void runController(Configuration configuration, NameNode nameNode) {
-    Duration standbyDelay =
-        Duration.ofMillis(2 * configuration.getLong("ha.zookeeper.session-timeout.ms", 0));
-    for (boolean isRestart = false; ; isRestart = true) {
+  private void superviseControllers() {
+    while (true) {
       try {
-        // Without -force this creates the parent node if it is missing, and erases nothing.
-        int exitCode =
-            DFSZKFailoverController.create(configuration)
-                .run(new String[] {"-formatZK", "-nonInteractive"});
-        if (exitCode != NO_ZOOKEEPER_EXIT_CODE) {
-          if (isRestart && !nameNode.isActiveState()) {
-            // A wiped ZooKeeper does not know the active NameNode, which exits if it loses.
-            Uninterruptibles.sleepUninterruptibly(standbyDelay);
-          }
-          exitCode = DFSZKFailoverController.create(configuration).run(new String[0]);
-        }
-        logger.warn("The failover controller ended with exitCode={}; restarting it", exitCode);
-      } catch (Exception e) {
-        logger.warn("The failover controller failed; restarting it: {}", e.toString());
+        superviseOneController();
+      } catch (IOException e) {
+        logger.warn("Cannot supervise the failover controller; retrying: {}", e.toString());
       }
-      Uninterruptibles.sleepUninterruptibly(RESTART_DELAY);
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
     }
+  }
+
+  private void superviseOneController() throws IOException {
+    long creationTime = readCreationTime(electionPath);
+    if (creationTime == 0) {
+      // Without -force this creates the node with the configured ACL, and erases nothing.
+      runController("-formatZK", "-nonInteractive");
+      return;
+    }
+    if (hasJoinedElection && !nameNode.isActiveState()) {
+      // A wiped ZooKeeper does not know the active NameNode, which would exit if it lost.
+      String lockPath = ZKPaths.makePath(electionPath, "ActiveStandbyElectorLock");
+      Polling.pollUntil(
+          STANDBY_TIMEOUT,
+          () ->
+              readCreationTime(lockPath) != 0
+                  || nameNodeEndpoints.stream().filter(Ports::isListening).count() <= 1);
+    }
+    hasJoinedElection = true;
+    Thread controller = startThread("froe-failover-controller", this::runController);
+    try {
+      while (controller.isAlive() && readCreationTime(electionPath) == creationTime) {
+        Uninterruptibles.joinUninterruptibly(controller, POLL_INTERVAL);
+      }
+    } finally {
+      while (controller.isAlive()) {
+        controller.interrupt();
+        Uninterruptibles.joinUninterruptibly(controller, STOP_TIMEOUT);
+      }
+    }
+  }
+
+  private void runController(String... arguments) {
+    try {
+      int exitCode = DFSZKFailoverController.create(configuration).run(arguments);
+      logger.info("The failover controller{} ended with exitCode={}", List.of(arguments), exitCode);
+    } catch (Exception e) {
+      logger.warn("The failover controller failed, and will be restarted: {}", e.toString());
+    }
+  }
+
+  /** Returns 0 if the node does not exist. Blocks while ZooKeeper is unreachable. */
+  private long readCreationTime(String path) throws IOException {
+    try {
+      Stat stat = client.checkExists().forPath(path);
+      return stat == null ? 0 : stat.getCtime();
+    } catch (Exception e) {
+      throw new IOException("cannot read path=" + path + " from ZooKeeper: " + e, e);
+    }
+  }
+
+  private static Thread startThread(String name, Runnable task) {
+    Thread thread = new Thread(task, name);
+    thread.setDaemon(true);
+    thread.start();
+    return thread;
   }
 }

@@ -105,7 +105,7 @@ final class HdfsDaemons {
       initializePairMember(index, nameDirectory);
     }
     NameNode nameNode = new NameNode(new Configuration(configuration));
-    FailoverController.startController(configuration, nameNode);
+    new FailoverController(configuration, nameNode, nameNodes).startSupervisor();
     return nameNode;
   }
 

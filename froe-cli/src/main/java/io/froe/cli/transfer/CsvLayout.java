@@ -67,7 +67,8 @@ record CsvLayout(CSVFormat format, int skippedLineCount, int fieldCount, int mat
       }
       List<String> fields = Splitter.on(delimiter).splitToList(lines.get(index));
       boolean isPadded = fields.stream().skip(1).allMatch(field -> field.startsWith(" "));
-      CSVFormat format = createFormat(delimiter).builder().setIgnoreSurroundingSpaces(isPadded).build();
+      CSVFormat format =
+          createFormat(delimiter).builder().setIgnoreSurroundingSpaces(isPadded).build();
       List<CSVRecord> records = parseSample(lines.subList(index, lines.size()), format);
       if (!records.isEmpty()
           && records.get(0).stream().filter(name -> !name.isBlank()).count() > 1) {

@@ -3,12 +3,12 @@ package io.froe.cli.transfer;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.froe.cli.command.ByteText;
+import io.froe.cli.command.Report;
 import io.froe.cli.data.CellWriter;
 import io.froe.storage.edit.ApiLimits;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.froe.cli.command.Report;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -87,8 +87,10 @@ final class InputOptions {
           progress.showProgress(++rowCount, () -> input.getPosition() / fileLength);
         }
       }
-    checkArgument(errors.isEmpty(), "%s", String.join("\n", errors));
-    return new Report().addField("imported_row_count", rowCount).addBytesField("key_column", ByteString.copyFromUtf8(source.getKeyColumn()));
+      checkArgument(errors.isEmpty(), "%s", String.join("\n", errors));
+      return new Report()
+          .addField("imported_row_count", rowCount)
+          .addBytesField("key_column", ByteString.copyFromUtf8(source.getKeyColumn()));
     }
   }
 
