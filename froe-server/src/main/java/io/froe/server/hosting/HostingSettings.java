@@ -35,7 +35,7 @@ public final class HostingSettings {
   public static final Setting<Double> LOG_THROTTLE_FACTOR =
       Setting.defineDouble(
           "log.throttle-factor",
-          1.5,
+          2.0,
           "Multiple of the `log.max-files` backlog at which writes are refused.");
   public static final Setting<Double> LOG_BUFFER_FRACTION =
       Setting.defineDouble(
@@ -55,7 +55,7 @@ public final class HostingSettings {
           0.65,
           "Part of server.memory in memtables and replayed edits at which writes are refused.");
   public static final Setting<Integer> FLUSH_THREADS =
-      Setting.defineInteger("flush.threads", 4, 1, "Ranges that are flushed at once.");
+      Setting.defineInteger("flush.threads", 8, 1, "Most ranges that are flushed at once.");
   public static final Setting<Integer> RECOVERED_FLUSH_THREADS =
       Setting.defineInteger(
           "flush.recovered-threads",

@@ -16,12 +16,19 @@ final class LogBacklog {
   // Switches after slow or failed syncs leave short files, so the limit counts bytes first.
   private static final int SHORT_FILE_FACTOR = 4;
 
+  /** Flushes aim to end within this part of the room between the limit and the throttle. */
+  private static final double USABLE_ROOM_FRACTION = 0.8;
+
+  /** All flush threads work once the overdue bytes are this many times the remaining room. */
+  private static final int FULL_URGENCY_RATIO = 5;
+
   private final Environment environment;
   private final Executor eventThread;
   private final LogWriter log;
   private final CommitClient commits;
   private final int maxFileCount;
   private final long maxBytes;
+  private final long throttleBytes;
   private volatile long oldestPosition;
   private long firstFileNumber = 1;
   private boolean isTrimming;
@@ -38,10 +45,23 @@ final class LogBacklog {
     this.commits = commits;
     maxFileCount = settings.get(HostingSettings.LOG_MAX_FILES);
     maxBytes = maxFileCount * settings.get(LogSettings.FILE_SIZE);
+    throttleBytes =
+        (long) (maxBytes * Math.max(1, settings.get(HostingSettings.LOG_THROTTLE_FACTOR)));
   }
 
-  long getMaxBytes() {
-    return maxBytes;
+  /** Returns the backlog above which writes are refused. */
+  long getThrottleBytes() {
+    return throttleBytes;
+  }
+
+  /**
+   * Returns the part of the flush threads, up to 1, for the {@code overdueBytes} of the ranges past
+   * the limit. It grows as the room before the throttle shrinks faster than those bytes.
+   */
+  double getUrgency(long overdueBytes) {
+    double roomBytes =
+        maxBytes + USABLE_ROOM_FRACTION * (throttleBytes - maxBytes) - getBacklogBytes();
+    return roomBytes <= 0 ? 1 : Math.min(1, overdueBytes / (FULL_URGENCY_RATIO * roomBytes));
   }
 
   long getBacklogBytes() {

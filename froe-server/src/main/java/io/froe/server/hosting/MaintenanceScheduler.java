@@ -30,6 +30,7 @@ final class MaintenanceScheduler {
   private final LogBacklog backlog;
   private final RangeTasks flushes;
   private final RangeTasks compactions;
+  private final int flushThreadCount;
   private final long flushSize;
   private final long flushMemoryBytes;
   private final int recoveredFlushLimit;
@@ -49,13 +50,8 @@ final class MaintenanceScheduler {
     this.ranges = ranges;
     this.context = context;
     this.backlog = backlog;
-    flushes =
-        new RangeTasks(
-            environment,
-            settings,
-            eventThread,
-            "flush",
-            settings.get(HostingSettings.FLUSH_THREADS));
+    flushThreadCount = settings.get(HostingSettings.FLUSH_THREADS);
+    flushes = new RangeTasks(environment, settings, eventThread, "flush", flushThreadCount);
     compactions =
         new RangeTasks(
             environment,
@@ -98,10 +94,7 @@ final class MaintenanceScheduler {
     if (context.getMemoryBytes() > flushMemoryBytes) {
       relieveMemory(candidates);
     }
-    startFlushes(
-        candidates,
-        OLDEST_FIRST,
-        candidate -> backlog.isPastLimit(candidate.statistics.oldestLogPosition()));
+    relieveLog(candidates);
     startFlushes(
         candidates,
         LARGEST_FIRST,
@@ -126,6 +119,30 @@ final class MaintenanceScheduler {
       if (excessBytes > 0 && canFlush(candidate) && isServing(candidate) && holdsEdits(candidate)) {
         environment.reachProbe("hosting.flush-for-memory");
         excessBytes -= candidate.statistics.memoryBytes();
+        startFlush(candidate.hosted);
+      }
+    }
+  }
+
+  /**
+   * Flushes the ranges that keep the oldest log files. Under an even load they all pass the limit
+   * at once, so only as many threads work as are needed to finish before writes are throttled:
+   * flushes at full speed would fill the disks' queues, and delay every log sync.
+   */
+  private void relieveLog(List<Candidate> candidates) {
+    List<Candidate> overdueRanges =
+        candidates.stream()
+            .filter(candidate -> backlog.isPastLimit(candidate.statistics.oldestLogPosition()))
+            .sorted(OLDEST_FIRST)
+            .toList();
+    long overdueBytes =
+        overdueRanges.stream().mapToLong(candidate -> candidate.statistics.unflushedBytes()).sum();
+    long threadCount = (long) Math.ceil(flushThreadCount * backlog.getUrgency(overdueBytes));
+    long activeCount =
+        overdueRanges.stream().filter(candidate -> candidate.hosted.isFlushing).count();
+    for (Candidate candidate : overdueRanges) {
+      if (activeCount < threadCount && canFlush(candidate)) {
+        activeCount++;
         startFlush(candidate.hosted);
       }
     }

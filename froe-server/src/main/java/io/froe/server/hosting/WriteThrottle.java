@@ -18,7 +18,6 @@ final class WriteThrottle {
   private final MaintenanceScheduler scheduler;
   private final long maxMemoryBytes;
   private final long maxBufferedBytes;
-  private final long maxBacklogBytes;
   private final int maxFileCount;
   private @Nullable CompletableFuture<Void> capacity;
 
@@ -38,10 +37,6 @@ final class WriteThrottle {
         Math.max(
             scheduler.getFlushMemoryBytes(),
             (long) (heapBytes * settings.get(HostingSettings.THROTTLE_MEMORY_FRACTION)));
-    maxBacklogBytes =
-        (long)
-            (backlog.getMaxBytes()
-                * Math.max(1, settings.get(HostingSettings.LOG_THROTTLE_FACTOR)));
     maxBufferedBytes = (long) (heapBytes * settings.get(HostingSettings.LOG_BUFFER_FRACTION));
     maxFileCount = settings.get(HostingSettings.THROTTLE_FILE_COUNT);
   }
@@ -49,7 +44,7 @@ final class WriteThrottle {
   boolean isOverloaded() {
     return context.getMemoryBytes() > maxMemoryBytes
         || context.getLog().getBufferedBytes() > maxBufferedBytes
-        || backlog.getBacklogBytes() > maxBacklogBytes
+        || backlog.getBacklogBytes() > backlog.getThrottleBytes()
         || scheduler.getLargestFileCount() >= maxFileCount;
   }
 
