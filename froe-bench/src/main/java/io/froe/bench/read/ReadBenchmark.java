@@ -1,9 +1,13 @@
 package io.froe.bench.read;
 
+import static io.froe.runtime.Failures.joinFuture;
+
 import com.google.common.base.Ascii;
 import io.froe.bench.cluster.BenchCluster;
 import io.froe.bench.cluster.ClusterOptions;
 import io.froe.bench.cluster.CpuMeter;
+import io.froe.bench.driver.TableDriver;
+import io.froe.bench.driver.TableDriver.FieldRow;
 import io.froe.bench.load.DataOptions;
 import io.froe.bench.load.DeviceSampler;
 import io.froe.bench.load.LoadRunner;
@@ -15,6 +19,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
@@ -23,6 +28,7 @@ import java.util.stream.IntStream;
 /** Loads a {@link SampleTable} into a fresh cluster, and measures reads of it. Not thread-safe. */
 final class ReadBenchmark implements AutoCloseable {
   private static final int FULL_SCAN_INTERVAL_COUNT = 256;
+  private static final int LARGE_ROW_READER_COUNT = 4;
 
   private final String systemName;
   private final ReadOptions options;
@@ -64,8 +70,35 @@ final class ReadBenchmark implements AutoCloseable {
 
   /** Measures reads of one random sample of a device. */
   void measureReads() {
+    measureReads("read");
+  }
+
+  /** Measures the same while others keep reading a flushed row of 1 MB cells. */
+  void measureReadsBesideLargeRow(int cellCount) throws IOException {
+    TableDriver driver = cluster.getDriver();
+    byte[] key = {(byte) 0x80};
+    for (int index = 0; index < cellCount; index++) {
+      byte[] value = new byte[1 << 20];
+      ThreadLocalRandom.current().nextBytes(value);
+      joinFuture(driver.writeRecord(new FieldRow(key, Map.of("cell" + index, value))));
+    }
+    driver.flushTable();
+    LoadRunner largeReads =
+        LoadRunner.start(
+            new Plan(1, 0, LARGE_ROW_READER_COUNT, 1, Long.MAX_VALUE),
+            index ->
+                driver.readRecord(key).thenApply(row -> row.fields().size() == cellCount ? 1 : 0));
+    long startNanos = System.nanoTime();
+    measureReads("read beside a large row,");
+    largeReads.stop();
+    progress.printStep(
+        "Reads of the large row: %s",
+        largeReads.getLatencies().summarizeInterval(startNanos, System.nanoTime()));
+  }
+
+  private void measureReads(String name) {
     measureRequests(
-        "read",
+        name,
         "rows",
         device ->
             table.readSample(device, ThreadLocalRandom.current().nextInt(options.sampleCount)));

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** The {@code bench read} command. */
 @Command(
@@ -21,6 +22,11 @@ public final class ReadCommand implements Callable<Integer> {
   @Mixin private final ReadOptions options = new ReadOptions(/* defaultSampleCount= */ 4);
   @Mixin private final OutputOptions output = new OutputOptions();
 
+  @Option(
+      names = "--large-row-mb",
+      description = "Repeat the phases while 4 clients read one row of this many megabytes.")
+  int largeRowMegabytes;
+
   @Override
   public Integer call() throws IOException {
 
@@ -28,6 +34,9 @@ public final class ReadCommand implements Callable<Integer> {
         new ReadBenchmark(clusterOptions, dataOptions, options, output.createProgress())) {
       benchmark.loadTable();
       benchmark.measureReads();
+      if (largeRowMegabytes > 0) {
+        benchmark.measureReadsBesideLargeRow(largeRowMegabytes);
+      }
       Phase.Report report = benchmark.createReport();
       output.printResult(report, report.formatText());
       return report.isCorrect() ? 0 : 1;

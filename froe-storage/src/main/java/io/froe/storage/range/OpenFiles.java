@@ -64,6 +64,7 @@ final class OpenFiles {
     }
     openFile.table.close();
     if (openFile.isReplaced) {
+      openFile.table.evictCachedBlocks();
       catalog.releaseFiles(List.of(id));
     }
   }

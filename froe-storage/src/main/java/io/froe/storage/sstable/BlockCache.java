@@ -2,6 +2,7 @@ package io.froe.storage.sstable;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
@@ -80,6 +81,12 @@ public final class BlockCache {
       hits.increment();
     }
     return block;
+  }
+
+  /** Removes a block, and returns it if it was cached. */
+  @CanIgnoreReturnValue
+  @Nullable CachedBlock removeBlock(String path, long offset) {
+    return blocks.asMap().remove(new Key(path, offset));
   }
 
   /** Offers a block that was read because {@link #findBlock} missed it. */

@@ -53,6 +53,19 @@ final class BlockReader {
     cache.putBlock(path, handle.offset(), block);
   }
 
+  /** Removes the partitions of {@code root} from the cache, with the blocks that they list. */
+  void evictPartitions(EntryBlock root) {
+    for (int i = 0; i < root.getEntryCount(); i++) {
+      cache.removeBlock(path, root.getFilterHandle(i).offset());
+      if (cache.removeBlock(path, root.getChildHandle(i).offset())
+          instanceof EntryBlock partition) {
+        for (int j = 0; j < partition.getEntryCount(); j++) {
+          cache.removeBlock(path, partition.getChildHandle(j).offset());
+        }
+      }
+    }
+  }
+
   /** Returns a data or index block, through the cache unless the mode is sequential. */
   EntryBlock getEntries(BlockHandle handle, ReadMode readMode) throws IOException {
     EntryBlock block = readMode == ReadMode.SEQUENTIAL ? null : findCachedEntries(handle);

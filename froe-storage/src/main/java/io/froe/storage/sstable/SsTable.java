@@ -136,6 +136,17 @@ public final class SsTable implements CellSource, AutoCloseable {
     }
   }
 
+  /**
+   * Removes this file's blocks from the cache, as far as the cached index finds them. The cache
+   * admits by frequency, so the once busy blocks of a replaced file would keep out its successor's.
+   */
+  public void evictCachedBlocks() {
+    Overview loaded = overview;
+    if (loaded != null && loaded.rootIndex != null) {
+      reader.evictPartitions(loaded.rootIndex);
+    }
+  }
+
   /** Releases the file. Later reads that miss the cache fail. */
   @Override
   public void close() {

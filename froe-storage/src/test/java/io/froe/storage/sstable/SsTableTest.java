@@ -119,6 +119,21 @@ class SsTableTest {
   }
 
   @Test
+  void evictsAllCachedBlocksOfReplacedFile() throws IOException {
+    List<Entry> entries = createRows(20_000);
+    SsTable table = tables.writeTable(entries);
+    for (int i = 0; i < entries.size(); i += 1000) {
+      table.mayContainRow(entries.get(i).copyRow(), ReadMode.BLOCKING);
+      table.openCursor(ReadMode.BLOCKING).seek(entries.get(i));
+    }
+    assertThat(tables.getCachedBytes()).isGreaterThan(20 << 14);
+
+    table.evictCachedBlocks();
+
+    assertThat(tables.getCachedBytes()).isZero();
+  }
+
+  @Test
   void samplesRowKeysInFileOrder() throws IOException {
     List<SsTable.RowSample> samples = tables.writeTable(createRows(10_000)).sampleRowKeys();
 

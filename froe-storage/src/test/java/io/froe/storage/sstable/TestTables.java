@@ -81,6 +81,10 @@ public final class TestTables implements AutoCloseable {
     countsReads = true;
   }
 
+  long getCachedBytes() {
+    return cache.getMemoryBytes();
+  }
+
   long getReadCount() {
     return hdfs.getOperationCount(FileOperation.READ);
   }
