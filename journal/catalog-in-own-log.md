@@ -44,3 +44,11 @@ catalog and then 22 s for a server log whose directory was renamed long before. 
 follow the rename, so `LogSealer` now counts it from when the process first saw the renamed directory,
 and a takeover notes all of them at its start. Sealing the terms in parallel would have fixed only the
 first seed.
+
+## The standby follows the log
+
+The first standby only loaded snapshots. With 400 stub servers on a heavily loaded machine, its takeover
+took 4.8 s, of which 2.9 s was the replay of about 11,000 records with a cold JIT; at 800,000 ranges the
+replay of 50,000 records took 4.2 s. More frequent snapshots would write and parse 21 MB (219 MB at the
+larger size) each time. Instead each record carries the writer's durable index, and the standby applies
+what that proves durable. It needs no rollback, and normally never loads another snapshot.

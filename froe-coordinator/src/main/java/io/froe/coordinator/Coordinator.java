@@ -1,5 +1,6 @@
 package io.froe.coordinator;
 
+import java.io.FileNotFoundException;
 import io.froe.coordinator.admin.AdminService;
 import io.froe.coordinator.recovery.LockView;
 import io.froe.coordinator.session.CoordinatorService;
@@ -115,7 +116,7 @@ public final class Coordinator {
                   isElected = hasLeadership;
                   startTakeoverIfElected();
                 }));
-    schedulePreload(settings.get(CatalogSettings.PRELOAD_INTERVAL).dividedBy(5));
+    scheduleFollow();
   }
 
   private void updateLocks(Optional<Set<Long>> holders) {
@@ -187,18 +188,19 @@ public final class Coordinator {
                 }));
   }
 
-  private void schedulePreload(Duration delay) {
-    environment.schedule(delay, () -> storeThread.execute(this::preloadSnapshot));
+  private void scheduleFollow() {
+    environment.schedule(process.settings().get(CatalogSettings.FOLLOW_INTERVAL), () -> storeThread.execute(this::followCatalog));
   }
 
-  private void preloadSnapshot() {
+  private void followCatalog() {
     try {
-      if (!hasTerm) {
-        store.preloadSnapshot();
+      if (!hasTerm) { store.followCatalog();
       }
-    } catch (IOException e) {
-      logger.info("Cannot preload the catalog snapshot: {}", e.toString());
+    } catch (FileNotFoundException e) {
+ logger.debug("The catalog is being formatted, taken over or trimmed: {}", e.toString());
+} catch (IOException e) {
+      logger.info("Cannot follow the catalog: {}", e.toString());
     }
-    schedulePreload(process.settings().get(CatalogSettings.PRELOAD_INTERVAL));
+    scheduleFollow();
   }
 }

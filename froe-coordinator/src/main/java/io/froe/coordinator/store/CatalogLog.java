@@ -54,7 +54,7 @@ public final class CatalogLog {
   }
 
   public void appendRecord(CatalogRecord.Builder record) {
-    writeRecord(catalog, writer, record);
+    writeRecord(catalog, writer, record.setDurableIndex(durableIndex));
     openBatch();
   }
 

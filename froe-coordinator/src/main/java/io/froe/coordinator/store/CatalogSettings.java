@@ -10,12 +10,8 @@ public final class CatalogSettings {
           "catalog.snapshot-log-size",
           "4MB",
           "Growth of the catalog log after which a snapshot is written, or an eighth of the last"
-              + " snapshot if that is more. It bounds the replay in a takeover.");
-  public static final Setting<Duration> PRELOAD_INTERVAL =
-      Setting.defineDuration(
-          "catalog.preload-interval",
-          "5s",
-          "Interval at which a standby coordinator looks for a newer snapshot to load.");
+              + " snapshot if that is more. It bounds the log that a takeover reads.");
+  public static final Setting<Duration> FOLLOW_INTERVAL = Setting.defineDuration("catalog.follow-interval", "1s", "Interval at which a standby coordinator reads the new records of the catalog log.");
 
   private CatalogSettings() {}
 }

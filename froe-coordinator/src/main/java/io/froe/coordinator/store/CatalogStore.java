@@ -44,7 +44,7 @@ public final class CatalogStore {
   private static final Logger logger = LoggerFactory.getLogger(CatalogStore.class);
   private static final int FORMAT_VERSION = 1;
 
-  /** A catalog that has the state of a snapshot and no later record. */
+  /** The newest snapshot's header, and a catalog that has at least its records. */
   private record LoadedSnapshot(SnapshotHeader header, Catalog catalog) {}
 
   private final Environment environment;
@@ -52,7 +52,7 @@ public final class CatalogStore {
   private final FileStore fileStore;
   private final LogSealer sealer;
   private final Executor executor;
-  private @Nullable LoadedSnapshot preloaded;
+  private @Nullable StandbyCatalog standby;
 
   public CatalogStore(
       Environment environment, Settings settings, FileStore fileStore, LogSealer sealer) {
@@ -63,12 +63,14 @@ public final class CatalogStore {
     executor = environment.createExecutor("catalog-files", 4);
   }
 
-  /** Loads the newest snapshot, so that a takeover only has to replay the log. */
-  public void preloadSnapshot() throws IOException {
-    if (fileStore.exists(ROOT)) {
-      CatalogDirectory directory = CatalogDirectory.findCurrent(fileStore);
-      preloaded = loadSnapshot(directory, fileStore.listDirectory(directory.path()));
+  /** Brings the standby's catalog up to date, so that a takeover has little to replay. */
+  public void followCatalog() throws IOException {
+    CatalogDirectory directory = CatalogDirectory.findCurrent(fileStore);
+    long snapshotIndex = findSnapshotIndex(fileStore.listDirectory(directory.path()));
+    if (standby != null) {
+      standby.followLog(fileStore, directory, snapshotIndex);
     }
+    loadSnapshotIfAhead(directory, snapshotIndex);
   }
 
   /**
@@ -94,7 +96,7 @@ public final class CatalogStore {
         .forEach(logTerm -> sealer.noteRenamed(directory.getLogDirectory(logTerm)));
     executor.execute(this::noteRenamedServerLogs);
     LoadedSnapshot snapshot = loadSnapshot(directory, entries);
-    preloaded = null;
+    
     List<LogExtent> extents = replayLogs(directory, entries, snapshot, predecessorState.get());
     environment.reachProbe("catalog.takeover-loaded");
 
@@ -171,20 +173,33 @@ public final class CatalogStore {
     return STAGING_ROOT + "/" + Long.toHexString(environment.nextRandomLong());
   }
 
-  private LoadedSnapshot loadSnapshot(CatalogDirectory directory, List<FileEntry> entries)
-      throws IOException {
+  /** Returns the standby's catalog if it has reached the snapshot, or else a new one. */
+  private StandbyCatalog loadSnapshotIfAhead(CatalogDirectory directory, long snapshotIndex) throws IOException {
+    if (standby == null || standby.getCatalog().getIndex() < snapshotIndex) {
+      // Frees the old catalog before the new one is built.
+      standby = null;
+      CatalogSnapshot snapshot = CatalogSnapshot.EMPTY;
+      if (snapshotIndex > 0) {
+        snapshot = SnapshotFile.readSnapshot(fileStore, directory.getSnapshotFile(snapshotIndex));
+        environment.reachProbe("catalog.snapshot-loaded");
+      }
+      standby = new StandbyCatalog(new Catalog(snapshot));
+    }
+    return standby;
+  }
+
+  private LoadedSnapshot loadSnapshot(CatalogDirectory directory, List<FileEntry> entries) throws IOException {
+    long index = findSnapshotIndex(entries);
+    SnapshotHeader header = index == 0 ? CatalogSnapshot.EMPTY.header() : SnapshotFile.readHeader(fileStore, directory.getSnapshotFile(index));
+    Catalog catalog = loadSnapshotIfAhead(directory, index).getCatalog();
+    // The takeover applies records that are not durable before its own first record is.
+    standby = null;
+    return new LoadedSnapshot(header, catalog);
+  }
+
+  private static long findSnapshotIndex(List<FileEntry> entries) {
     NavigableSet<Long> indexes = CatalogDirectory.parseNumbers(entries, SNAPSHOT_PREFIX);
-    long index = indexes.isEmpty() ? 0 : indexes.last();
-    if (preloaded != null && preloaded.catalog.getIndex() == index) {
-      return preloaded;
-    }
-    preloaded = null;
-    CatalogSnapshot snapshot = CatalogSnapshot.EMPTY;
-    if (index > 0) {
-      snapshot = SnapshotFile.readSnapshot(fileStore, directory.getSnapshotFile(index));
-      environment.reachProbe("catalog.snapshot-loaded");
-    }
-    return new LoadedSnapshot(snapshot.header(), new Catalog(snapshot));
+    return indexes.isEmpty() ? 0 : indexes.last();
   }
 
   /**
@@ -217,22 +232,30 @@ public final class CatalogStore {
                           .clearReplicaHosts()
                           .build())
               .toList();
-      List<CatalogRecord> records = readRecords(directory, ownExtents);
+      LogRecords records = LogRecords.readExtents(fileStore, directory, ownExtents);
       List<LogExtent> extents = new ArrayList<>();
       if (term > snapshotTerm) {
-        if (records.isEmpty()) {
+        if (records.records().isEmpty()) {
           environment.reachProbe("catalog.takeover-skipped-term");
           continue;
         }
-        extents.addAll(getAdoptedExtents(records.get(0).getTermStarted(), term, snapshot));
-        applyRecords(snapshot.catalog, readRecords(directory, extents));
+        extents.addAll(getAdoptedExtents(records.getTermStart(), term, snapshot));
+        LogRecords.readExtents(fileStore, directory, extents).applyTo(snapshot.catalog);
       }
-      applyRecords(snapshot.catalog, records);
+      checkLogEnd(snapshot, records.applyTo(snapshot.catalog));
       extents.addAll(ownExtents);
       return extents;
     }
-    return List.of();
-  }
+    checkLogEnd(snapshot, 0);
+return List.of(); }
+
+/** A standby may have seen records that the file store has lost, and that no successor could load. */
+private static void checkLogEnd(LoadedSnapshot snapshot, long lastLogIndex) {
+ long storedIndex = Math.max(lastLogIndex, snapshot.header.getVersion().getIndex());
+ if (storedIndex < snapshot.catalog.getIndex()) {
+  throw new IllegalStateException("the stored catalog ends at index=" + storedIndex + ", but index=" + snapshot.catalog.getIndex() + " was durable: the file store has lost records");
+ }
+}
 
   private static List<LogExtent> getAdoptedExtents(
       TermStarted start, long term, LoadedSnapshot snapshot) throws IOException {
@@ -252,29 +275,5 @@ public final class CatalogStore {
               snapshotIndex));
     }
     return start.getExtentsList();
-  }
-
-  private List<CatalogRecord> readRecords(CatalogDirectory directory, List<LogExtent> extents)
-      throws IOException {
-    List<CatalogRecord> records = new ArrayList<>();
-    for (LogExtent extent : extents) {
-      LogReader.read(
-          fileStore,
-          extent.toBuilder().setPath(directory.resolvePath(extent.getPath())).build(),
-          0,
-          extent.getLength(),
-          (bytes, offset, length) ->
-              records.add(CatalogRecord.parser().parseFrom(bytes, offset, length)));
-    }
-    return records;
-  }
-
-  /** Skips the records that the snapshot covers, and those that a file switch repeated. */
-  private static void applyRecords(Catalog catalog, List<CatalogRecord> records) {
-    for (CatalogRecord record : records) {
-      if (record.getIndex() > catalog.getIndex()) {
-        catalog.applyRecord(record);
-      }
-    }
   }
 }

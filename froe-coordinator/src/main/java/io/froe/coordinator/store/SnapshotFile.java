@@ -1,5 +1,6 @@
 package io.froe.coordinator.store;
 
+import io.froe.protocol.SnapshotHeader;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.froe.coordinator.catalog.CatalogSnapshot;
@@ -49,11 +50,24 @@ final class SnapshotFile {
     }
   }
 
+  static SnapshotHeader readHeader(FileStore fileStore, String path) throws IOException {
+    return readChunks(fileStore, path, 1).get(0).getHeader();
+  }
+
   static CatalogSnapshot readSnapshot(FileStore fileStore, String path) throws IOException {
+    List<SnapshotChunk> chunks = readChunks(fileStore, path, Integer.MAX_VALUE);
+    return new CatalogSnapshot(
+        chunks.get(0).getHeader(),
+        chunks.stream().flatMap(chunk -> chunk.getServersList().stream()).toList(),
+        chunks.stream().flatMap(chunk -> chunk.getTablesList().stream()).toList(),
+        chunks.stream().flatMap(chunk -> chunk.getRangesList().stream()).toList());
+  }
+
+  private static List<SnapshotChunk> readChunks(FileStore fileStore, String path, int maxCount) throws IOException {
     List<SnapshotChunk> chunks = new ArrayList<>();
     try (ReadableFile file = fileStore.openFile(path)) {
       long position = 0;
-      while (chunks.isEmpty() || !chunks.get(chunks.size() - 1).getIsLast()) {
+      while (chunks.isEmpty() || (chunks.size() < maxCount && !chunks.get(chunks.size() - 1).getIsLast())) {
         ByteBuffer header = readChecked(file, path, position, FRAME_HEADER_FIELD_BYTES);
         int magic = header.getInt();
         int version = header.getInt();
@@ -69,11 +83,7 @@ final class SnapshotFile {
         position += (long) length + CHECKSUM_BYTES;
       }
     }
-    return new CatalogSnapshot(
-        chunks.get(0).getHeader(),
-        chunks.stream().flatMap(chunk -> chunk.getServersList().stream()).toList(),
-        chunks.stream().flatMap(chunk -> chunk.getTablesList().stream()).toList(),
-        chunks.stream().flatMap(chunk -> chunk.getRangesList().stream()).toList());
+    return chunks;
   }
 
   private static long writeFrame(WritableFile file, SnapshotChunk.Builder chunk)

@@ -17,7 +17,7 @@ final class RandomSettings {
       balancer.delay 1s 5s
       balancer.enabled true false
       balancer.min-load 5 2000
-      catalog.preload-interval 1s 5s
+      catalog.follow-interval 100ms 1s 5s
       catalog.snapshot-log-size 1KB 8KB 4MB
       client.attempt-timeout 1s 3s 10s
       client.batch-size 500B 512KB

@@ -206,7 +206,7 @@ final class TakeoverTest {
   }
 
   @Test
-  void takesOverWithPreloadedSnapshotAndSendsOnlyDeltas() {
+  void takesOverWithLoadedCatalogAndSendsOnlyDeltas() {
     flushFiles(40);
     cluster.runSeconds(6);
     long loadCount = cluster.simulation.getProbeCount("catalog.snapshot-loaded");
@@ -220,7 +220,26 @@ final class TakeoverTest {
         .allMatch(each -> each.session.routingSnapshotCount == 1);
   }
 
-  @Test
+  /** The standby can read a record that is never synced, and that the takeover does not find. */
+@Test
+void keepsUnsyncedRecordOutOfTheStandby() {
+  flushFiles(2);
+  cluster.runSeconds(3);
+  SimulatedProcess active = cluster.awaitActiveCoordinator();
+  cluster.hdfs.getNodes().forEach(node -> node.setDiskDelay(Duration.ofSeconds(10)));
+  var deletion = cluster.startCall(AdminServiceGrpc.getDeleteTableMethod(), DeleteTableRequest.newBuilder().setName("t").build());
+  cluster.runSeconds(3);
+
+  active.crash();
+  cluster.hdfs.getNodes().forEach(StorageNode::cutPower);
+  cluster.hdfs.getNodes().forEach(node -> node.setDiskDelay(Duration.ZERO));
+  cluster.hdfs.getNodes().forEach(StorageNode::restart);
+
+  assertThatThrownBy(() -> cluster.await(deletion)).hasMessageContaining("UNAVAILABLE");
+  assertFileCount(2);
+}
+
+@Test
   void readsSnapshotFromItsOnlyIntactReplica() throws IOException {
     flushFiles(40);
     cluster.runSeconds(1);
