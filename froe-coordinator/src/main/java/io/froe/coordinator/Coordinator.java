@@ -1,6 +1,5 @@
 package io.froe.coordinator;
 
-import java.io.FileNotFoundException;
 import io.froe.coordinator.admin.AdminService;
 import io.froe.coordinator.recovery.LockView;
 import io.froe.coordinator.session.CoordinatorService;
@@ -15,6 +14,7 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.lock.LockService;
 import io.froe.storage.wal.WriterState;
 import io.froe.transport.Transport;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -189,16 +189,19 @@ public final class Coordinator {
   }
 
   private void scheduleFollow() {
-    environment.schedule(process.settings().get(CatalogSettings.FOLLOW_INTERVAL), () -> storeThread.execute(this::followCatalog));
+    environment.schedule(
+        process.settings().get(CatalogSettings.FOLLOW_INTERVAL),
+        () -> storeThread.execute(this::followCatalog));
   }
 
   private void followCatalog() {
     try {
-      if (!hasTerm) { store.followCatalog();
+      if (!hasTerm) {
+        store.followCatalog();
       }
     } catch (FileNotFoundException e) {
- logger.debug("The catalog is being formatted, taken over or trimmed: {}", e.toString());
-} catch (IOException e) {
+      logger.debug("The catalog is being formatted, taken over or trimmed: {}", e.toString());
+    } catch (IOException e) {
       logger.info("Cannot follow the catalog: {}", e.toString());
     }
     scheduleFollow();

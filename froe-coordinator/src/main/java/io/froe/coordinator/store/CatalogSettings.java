@@ -11,7 +11,11 @@ public final class CatalogSettings {
           "4MB",
           "Growth of the catalog log after which a snapshot is written, or an eighth of the last"
               + " snapshot if that is more. It bounds the log that a takeover reads.");
-  public static final Setting<Duration> FOLLOW_INTERVAL = Setting.defineDuration("catalog.follow-interval", "1s", "Interval at which a standby coordinator reads the new records of the catalog log.");
+  public static final Setting<Duration> FOLLOW_INTERVAL =
+      Setting.defineDuration(
+          "catalog.follow-interval",
+          "1s",
+          "Interval at which a standby coordinator reads the new records of the catalog log.");
 
   private CatalogSettings() {}
 }

@@ -17,7 +17,6 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
-import io.froe.storage.wal.LogReader;
 import io.froe.storage.wal.LogSealer;
 import io.froe.storage.wal.LogWriter;
 import io.froe.storage.wal.WriterState;
@@ -96,7 +95,7 @@ public final class CatalogStore {
         .forEach(logTerm -> sealer.noteRenamed(directory.getLogDirectory(logTerm)));
     executor.execute(this::noteRenamedServerLogs);
     LoadedSnapshot snapshot = loadSnapshot(directory, entries);
-    
+
     List<LogExtent> extents = replayLogs(directory, entries, snapshot, predecessorState.get());
     environment.reachProbe("catalog.takeover-loaded");
 
@@ -174,7 +173,8 @@ public final class CatalogStore {
   }
 
   /** Returns the standby's catalog if it has reached the snapshot, or else a new one. */
-  private StandbyCatalog loadSnapshotIfAhead(CatalogDirectory directory, long snapshotIndex) throws IOException {
+  private StandbyCatalog loadSnapshotIfAhead(CatalogDirectory directory, long snapshotIndex)
+      throws IOException {
     if (standby == null || standby.getCatalog().getIndex() < snapshotIndex) {
       // Frees the old catalog before the new one is built.
       standby = null;
@@ -188,9 +188,13 @@ public final class CatalogStore {
     return standby;
   }
 
-  private LoadedSnapshot loadSnapshot(CatalogDirectory directory, List<FileEntry> entries) throws IOException {
+  private LoadedSnapshot loadSnapshot(CatalogDirectory directory, List<FileEntry> entries)
+      throws IOException {
     long index = findSnapshotIndex(entries);
-    SnapshotHeader header = index == 0 ? CatalogSnapshot.EMPTY.header() : SnapshotFile.readHeader(fileStore, directory.getSnapshotFile(index));
+    SnapshotHeader header =
+        index == 0
+            ? CatalogSnapshot.EMPTY.header()
+            : SnapshotFile.readHeader(fileStore, directory.getSnapshotFile(index));
     Catalog catalog = loadSnapshotIfAhead(directory, index).getCatalog();
     // The takeover applies records that are not durable before its own first record is.
     standby = null;
@@ -247,15 +251,23 @@ public final class CatalogStore {
       return extents;
     }
     checkLogEnd(snapshot, 0);
-return List.of(); }
+    return List.of();
+  }
 
-/** A standby may have seen records that the file store has lost, and that no successor could load. */
-private static void checkLogEnd(LoadedSnapshot snapshot, long lastLogIndex) {
- long storedIndex = Math.max(lastLogIndex, snapshot.header.getVersion().getIndex());
- if (storedIndex < snapshot.catalog.getIndex()) {
-  throw new IllegalStateException("the stored catalog ends at index=" + storedIndex + ", but index=" + snapshot.catalog.getIndex() + " was durable: the file store has lost records");
- }
-}
+  /**
+   * A standby may have seen records that the file store has lost, and that no successor could load.
+   */
+  private static void checkLogEnd(LoadedSnapshot snapshot, long lastLogIndex) {
+    long storedIndex = Math.max(lastLogIndex, snapshot.header.getVersion().getIndex());
+    if (storedIndex < snapshot.catalog.getIndex()) {
+      throw new IllegalStateException(
+          "the stored catalog ends at index="
+              + storedIndex
+              + ", but index="
+              + snapshot.catalog.getIndex()
+              + " was durable: the file store has lost records");
+    }
+  }
 
   private static List<LogExtent> getAdoptedExtents(
       TermStarted start, long term, LoadedSnapshot snapshot) throws IOException {

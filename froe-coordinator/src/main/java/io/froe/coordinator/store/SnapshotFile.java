@@ -1,12 +1,12 @@
 package io.froe.coordinator.store;
 
-import io.froe.protocol.SnapshotHeader;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.froe.coordinator.catalog.CatalogSnapshot;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.ServerSnapshot;
 import io.froe.protocol.SnapshotChunk;
+import io.froe.protocol.SnapshotHeader;
 import io.froe.protocol.TableDescriptor;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReadableFile;
@@ -63,11 +63,13 @@ final class SnapshotFile {
         chunks.stream().flatMap(chunk -> chunk.getRangesList().stream()).toList());
   }
 
-  private static List<SnapshotChunk> readChunks(FileStore fileStore, String path, int maxCount) throws IOException {
+  private static List<SnapshotChunk> readChunks(FileStore fileStore, String path, int maxCount)
+      throws IOException {
     List<SnapshotChunk> chunks = new ArrayList<>();
     try (ReadableFile file = fileStore.openFile(path)) {
       long position = 0;
-      while (chunks.isEmpty() || (chunks.size() < maxCount && !chunks.get(chunks.size() - 1).getIsLast())) {
+      while (chunks.isEmpty()
+          || (chunks.size() < maxCount && !chunks.get(chunks.size() - 1).getIsLast())) {
         ByteBuffer header = readChecked(file, path, position, FRAME_HEADER_FIELD_BYTES);
         int magic = header.getInt();
         int version = header.getInt();

@@ -1,8 +1,8 @@
 package io.froe.coordinator.store;
 
-import io.froe.protocol.TermStarted;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.protocol.CatalogRecord;
+import io.froe.protocol.TermStarted;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.storage.wal.LogFileNames;
@@ -86,7 +86,8 @@ final class StandbyCatalog {
   }
 
   /** Closes the gap before the first record of the term, once that is durable. */
-  private void applyAdoptedRecords(FileStore fileStore, CatalogDirectory directory) throws IOException {
+  private void applyAdoptedRecords(FileStore fileStore, CatalogDirectory directory)
+      throws IOException {
     Map.Entry<Long, CatalogRecord> first = pendingRecordsByIndex.firstEntry();
     if (first != null && first.getValue().hasTermStarted() && first.getKey() <= durableIndex) {
       TermStarted start = first.getValue().getTermStarted();

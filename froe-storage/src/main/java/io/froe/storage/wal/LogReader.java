@@ -55,20 +55,22 @@ public final class LogReader {
   }
 
   /**
- * Delivers the visible records of a file that may still be written, from the batch at {@code start}. They need not be durable. Blocks.
- *
- * @return the start of the next read
- * @throws IOException also if the last batch is incomplete; earlier records have been delivered
- */
-public static long readUnsealed(FileStore fileStore, String path, long start, RecordConsumer consumer) throws IOException {
- try (ReadableFile file = fileStore.openFile(path)) {
-  BatchReader batches = new BatchReader(file, path, file.getLength());
-  new LogReader(path, batches, consumer).readInterval(start, batches.getLength());
-  return Math.max(start, batches.getLength());
- }
-}
+   * Delivers the visible records of a file that may still be written, from the batch at {@code
+   * start}. They need not be durable. Blocks.
+   *
+   * @return the start of the next read
+   * @throws IOException also if the last batch is incomplete; earlier records have been delivered
+   */
+  public static long readUnsealed(
+      FileStore fileStore, String path, long start, RecordConsumer consumer) throws IOException {
+    try (ReadableFile file = fileStore.openFile(path)) {
+      BatchReader batches = new BatchReader(file, path, file.getLength());
+      new LogReader(path, batches, consumer).readInterval(start, batches.getLength());
+      return Math.max(start, batches.getLength());
+    }
+  }
 
-private void readInterval(long start, long end) throws IOException {
+  private void readInterval(long start, long end) throws IOException {
     batches.setReadAheadEnd(end);
     long offset = Chunks.roundUpToChunk(start);
     while (offset < end && batches.findBatchStart(offset) != offset) {

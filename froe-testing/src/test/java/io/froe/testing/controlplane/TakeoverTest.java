@@ -221,25 +221,28 @@ final class TakeoverTest {
   }
 
   /** The standby can read a record that is never synced, and that the takeover does not find. */
-@Test
-void keepsUnsyncedRecordOutOfTheStandby() {
-  flushFiles(2);
-  cluster.runSeconds(3);
-  SimulatedProcess active = cluster.awaitActiveCoordinator();
-  cluster.hdfs.getNodes().forEach(node -> node.setDiskDelay(Duration.ofSeconds(10)));
-  var deletion = cluster.startCall(AdminServiceGrpc.getDeleteTableMethod(), DeleteTableRequest.newBuilder().setName("t").build());
-  cluster.runSeconds(3);
+  @Test
+  void keepsUnsyncedRecordOutOfTheStandby() {
+    flushFiles(2);
+    cluster.runSeconds(3);
+    SimulatedProcess active = cluster.awaitActiveCoordinator();
+    cluster.hdfs.getNodes().forEach(node -> node.setDiskDelay(Duration.ofSeconds(10)));
+    var deletion =
+        cluster.startCall(
+            AdminServiceGrpc.getDeleteTableMethod(),
+            DeleteTableRequest.newBuilder().setName("t").build());
+    cluster.runSeconds(3);
 
-  active.crash();
-  cluster.hdfs.getNodes().forEach(StorageNode::cutPower);
-  cluster.hdfs.getNodes().forEach(node -> node.setDiskDelay(Duration.ZERO));
-  cluster.hdfs.getNodes().forEach(StorageNode::restart);
+    active.crash();
+    cluster.hdfs.getNodes().forEach(StorageNode::cutPower);
+    cluster.hdfs.getNodes().forEach(node -> node.setDiskDelay(Duration.ZERO));
+    cluster.hdfs.getNodes().forEach(StorageNode::restart);
 
-  assertThatThrownBy(() -> cluster.await(deletion)).hasMessageContaining("UNAVAILABLE");
-  assertFileCount(2);
-}
+    assertThatThrownBy(() -> cluster.await(deletion)).hasMessageContaining("UNAVAILABLE");
+    assertFileCount(2);
+  }
 
-@Test
+  @Test
   void readsSnapshotFromItsOnlyIntactReplica() throws IOException {
     flushFiles(40);
     cluster.runSeconds(1);
