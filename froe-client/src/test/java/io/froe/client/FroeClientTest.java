@@ -1,0 +1,79 @@
+package io.froe.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.froe.protocol.GetRoutesRequest;
+import io.froe.protocol.GetRoutesResponse;
+import io.froe.protocol.RoutingServiceGrpc;
+import io.froe.runtime.Settings;
+import io.froe.simulation.SimulatedNetwork;
+import io.froe.simulation.SimulatedProcess;
+import io.froe.simulation.Simulation;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The client without a working cluster. The tests with one are in froe-server. */
+final class FroeClientTest {
+  private static final ByteString KEY = ByteString.copyFromUtf8("key");
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedNetwork network = new SimulatedNetwork(simulation);
+
+  @AfterEach
+  void closeSimulation() {
+    simulation.close();
+  }
+
+  @Test
+  void rejectsEndpointWithoutPort() {
+    assertThatThrownBy(() -> FroeClient.create(List.of("localhost")))
+        .hasMessage("endpoint=localhost has no port, expected host:port");
+  }
+
+  @Test
+  void reportsRefusedCredentialsWithoutWaitingForTheTimeout() throws IOException {
+    RoutingServiceGrpc.RoutingServiceImplBase service =
+        new RoutingServiceGrpc.RoutingServiceImplBase() {
+          @Override
+          public void getRoutes(
+              GetRoutesRequest request, StreamObserver<GetRoutesResponse> observer) {
+            observer.onError(Status.UNAUTHENTICATED.withDescription("unknown token").asException());
+          }
+        };
+    network
+        .connect(simulation.createProcess("server"))
+        .listen("server", List.of(service.bindService()));
+
+    CompletableFuture<?> read = createClient().readRow("table", KEY);
+
+    simulation.runUntil(read::isDone, Duration.ofSeconds(1));
+    assertThatThrownBy(() -> simulation.await(read)).hasMessage("UNAUTHENTICATED: unknown token");
+  }
+
+  @Test
+  void closeFailsWaitingAndLaterCalls() {
+    FroeClient client = createClient();
+    List<CompletableFuture<?>> calls =
+        List.of(client.readRow("table", KEY), client.getTable("table"));
+    simulation.runFor(Duration.ofMillis(250));
+
+    client.close();
+
+    assertThat(calls).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(client.readRow("table", KEY)).isCompletedExceptionally();
+  }
+
+  private FroeClient createClient() {
+    SimulatedProcess process = simulation.createProcess("client");
+    return FroeClient.create(
+        process, Settings.DEFAULTS, network.connect(process), List.of("server"));
+  }
+}
