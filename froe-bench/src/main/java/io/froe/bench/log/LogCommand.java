@@ -46,7 +46,11 @@ public final class LogCommand implements Callable<Integer> {
   }
 
   /** Processor time, and the writers' counters. */
-  private record Usage(double clientSeconds, double hdfsSeconds, long syncs, double storedBytes) {}
+  private record Usage(double clientSeconds, double hdfsSeconds, long syncs, double storedBytes) {
+    double getTotalSeconds() {
+      return clientSeconds + hdfsSeconds;
+    }
+  }
 
   /** CPU figures are seconds per million records, which is microseconds per record. */
   record Result(
@@ -57,13 +61,13 @@ public final class LogCommand implements Callable<Integer> {
       double writerCpu,
       double hdfsCpu,
       List<Long> sealMillis,
-      long verifyNanosPerRecord) {
+      double verifyCpu) {
     String formatText() {
       return """
           writes: %,d/s, p50 %.2f ms, p99 %.2f ms, max %.0f ms; %,d syncs/s, %.1f stored bytes each
           CPU s per million: writers %.2f, HDFS %.2f
           reads: p50 %.2f ms, max %.0f ms
-          seal: %s ms; all records verified at %d ns each\
+          seal: %s ms; all records verified, at %.3f CPU s per million\
           """
           .formatted(
               writes.rowsPerSecond(),
@@ -77,7 +81,7 @@ public final class LogCommand implements Callable<Integer> {
               reads.p50Millis(),
               reads.maxMillis(),
               sealMillis,
-              verifyNanosPerRecord);
+              verifyCpu);
     }
   }
 
@@ -174,16 +178,18 @@ public final class LogCommand implements Callable<Integer> {
     long finishNanos = System.nanoTime();
 
     List<Long> sealMillis = new ArrayList<>();
-    Stopwatch verifyTime = Stopwatch.createUnstarted();
-    long recordCount = 0;
+    List<SealedLog> sealedLogs = new ArrayList<>();
     for (LogLoad log : logs) {
       Stopwatch sealTime = Stopwatch.createStarted();
-      SealedLog sealed = log.sealLog();
+      sealedLogs.add(log.sealLog());
       sealMillis.add(sealTime.elapsed().toMillis());
-      verifyTime.start();
-      recordCount += log.verifyLog(sealed);
-      verifyTime.stop();
     }
+    Usage sealed = readUsage(hdfsCpu);
+    long recordCount = 0;
+    for (int index = 0; index < logCount; index++) {
+      recordCount += logs.get(index).verifyLog(sealedLogs.get(index));
+    }
+    Usage verified = readUsage(hdfsCpu);
     LatencyLog.Summary summary = writes.summarizeInterval(startNanos, finishNanos);
     return new Result(
         summary,
@@ -193,7 +199,7 @@ public final class LogCommand implements Callable<Integer> {
         (after.clientSeconds() - before.clientSeconds()) * 1e6 / summary.rows(),
         (after.hdfsSeconds() - before.hdfsSeconds()) * 1e6 / summary.rows(),
         sealMillis,
-        verifyTime.elapsed().toNanos() / recordCount);
+        (verified.getTotalSeconds() - sealed.getTotalSeconds()) * 1e6 / recordCount);
   }
 
   private long writeLog(LogLoad log, long endNanos, LatencyLog writes) {

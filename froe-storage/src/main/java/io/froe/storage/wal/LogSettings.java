@@ -27,7 +27,7 @@ public final class LogSettings {
           "Minimum time between the starts of two syncs. It trades write latency for DataNode CPU.");
 
   public static final Setting<LogCodec> CODEC =
-      Setting.defineEnum("log.codec", LogCodec.LZ4, "Compression of log batches.");
+      Setting.defineEnum("log.codec", LogCodec.LZ4, "Compression of log batches: lz4 or none.");
   public static final Setting<Duration> READ_LEASE =
       Setting.defineDuration(
           "log.read-lease",
