@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * ReadStream} of each.
  *
  * <p>A connection is used only while those before it are busy: a light load then needs one, and a
- * heavy one fills each enough to share its system calls. Thread-safe.
+ * heavy one fills each enough to share its system calls. One further connection carries very large
+ * rows. Thread-safe.
  */
 final class ReadConnections {
   /** The load of a connection, in unanswered single-row reads, from which the next one is used. */
@@ -127,7 +128,7 @@ final class ReadConnections {
   }
 
   /** One read, whose failure by the caller ends the call that carries it. */
-  private static final class Read extends CompletableFuture<RangeResponse> {
+  private final class Read extends CompletableFuture<RangeResponse> {
     private final Connection connection;
     private final RangeRequest request;
     private final int load;
@@ -145,7 +146,7 @@ final class ReadConnections {
       ReadStream candidate = isSmall ? connection.findStream() : null;
       CompletableFuture<NumberedPage> page = candidate == null ? null : candidate.trySend(request);
       if (page == null) {
-        startUnaryCall();
+        startUnaryCall(connection.index);
         return;
       }
       stream = candidate;
@@ -153,17 +154,20 @@ final class ReadConnections {
           (message, failure) -> {
             stream = null;
             if (failure == null && !message.hasResponse()) {
-              startUnaryCall();
+              // Sending and parsing a large row occupies both threads of a connection for long.
+              startUnaryCall(connections.length);
             } else {
               settle(failure == null ? message.getResponse() : null, failure);
             }
           });
     }
 
-    private void startUnaryCall() {
+    private void startUnaryCall(int connectionIndex) {
       CompletableFuture<RangeResponse> call =
           RemoteConnection.startCall(
-              connection::getChannel, DirectServiceGrpc.getReadPageMethod(), request);
+              () -> transport.getChannel(endpoint, connectionIndex),
+              DirectServiceGrpc.getReadPageMethod(),
+              request);
       unaryCall = call;
       call.whenComplete(this::settle);
     }

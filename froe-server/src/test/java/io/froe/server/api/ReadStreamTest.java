@@ -25,6 +25,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Small reads share streams. All keys here lie in the range of the first server. */
 final class ReadStreamTest {
@@ -77,9 +79,10 @@ final class ReadStreamTest {
     assertThat(cluster.network.getCallCount("ReadPage")).isEqualTo(10);
   }
 
-  @Test
-  void readsLargeRowInCallOfItsOwn() throws IOException {
-    ByteString value = ByteString.copyFrom(new byte[2 << 20]);
+  @ParameterizedTest
+  @ValueSource(ints = {2 << 20, 9 << 20})
+  void readsLargeRowInCallOfItsOwn(int valueBytes) throws IOException {
+    ByteString value = ByteString.copyFrom(new byte[valueBytes]);
     cluster.simulation.await(
         client.mutateRow(
             ApiCluster.createWrite("b").toBuilder()

@@ -122,7 +122,7 @@ public final class LocalOwner implements OwnerConnection {
     }
     if (!request.hasCheckAndMutate() && !request.hasReadModifyWrite()) {
       pageCounter.increment();
-      return readPage(request);
+      return readPage(request, /* readsLargeRows= */ true);
     }
     conditionalWriteCounter.increment();
     if (!host.isOverloaded()) {
@@ -150,7 +150,13 @@ public final class LocalOwner implements OwnerConnection {
         environment.createDelay(Duration.ofMillis(millis)), unused -> response);
   }
 
-  private CompletableFuture<RangeResponse> readPage(RangeRequest request) {
+  /** Reads a page, but completes with an empty response instead of reading a very large row. */
+  CompletableFuture<RangeResponse> readSmallPage(RangeRequest request) {
+    pageCounter.increment();
+    return readPage(request, /* readsLargeRows= */ false);
+  }
+
+  private CompletableFuture<RangeResponse> readPage(RangeRequest request, boolean readsLargeRows) {
     ScanRequest scan = request.getScan();
     if (scan.getIntervalsCount() == 0) {
       return reject(Rejections.createPermanent(Code.INVALID_ARGUMENT_VALUE, "intervals is empty"));
@@ -171,7 +177,10 @@ public final class LocalOwner implements OwnerConnection {
       return reject(Rejections.convertException(e, /* isWrite= */ false));
     }
     return runAttempt(
-        mode -> checkReadLease(RangeResponse.newBuilder().setPage(reader.readPage(mode)).build()),
+        mode ->
+            mode == ReadMode.BLOCKING && !readsLargeRows
+                ? completedFuture(RangeResponse.getDefaultInstance())
+                : checkReadLease(RangeResponse.newBuilder().setPage(reader.readPage(mode)).build()),
         ReadMode.CACHED_ONLY,
         first.getIsSingleRow() && scan.getIntervalsCount() == 1 ? rowPool : scanPool,
         /* isWrite= */ false);

@@ -61,7 +61,7 @@ final class ReadStreamHandler implements StreamObserver<NumberedRead> {
     }
     callContext.execute(() -> runningCount++);
     owner
-        .executeRequest(read.getRequest())
+        .readSmallPage(read.getRequest())
         .whenComplete(
             (response, failure) ->
                 callContext.execute(() -> sendResponse(read.getNumber(), response, failure)));
@@ -93,7 +93,8 @@ final class ReadStreamHandler implements StreamObserver<NumberedRead> {
       return;
     }
     NumberedPage.Builder page = NumberedPage.newBuilder().setNumber(number);
-    if (response.getSerializedSize() <= MAX_RESPONSE_BYTES) {
+    int responseBytes = response.getSerializedSize();
+    if (responseBytes > 0 && responseBytes <= MAX_RESPONSE_BYTES) {
       page.setResponse(response);
     }
     responses.onNext(page.build());
