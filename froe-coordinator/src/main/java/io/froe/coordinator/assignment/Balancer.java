@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Moves ranges off draining servers, and from heavy servers to light ones (see {@link LoadScale}).
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * event loop.
  */
 public final class Balancer {
+  private static final Logger logger = LoggerFactory.getLogger(Balancer.class);
+
   /** With a load factor of 4, a server within this bound has at most 1.44 times the mean load. */
   private static final double START_TOLERANCE = 0.15;
 
@@ -207,6 +211,8 @@ public final class Balancer {
   private void startMove(RangeDescriptor range, CatalogServer destination) {
     environment.reachProbe("assignment.balancer-move");
     long rangeId = range.getId();
+    logger.info(
+        "Moving range={} from {} to {}", rangeId, catalog.getServer(range.getOwner()), destination);
     deferMove(rangeId);
     movesByRangeId.put(
         rangeId, new Move(range.getOwner(), destination.getIncarnation(), loads.getLoad(rangeId)));
