@@ -10,7 +10,9 @@ import io.froe.transport.UnaryCalls;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Sends unary calls that any table server can answer to the current source of routes. */
 final class AnyServerCaller {
@@ -19,6 +21,7 @@ final class AnyServerCaller {
   private final Environment environment;
   private final Transport transport;
   private final RoutingPoller poller;
+  private final Queue<CompletableFuture<Void>> retryDelays = new ConcurrentLinkedQueue<>();
 
   AnyServerCaller(Environment environment, Transport transport, RoutingPoller poller) {
     this.environment = environment;
@@ -28,6 +31,10 @@ final class AnyServerCaller {
 
   <Q, R> CompletableFuture<R> startCall(
       MethodDescriptor<Q, R> method, Q request, boolean isIdempotent, long deadlineNanos) {
+    if (poller.isClosed()) {
+      return CompletableFuture.failedFuture(
+          new FroeException(Code.CANCELLED, "the client is closed"));
+    }
     String endpoint = poller.getSourceEndpoint();
     return UnaryCalls.startCall(
             transport.getChannel(endpoint),
@@ -41,10 +48,24 @@ final class AnyServerCaller {
                   || getRemainingTime(deadlineNanos).compareTo(RETRY_DELAY.multipliedBy(2)) < 0) {
                 return CompletableFuture.failedFuture(exception);
               }
-              return environment
-                  .createDelay(RETRY_DELAY)
+              return createRetryDelay()
                   .thenCompose(unused -> startCall(method, request, isIdempotent, deadlineNanos));
             });
+  }
+
+  /** Ends the delays, whose timers a closed environment would never run. */
+  void close() {
+    retryDelays.forEach(delay -> delay.complete(null));
+  }
+
+  private CompletableFuture<Void> createRetryDelay() {
+    CompletableFuture<Void> delay = environment.createDelay(RETRY_DELAY);
+    retryDelays.add(delay);
+    delay.thenRun(() -> retryDelays.removeIf(CompletableFuture::isDone));
+    if (poller.isClosed()) {
+      delay.complete(null);
+    }
+    return delay;
   }
 
   private Duration getRemainingTime(long deadlineNanos) {

@@ -1,5 +1,7 @@
 package io.froe.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
 import com.google.bigtable.admin.v2.CreateTableRequest;
 import com.google.bigtable.admin.v2.DeleteTableRequest;
@@ -17,6 +19,7 @@ import com.google.bigtable.v2.ReadModifyWriteRowRequest;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.Row;
 import com.google.bigtable.v2.RowFilter;
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import com.google.rpc.Status;
@@ -79,6 +82,12 @@ public final class FroeClient implements AutoCloseable {
 
   /** Creates a client with the {@link ClientSettings} in {@code settings}. */
   public static FroeClient create(List<String> endpoints, Settings settings) {
+    for (String endpoint : endpoints) {
+      checkArgument(
+          HostAndPort.fromString(endpoint).hasPort(),
+          "endpoint=%s has no port, expected host:port",
+          endpoint);
+    }
     SystemEnvironment environment = SystemEnvironment.createEmbedded();
     GrpcTransport transport = GrpcTransport.create(settings);
     return create(
@@ -123,13 +132,15 @@ public final class FroeClient implements AutoCloseable {
             routingTable,
             poller,
             (server, connection) -> connection);
+    AnyServerCaller anyServerCaller = new AnyServerCaller(environment, transport, poller);
     poller.start();
     return new FroeClient(
         environment,
         dispatcher,
-        new AnyServerCaller(environment, transport, poller),
+        anyServerCaller,
         () -> {
           poller.close();
+          anyServerCaller.close();
           dispatcher.close();
           closeResources.run();
         },

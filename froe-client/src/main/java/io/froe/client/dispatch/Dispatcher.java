@@ -241,6 +241,11 @@ public final class Dispatcher implements AutoCloseable {
   }
 
   private void handleMissingTable(Operation operation) {
+    io.grpc.Status refusal = routingSource.findRefusal();
+    if (refusal != null) {
+      operation.fail(refusal.getCode().value(), String.valueOf(refusal.getDescription()));
+      return;
+    }
     if (operation.tableMissingSinceNanos == null) {
       operation.tableMissingSinceNanos = environment.getMonotonicNanos();
     }

@@ -11,6 +11,7 @@ import io.froe.runtime.Cancellable;
 import io.froe.runtime.Environment;
 import io.froe.transport.Transport;
 import io.froe.transport.UnaryCalls;
+import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -42,6 +43,7 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
   private volatile String sourceEndpoint;
   private volatile @Nullable Long lastRefreshNanos;
   private volatile String lastFailure = "no response yet";
+  private volatile @Nullable Status refusal;
   private volatile boolean isClosed;
 
   public RoutingPoller(
@@ -84,6 +86,22 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
   }
 
   @Override
+  public @Nullable Status findRefusal() {
+    return refusal;
+  }
+
+  private static @Nullable Status convertToRefusal(Status status) {
+    return switch (status.getCode()) {
+      case UNAUTHENTICATED, PERMISSION_DENIED -> status;
+      default -> null;
+    };
+  }
+
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  @Override
   public void close() {
     isClosed = true;
     Cancellable timer = crossCheckTimer;
@@ -103,6 +121,7 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
     fetchRoutes(endpoint, pollInterval, rpcTimeout)
         .whenComplete(
             (response, failure) -> {
+              refusal = failure == null ? null : convertToRefusal(Status.fromThrowable(failure));
               if (failure == null && response.hasVersion()) {
                 environment.schedule(Duration.ZERO, () -> pollSource(0));
                 return;

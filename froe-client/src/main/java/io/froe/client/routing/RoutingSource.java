@@ -1,5 +1,8 @@
 package io.froe.client.routing;
 
+import io.grpc.Status;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Tells whether the absence of a table from a {@link RoutingTable} means that it does not exist.
  */
@@ -9,4 +12,9 @@ public interface RoutingSource {
 
   /** Returns why the routes are not confirmed, for an error message. */
   String describeDelay();
+
+  /** Returns the status with which the source last refused this caller's credentials, if it did. */
+  default @Nullable Status findRefusal() {
+    return null;
+  }
 }
