@@ -11,10 +11,10 @@ import java.util.concurrent.ThreadLocalRandom;
  * that no other launcher selects the range while the cluster's processes are down.
  */
 public final class PortRange implements Closeable {
-  // Below the ephemeral ports of every common operating system.
-  private static final int FIRST_PORT = 12_000;
+  // Below 16384, where some kernels start the ports of outgoing connections.
+  private static final int FIRST_PORT = 10_000;
   private static final int BLOCK_SIZE = 128;
-  private static final int BLOCK_COUNT = 60;
+  private static final int BLOCK_COUNT = 48;
 
   private final ServerSocket reservation;
 

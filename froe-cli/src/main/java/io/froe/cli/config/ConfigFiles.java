@@ -1,6 +1,10 @@
 package io.froe.cli.config;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.collect.Maps;
 import io.froe.runtime.Settings;
@@ -52,7 +56,7 @@ public final class ConfigFiles {
                     .append('\n'));
     Files.createDirectories(file.toAbsolutePath().getParent());
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    Files.writeString(temporaryFile, text);
+    Files.writeString(temporaryFile, text, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
     Files.move(temporaryFile, file, ATOMIC_MOVE);
   }
 

@@ -93,7 +93,7 @@ final class FailoverController {
   /** Starts the supervisor's thread, and returns at once. */
   void startSupervisor() {
     client.start();
-    startThread("froe-failover-supervisor", this::superviseControllers);
+    DaemonThreads.startThread("froe-failover-supervisor", this::superviseControllers);
   }
 
   private void superviseControllers() {
@@ -124,7 +124,7 @@ final class FailoverController {
                   || nameNodeEndpoints.stream().filter(Ports::isListening).count() <= 1);
     }
     hasJoinedElection = true;
-    Thread controller = startThread("froe-failover-controller", this::runController);
+    Thread controller = DaemonThreads.startThread("froe-failover-controller", this::runController);
     try {
       while (controller.isAlive() && readCreationTime(electionPath) == creationTime) {
         Uninterruptibles.joinUninterruptibly(controller, POLL_INTERVAL);
@@ -154,12 +154,5 @@ final class FailoverController {
     } catch (Exception e) {
       throw new IOException("cannot read path=" + path + " from ZooKeeper: " + e, e);
     }
-  }
-
-  private static Thread startThread(String name, Runnable task) {
-    Thread thread = new Thread(task, name);
-    thread.setDaemon(true);
-    thread.start();
-    return thread;
   }
 }

@@ -24,6 +24,7 @@ import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.qjournal.server.JournalNode;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
+import org.apache.hadoop.hdfs.server.namenode.FSNamesystem;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.apache.hadoop.hdfs.server.namenode.ha.BootstrapStandby;
 import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
@@ -89,23 +90,30 @@ final class HdfsDaemons {
           RackMapping.CONFIGURATION_KEY,
           Joiner.on(',').withKeyValueSeparator('=').join(racksByHost));
     }
+    NameDirectories directories =
+        new NameDirectories(
+            FSNamesystem.getNamespaceDirs(configuration).stream().map(Path::of).toList());
+    directories.discardDamagedImages(/* hasJournalNodes= */ nameNodes.size() > 1);
     // A format registers some of the metrics sources that the NameNode then registers again.
-    DefaultMetricsSystem.setMiniClusterMode(!isFormatted(nameDirectory));
+    DefaultMetricsSystem.setMiniClusterMode(!directories.isFormatted());
     DefaultMetricsSystem.initialize("NameNode");
-    if (nameNodes.size() == 1) {
-      if (!isFormatted(nameDirectory)) {
-        NameNode.format(new Configuration(configuration));
-        logger.info("Formatted a new file system in {}", nameDirectory);
+    if (nameNodes.size() > 1) {
+      configureHighAvailability(index);
+      awaitPeers("JournalNodes", journalNodes, journalNodes.size() / 2 + 1);
+      while (!directories.isFormatted()) {
+        initializePairMember(index, directories);
       }
-      return new NameNode(configuration);
+    } else if (!directories.isFormatted()) {
+      NameNode.format(new Configuration(configuration));
+      logger.info("Formatted a new file system in {}", directories.roots());
     }
-    configureHighAvailability(index);
-    awaitPeers("JournalNodes", journalNodes, journalNodes.size() / 2 + 1);
-    while (!isFormatted(nameDirectory)) {
-      initializePairMember(index, nameDirectory);
-    }
+    // The first image must be durable before the first edit is.
+    new MetadataSyncer(directories.roots()).startSyncing();
     NameNode nameNode = new NameNode(new Configuration(configuration));
-    new FailoverController(configuration, nameNode, nameNodes).startSupervisor();
+    if (nameNodes.size() > 1) {
+      new FailoverController(configuration, nameNode, nameNodes).startSupervisor();
+      new JournalRejoiner(nameNode, journalNodes).startRejoining();
+    }
     return nameNode;
   }
 
@@ -134,18 +142,18 @@ final class HdfsDaemons {
   }
 
   /** Formats a new file system on the first NameNode, or else copies the other NameNode's image. */
-  private void initializePairMember(int index, Path nameDirectory) {
+  private void initializePairMember(int index, NameDirectories directories) {
     try {
       if (index == 0 && journalNodes.stream().allMatch(Ports::isListening)) {
         NameNode.format(new Configuration(configuration));
       }
-      if (!isFormatted(nameDirectory) && nameNodes.stream().anyMatch(Ports::isListening)) {
+      if (!directories.isFormatted() && nameNodes.stream().anyMatch(Ports::isListening)) {
         BootstrapStandby.run(new String[] {"-nonInteractive"}, new Configuration(configuration));
       }
     } catch (IOException e) {
-      logger.warn("Cannot initialize {} yet: {}", nameDirectory, e.toString());
+      logger.warn("Cannot initialize {} yet: {}", directories.roots(), e.toString());
     }
-    if (!isFormatted(nameDirectory)) {
+    if (!directories.isFormatted()) {
       Uninterruptibles.sleepUninterruptibly(FORMAT_RETRY_DELAY);
     }
   }
@@ -175,11 +183,12 @@ final class HdfsDaemons {
         "dfs.datanode.keytab.file",
         "dfs.datanode.kerberos.principal",
         configuration.get("dfs.datanode.hostname"));
-    DiskRollbackGuard.protectDirectories(
-        settings,
+    List<Path> blockDirectories =
         DataNode.getStorageLocations(configuration).stream()
             .map(location -> Path.of(location.getUri()))
-            .toList());
+            .toList();
+    DiskRollbackGuard.protectDirectories(settings, blockDirectories);
+    new MetadataSyncer(blockDirectories).startSyncing();
     DataNode dataNode = DataNode.createDataNode(new String[0], configuration);
     while (dataNode.isDatanodeUp()) {
       Thread.sleep(LIVENESS_INTERVAL_MILLIS);
@@ -200,16 +209,14 @@ final class HdfsDaemons {
               + "/"
               + configuration.get("dfs.nameservices"));
     }
+    new MetadataSyncer(List.of(Path.of(configuration.get("dfs.journalnode.edits.dir"))))
+        .startSyncing();
     JournalNode journalNode = new JournalNode();
     journalNode.setConf(configuration);
     journalNode.start();
     while (journalNode.isStarted()) {
       Thread.sleep(LIVENESS_INTERVAL_MILLIS);
     }
-  }
-
-  private static boolean isFormatted(Path nameDirectory) {
-    return Files.exists(nameDirectory.resolve("current").resolve("VERSION"));
   }
 
   private static void awaitPeers(String description, List<HostAndPort> peers, int requiredCount)

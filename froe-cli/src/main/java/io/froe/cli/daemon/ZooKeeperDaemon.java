@@ -2,12 +2,14 @@ package io.froe.cli.daemon;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.net.HostAndPort;
 import io.froe.cli.config.ConfigFiles;
 import io.froe.cli.config.DaemonSettings;
 import io.froe.cli.config.Role;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,10 +17,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.zookeeper.metrics.prometheus.PrometheusMetricsProvider;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs one ZooKeeper server: alone, or as a member of {@code zookeeper.endpoints}. */
 final class ZooKeeperDaemon {
+  private static final Logger logger = LoggerFactory.getLogger(ZooKeeperDaemon.class);
   private static final int QUORUM_PORT_OFFSET = 2;
   private static final int ELECTION_PORT_OFFSET = 3;
 
@@ -74,6 +81,30 @@ final class ZooKeeperDaemon {
             });
     Path configFile = directory.resolve("zoo.cfg");
     ConfigFiles.writeProperties(configFile, values);
+    String snapshotDirectory = values.getOrDefault("dataDir", directory.toString());
+    discardUnloadableDatabase(
+        Path.of(values.getOrDefault("dataLogDir", snapshotDirectory)), Path.of(snapshotDirectory));
     QuorumPeerMain.main(new String[] {configFile.toString()});
+  }
+
+  /**
+   * ZooKeeper does not fsync its snapshots, and refuses to start when a power loss has emptied the
+   * only one. Froe keeps nothing durable in it, so the server then starts empty.
+   */
+  private static void discardUnloadableDatabase(Path logDirectory, Path snapshotDirectory)
+      throws IOException {
+    FileTxnSnapLog files = new FileTxnSnapLog(logDirectory.toFile(), snapshotDirectory.toFile());
+    try {
+      new ZKDatabase(files).loadDataBase();
+    } catch (IOException | RuntimeException e) {
+      String suffix = ".damaged-" + System.currentTimeMillis();
+      for (File directory : ImmutableSet.of(files.getDataLogDir(), files.getSnapDir())) {
+        logger.warn(
+            "Cannot load {}; moving it to {}: {}", directory, directory + suffix, e.toString());
+        Files.move(directory.toPath(), Path.of(directory + suffix));
+      }
+    } finally {
+      files.close();
+    }
   }
 }

@@ -55,7 +55,7 @@ class CommandLineIT {
   }
 
   @Test
-  void reportsNodesAndKeepsUnflushedDataThroughRestart() {
+  void reportsNodesAndKeepsUnflushedDataThroughRestart() throws IOException {
     List<JsonObject> nodes = runList("cluster status --dir DIR --json", "nodes");
     assertThat(nodes).hasSize(8).allMatch(node -> node.get("running").getAsBoolean());
     assertThat(nodes.get(0).keySet())
@@ -75,6 +75,13 @@ class CommandLineIT {
     assertThat(refusal.exitCode).isEqualTo(ExitCodes.UNAVAILABLE);
     assertThat(refusal.errors).contains(":" + ports.getFirstPort(), "refused");
     assertThat(executeCommand("count restart ENDPOINT").exitCode).isEqualTo(ExitCodes.UNAVAILABLE);
+    // A power loss empties the files that ZooKeeper and the NameNode wrote without an fsync.
+    Files.write(directory.resolve("data/zookeeper-0/version-2/snapshot.0"), new byte[0]);
+    Path images = directory.resolve("data/namenode-0/name/current");
+    Files.write(images.resolve("fsimage_0000000000000000009"), new byte[0]);
+    Files.writeString(
+        images.resolve("fsimage_0000000000000000009.md5"),
+        "0".repeat(32) + " *fsimage_0000000000000000009\n");
     runCommand("cluster up --dir DIR");
 
     assertThat(runCommand("read restart row ENDPOINT")).contains("f:q", "\"1\"");

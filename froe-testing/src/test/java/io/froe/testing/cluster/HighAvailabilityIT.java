@@ -11,6 +11,9 @@ import io.froe.cli.config.Role;
 import io.froe.protocol.RecoveryEvent.Phase;
 import io.froe.protocol.ServerAddress;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import org.apache.curator.RetryPolicy;
@@ -46,13 +49,18 @@ class HighAvailabilityIT {
       Node secondNameNode = cluster.findActiveNameNode().orElseThrow();
       assertThat(cluster.getNodes(Role.NAMENODE)).containsOnly(firstNameNode, secondNameNode);
 
-      // Without its disk, the first NameNode must copy its peer's image instead of formatting.
-      cluster.destroyNode(firstNameNode.name());
+      // Without an image, the first NameNode must copy its peer's instead of formatting.
+      Path image = firstNameNode.dataDirectory().resolve("name/current/fsimage_" + "0".repeat(19));
+      Files.write(image, new byte[0], StandardOpenOption.TRUNCATE_EXISTING);
       for (String name : victims) {
         cluster.startNode(name);
       }
       cluster.awaitServing(TIMEOUT);
       wipeZooKeeper(cluster);
+      assertThat(cluster.findActiveNameNode()).hasValue(secondNameNode);
+      // The restarted JournalNode must have rejoined, or the NameNode loses its quorum and exits.
+      cluster.killNode("journalnode-1");
+      scenario.flushBacklog();
       assertThat(cluster.findActiveNameNode()).hasValue(secondNameNode);
       cluster.pauseNode(secondNameNode.name());
       Polling.waitUntil(

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.cli.command.Polling;
 import io.froe.client.FroeClient;
+import io.froe.protocol.RangeSelection;
 import io.froe.protocol.RangeStatus;
 import io.froe.protocol.RecoveryEvent.Phase;
 import io.froe.protocol.RecoveryQuery;
@@ -167,6 +168,11 @@ final class Scenario implements AutoCloseable {
     System.out.println(backlog.getName() + ": " + report.formatSummary());
     assertThat(report.violations()).isEmpty();
     assertThat(report.acknowledgedWriteCount()).isPositive();
+  }
+
+  void flushBacklog() {
+    RangeSelection ranges = RangeSelection.newBuilder().setTable(backlog.getName()).build();
+    cluster.getAdminClient().callAdmin(TIMEOUT, stub -> stub.flushRanges(ranges));
   }
 
   void deleteTables() throws IOException {

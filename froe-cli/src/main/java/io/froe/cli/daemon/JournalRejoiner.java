@@ -1,0 +1,53 @@
+package io.froe.cli.daemon;
+
+import com.google.common.base.Splitter;
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.cli.command.Ports;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.apache.hadoop.hdfs.server.namenode.NameNode;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings a restarted JournalNode back into the quorum. The active NameNode writes to it again only
+ * from the next edit log segment, which HDFS starts every two minutes; until then the failure of a
+ * second JournalNode would end the NameNode.
+ */
+record JournalRejoiner(NameNode nameNode, List<HostAndPort> journalNodes) {
+  private static final Logger logger = LoggerFactory.getLogger(JournalRejoiner.class);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final Duration MIN_ROLL_INTERVAL = Duration.ofSeconds(3);
+
+  /** Follows each such JournalNode in the NameNode's report. */
+  private static final String EXCLUDED_MARKER = "will try to re-sync on next segment";
+
+  void startRejoining() {
+    DaemonThreads.startThread("froe-journal-rejoin", this::rejoinRepeatedly);
+  }
+
+  private void rejoinRepeatedly() {
+    while (true) {
+      Uninterruptibles.sleepUninterruptibly(CHECK_INTERVAL);
+      try {
+        if (nameNode.isActiveState() && hasReachableExcludedNode()) {
+          logger.info("Starting a new edit log segment, so that a JournalNode rejoins");
+          nameNode.getRpcServer().rollEditLog();
+          Uninterruptibles.sleepUninterruptibly(MIN_ROLL_INTERVAL);
+        }
+      } catch (IOException | RuntimeException e) {
+        logger.warn("Cannot start a new edit log segment: {}", e.toString());
+        Uninterruptibles.sleepUninterruptibly(MIN_ROLL_INTERVAL);
+      }
+    }
+  }
+
+  private boolean hasReachableExcludedNode() {
+    String report = nameNode.getNamesystem().getNameJournalStatus();
+    int excludedCount = Splitter.on(EXCLUDED_MARKER).splitToList(report).size() - 1;
+    return excludedCount > 0
+        && excludedCount > journalNodes.stream().filter(node -> !Ports.isListening(node)).count();
+  }
+}
