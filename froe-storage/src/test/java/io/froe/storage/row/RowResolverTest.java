@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.bigtable.admin.v2.GcRule;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Duration;
 import io.froe.protocol.FamilyDescriptor;
+import io.froe.protocol.GcRuleChange;
 import io.froe.protocol.TableDescriptor;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.EntryEncoder;
@@ -175,6 +177,24 @@ class RowResolverTest {
     assertThat(readTypes(resolver.openPartialCompaction()))
         .containsExactly(EntryType.DELETE_ROW, EntryType.PUT, EntryType.PUT);
     assertThat(readTypes(resolver.openFullCompaction())).containsExactly(EntryType.PUT);
+  }
+
+  @Test
+  void keepsCellThatExpiresOnlyAfterItsRuleIsRemoved() throws IOException {
+    GcRule maxAge = GcRule.newBuilder().setMaxAge(Duration.newBuilder().setNanos(10_000)).build();
+    family.addGcRuleChanges(
+        GcRuleChange.newBuilder().setPreviousRule(maxAge).setFirstEpoch(2).setTimeMicros(105));
+    putCell("", 90, EMPTY);
+    putCell("", 100, EMPTY);
+    TableSchema schema = new TableSchema(TableDescriptor.newBuilder().addFamilies(family).build());
+
+    // The inputs end before the change, and the compaction runs long after it.
+    RowResolver resolver =
+        new RowResolver(List.of(memtable), schema, Sequence.afterEdit(1, counter), 1000);
+
+    EntryStream entries = resolver.openFullCompaction();
+    assertThat(entries.next().getTimestamp()).isEqualTo(100);
+    assertThat(entries.next()).isNull();
   }
 
   @Test
