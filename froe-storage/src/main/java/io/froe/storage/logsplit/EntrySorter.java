@@ -7,8 +7,7 @@ import io.froe.storage.cell.Entries;
  * Sorts pointers to entries; the entries do not move.
  *
  * <p>It is a stable most-significant-digit radix sort on one 8-byte word of the row key at a time.
- * The words are kept beside the pointers, so an entry costs one cache miss per word that is needed
- * to tell it from its neighbors. Entries of one row are merge sorted, in linear time if they arrive
+ * The first two words are copied in one sequential pass; only longer common prefixes cost a cache miss per entry and word. Entries of one row are merge sorted, in linear time if they arrive
  * in order. Not thread-safe.
  */
 final class EntrySorter {
@@ -19,17 +18,25 @@ final class EntrySorter {
   private static final int MAX_KEY_DEPTH = 128;
 
   private final byte[][] slabs;
+
+  // By entry.
   private final long[] pointers;
+  private final long[] secondWords;
+
+  // By position in the current order.
+  private final int[] order;
   private final long[] words;
+  private final int[] spareOrder;
   private final long[] spareWords;
-  private final long[] sparePointers;
   private int count;
 
   EntrySorter(byte[][] slabs, int entryCount) {
     this.slabs = slabs;
     pointers = new long[entryCount];
     words = new long[entryCount];
-    sparePointers = new long[entryCount];
+    secondWords = new long[entryCount];
+    order = new int[entryCount];
+    spareOrder = new int[entryCount];
     spareWords = new long[entryCount];
   }
 
@@ -48,9 +55,11 @@ final class EntrySorter {
     int index = pointers.length - count;
     for (int position = offset; position < offset + length; ) {
       pointers[--index] = ((long) slabIndex << Integer.SIZE) | position;
-      words[index] =
-          Bytes.getPrefix(
-              slab, position + Entries.ROW_OFFSET, Entries.getRowLength(slab, position));
+      int rowOffset = position + Entries.ROW_OFFSET;
+      int rowLength = Entries.getRowLength(slab, position);
+      order[index] = index;
+      words[index] = Bytes.getPrefix(slab, rowOffset, rowLength);
+      secondWords[index] = Bytes.getPrefix(slab, rowOffset + Long.BYTES, rowLength - Long.BYTES);
       position += Entries.getLength(slab, position);
     }
     count = pointers.length - index;
@@ -59,7 +68,10 @@ final class EntrySorter {
   /** Returns the pointers in the storage order. All entries must have been added. */
   long[] sortPointers() {
     sortByWord(0, count, 0);
-    return pointers;
+    for (int i = 0; i < count; i++) {
+      spareWords[i] = pointers[order[i]];
+    }
+    return spareWords;
   }
 
   /** Sorts entries whose rows agree before {@code depth}, and whose words at it are loaded. */
@@ -87,12 +99,18 @@ final class EntrySorter {
     return index;
   }
 
-  /** Returns false if no row is longer than {@code depth}. */
+  /** Returns false only if no row is longer than {@code depth}. */
   private boolean loadWords(int start, int end, int depth) {
+    if (depth == Long.BYTES) {
+      for (int i = start; i < end; i++) {
+        words[i] = secondWords[order[i]];
+      }
+      return true;
+    }
     int maxRemaining = 0;
     for (int i = start; i < end; i++) {
-      byte[] slab = slabs[getSlabIndex(pointers[i])];
-      int offset = getOffset(pointers[i]);
+      byte[] slab = slabs[getSlabIndex(pointers[order[i]])];
+      int offset = getOffset(pointers[order[i]]);
       int remaining = Entries.getRowLength(slab, offset) - depth;
       words[i] = Bytes.getPrefix(slab, offset + Entries.ROW_OFFSET + depth, remaining);
       maxRemaining = Math.max(maxRemaining, remaining);
@@ -157,23 +175,23 @@ final class EntrySorter {
     for (int i = start; i < end; i++) {
       int position = positions[(int) (words[i] >>> shift) & (positions.length - 1)]++;
       spareWords[position] = words[i];
-      sparePointers[position] = pointers[i];
+      spareOrder[position] = order[i];
     }
     System.arraycopy(spareWords, start, words, start, end - start);
-    System.arraycopy(sparePointers, start, pointers, start, end - start);
+    System.arraycopy(spareOrder, start, order, start, end - start);
   }
 
   private void insertWords(int start, int end) {
     for (int i = start + 1; i < end; i++) {
       long word = words[i];
-      long pointer = pointers[i];
+      int entry = order[i];
       int position = i;
       for (; position > start && Long.compareUnsigned(words[position - 1], word) > 0; position--) {
         words[position] = words[position - 1];
-        pointers[position] = pointers[position - 1];
+        order[position] = order[position - 1];
       }
       words[position] = word;
-      pointers[position] = pointer;
+      order[position] = entry;
     }
   }
 
@@ -184,17 +202,19 @@ final class EntrySorter {
     int middle = (start + end) >>> 1;
     mergeSort(start, middle);
     mergeSort(middle, end);
-    if (!isAfter(pointers[middle - 1], pointers[middle])) {
+    if (!isAfter(order[middle - 1], order[middle])) {
       return;
     }
-    System.arraycopy(pointers, start, sparePointers, start, middle - start);
+    System.arraycopy(order, start, spareOrder, start, middle - start);
     for (int left = start, right = middle, output = start; left < middle; output++) {
-      boolean takesRight = right < end && isAfter(sparePointers[left], pointers[right]);
-      pointers[output] = takesRight ? pointers[right++] : sparePointers[left++];
+      boolean takesRight = right < end && isAfter(spareOrder[left], order[right]);
+      order[output] = takesRight ? order[right++] : spareOrder[left++];
     }
   }
 
-  private boolean isAfter(long left, long right) {
+  private boolean isAfter(int leftEntry, int rightEntry) {
+    long left = pointers[leftEntry];
+    long right = pointers[rightEntry];
     return Entries.compare(
             slabs[getSlabIndex(left)],
             getOffset(left),

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class RunAssembler {
   private static final Logger logger = LoggerFactory.getLogger(RunAssembler.class);
 
-  /** Bounds the time and the temporary memory, 24 bytes per entry, of one sort. */
+  /** Bounds the time and the temporary memory, 32 bytes per entry, of one sort. */
   private static final int MAX_SEGMENT_ENTRIES = 1 << 20;
 
   private final Environment environment;
