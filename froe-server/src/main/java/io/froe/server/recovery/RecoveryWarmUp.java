@@ -21,10 +21,10 @@ import io.froe.storage.logsplit.SplitSettings;
 import io.froe.storage.range.RangeContext;
 import io.froe.storage.wal.LogReader;
 import io.froe.storage.wal.LogSettings;
-import io.froe.storage.wal.LogWriter;
 import io.froe.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -43,6 +43,14 @@ public final class RecoveryWarmUp {
   private static final Logger logger = LoggerFactory.getLogger(RecoveryWarmUp.class);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final int TASK_COUNT = 8;
+
+  /** Enough for the methods that run once per block to reach the optimizing compiler. */
+  private static final int ROUND_COUNT = 5;
+
+  /** About what outputs, runs and the server's own older edits take in a recovery. */
+  private static final double TOUCHED_HEAP_FRACTION = 0.25;
+
+  private static final int TOUCHED_ARRAY_LENGTH = (8 << 20) - 64;
   private static final int EPOCH_SAMPLE_DIVISOR = 16;
 
   /** With outputs and entries, the warm-up then fits the smallest budgets of a real recovery. */
@@ -50,7 +58,7 @@ public final class RecoveryWarmUp {
 
   private final Environment environment;
   private final Settings settings;
-  private final LogWriter log;
+  private final RangeContext context;
   private final FileStore fileStore;
   private final SplitWorker worker;
   private final Transport transport;
@@ -61,7 +69,7 @@ public final class RecoveryWarmUp {
       RangeContext context, FileStore fileStore, Transport transport, SplitWorker worker) {
     environment = context.getEnvironment();
     settings = context.getSettings();
-    log = context.getLog();
+    this.context = context;
     this.fileStore = fileStore;
     this.worker = worker;
     this.transport = transport;
@@ -80,7 +88,8 @@ public final class RecoveryWarmUp {
   }
 
   private void checkLog() {
-    if (log.getDurablePosition() > Math.max(fileBytes, settings.get(SplitSettings.WARM_UP_SIZE))) {
+    if (context.getLog().getDurablePosition()
+        > Math.max(fileBytes, settings.get(SplitSettings.WARM_UP_SIZE))) {
       // The delay lets the full file close.
       environment.schedule(
           CHECK_INTERVAL, () -> environment.createExecutor("warm-up", 1).execute(this::runWarmUp));
@@ -92,7 +101,12 @@ public final class RecoveryWarmUp {
   private void runWarmUp() {
     long startNanos = environment.getMonotonicNanos();
     try {
-      replayExtent(findLargestClosedFile());
+      LogExtent extent = findLargestClosedFile();
+      for (int round = 0; round < ROUND_COUNT; round++) {
+        replayExtent(extent);
+        worker.deleteOutputs(SplitWorker.PRIVATE_LOG);
+      }
+      touchHeap();
       environment.reachProbe("replay.warm-up-finished");
       logger.info(
           "Warmed up recovery in {} ms",
@@ -102,6 +116,18 @@ public final class RecoveryWarmUp {
       logger.info("Abandoned the warm-up, which only makes a recovery faster: {}", e.toString());
     } finally {
       worker.deleteOutputs(SplitWorker.PRIVATE_LOG);
+    }
+  }
+
+  /** The first write to a page costs up to 5 s per gigabyte on a virtual machine. */
+  private void touchHeap() {
+    long heapBytes =
+        Math.min(settings.get(RuntimeSettings.SERVER_MEMORY), Runtime.getRuntime().maxMemory());
+    List<byte[]> arrays = new ArrayList<>();
+    // Held together, so that they take different pages.
+    while (context.getMemoryBytes() + (arrays.size() + 1L) * TOUCHED_ARRAY_LENGTH
+        < TOUCHED_HEAP_FRACTION * heapBytes) {
+      arrays.add(new byte[TOUCHED_ARRAY_LENGTH]);
     }
   }
 

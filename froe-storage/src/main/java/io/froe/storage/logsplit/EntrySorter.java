@@ -7,8 +7,9 @@ import io.froe.storage.cell.Entries;
  * Sorts pointers to entries; the entries do not move.
  *
  * <p>It is a stable most-significant-digit radix sort on one 8-byte word of the row key at a time.
- * The first two words are copied in one sequential pass; only longer common prefixes cost a cache miss per entry and word. Entries of one row are merge sorted, in linear time if they arrive
- * in order. Not thread-safe.
+ * The first two words are copied in one sequential pass; only longer common prefixes cost a cache
+ * miss per entry and word. Entries of one row are merge sorted, in linear time if they arrive in
+ * order. Not thread-safe.
  */
 final class EntrySorter {
   private static final int INSERTION_SORT_LIMIT = 24;

@@ -12,16 +12,15 @@ public final class SplitSettings {
   public static final Setting<Integer> WORKER_THREADS =
       Setting.defineInteger(
           "split.worker-threads",
-          0,
-          0,
-          "Split tasks that a server runs at once. 0: its processor count, at most 6.");
+          4,
+          1,
+          "Split tasks that a server runs at once, up to its processor count.");
   public static final Setting<Integer> REPLAY_THREADS =
       Setting.defineInteger(
           "split.replay-threads",
-          0,
-          0,
-          "Threads with which a server fetches and sorts pieces. 0: its processor count, at most"
-              + " 6.");
+          6,
+          1,
+          "Threads with which a server fetches and sorts pieces, up to its processor count.");
   public static final Setting<Long> MAX_BYTES_PER_SECOND =
       Setting.defineSize(
           "split.max-bytes-per-second",
@@ -85,16 +84,11 @@ public final class SplitSettings {
           "Longest time that a new coordinator waits for workers to report finished tasks before"
               + " it hands out tasks.");
 
-  private static final int MAX_DEFAULT_THREADS = 6;
-
   private SplitSettings() {}
 
-  /** Returns the value of a thread count setting, with 0 resolved. */
+  /** Returns the value of a thread count setting, limited to the number of processors. */
   public static int getThreadCount(
       Environment environment, Settings settings, Setting<Integer> setting) {
-    int threadCount = settings.get(setting);
-    return threadCount > 0
-        ? threadCount
-        : Math.min(MAX_DEFAULT_THREADS, environment.getProcessorCount());
+    return Math.min(settings.get(setting), environment.getProcessorCount());
   }
 }
