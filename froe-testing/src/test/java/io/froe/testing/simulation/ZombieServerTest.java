@@ -58,6 +58,37 @@ class ZombieServerTest {
     table.verifyRowsAcrossPowerLoss();
   }
 
+  /** HDFS never stops the writer, so only the expiry of its directory check does. */
+  @Test
+  void serverWhoseLogCannotBeClosedStopsBeforeItsDeath() throws IOException {
+    startCluster(SimulatedCluster.createBuilder(7).putSetting("log.file-size", "10MB"));
+    cluster.getHdfs().setLeaseRecoveryDelay(Duration.ofHours(1));
+    cluster.getHdfs().setNameNodeReachable(ZOMBIE, false);
+    cluster.setControlPlaneReachable(ZOMBIE, false);
+    cluster.runUntilProbe("wal.recover-lease");
+    viaZombie.putRow("row", "acknowledged during the lease recovery");
+
+    cluster.runUntilProbe("recovery.death-durable");
+
+    assertThatIOException().isThrownBy(() -> viaZombie.putRow("after-death", "value"));
+    viaSurvivor.verifyRows();
+  }
+
+  /** P5 also covers a write that the server only forwards. */
+  @Test
+  void serverThatWasDeclaredDeadForwardsNothing() throws IOException {
+    startCluster(SimulatedCluster.createBuilder(8));
+    table.moveAllRanges(SURVIVOR);
+    viaZombie.putRow("row", "forwarded");
+    cluster.getHdfs().setHostReachable(ZOMBIE, false);
+    cluster.getCoordinatorNames().forEach(name -> cluster.setLinkOpen(ZOMBIE, name, false));
+
+    cluster.getAdmin().fenceServer(ZOMBIE);
+
+    assertThatIOException().isThrownBy(() -> viaZombie.putRow("after-death", "value"));
+    viaSurvivor.verifyRows();
+  }
+
   /** F12. */
   @ParameterizedTest
   @ValueSource(strings = {"wal.roll", "wal.create-file", "wal.sync"})
