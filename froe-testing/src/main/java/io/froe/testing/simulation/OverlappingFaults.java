@@ -34,6 +34,7 @@ final class OverlappingFaults {
   private final Map<Object, Runnable> pendingRepairs = new LinkedHashMap<>();
   private final Map<String, Integer> countsByProbe = new HashMap<>();
   private final int probeSalt;
+  private final int minFaultMillis;
   private final FileOperation triggerOperation;
   private int remainingProbeFaults;
   private int remainingFileFaults;
@@ -51,11 +52,11 @@ final class OverlappingFaults {
         random.nextBoolean()
             ? FileOperation.SYNC
             : actions.drawElement(List.of(FileOperation.values()));
+    minFaultMillis = actions.drawElement(List.of(50, 50, 1000, 5000));
     enabledFaults.add(() -> actions.failNode(actions.drawServer()));
-    for (Supplier<Runnable> fault : listFaults()) {
-      if (random.nextInt(5) < 2) {
-        enabledFaults.add(fault);
-      }
+    List<Supplier<Runnable>> faults = listFaults();
+    for (long count = simulation.drawLogUniform(2, faults.size()); count > 0; count--) {
+      enabledFaults.add(actions.drawElement(faults));
     }
   }
 
@@ -64,7 +65,7 @@ final class OverlappingFaults {
     Cancellable probeListener = simulation.addProbeListener(this::handleProbe);
     Cancellable fileListener = cluster.getHdfs().addFaultInjector(this::handleFileOperation);
     long endNanos = simulation.getNowNanos() + duration.toNanos();
-    long meanGapMillis = simulation.drawLogUniform(300, 3000);
+    long meanGapMillis = simulation.drawLogUniform(300, 3000) + minFaultMillis / 2;
     while (simulation.getNowNanos() < endNanos) {
       simulation.runFor(Duration.ofMillis(random.nextLong(2 * meanGapMillis)));
       scheduleRepair(actions.drawElement(enabledFaults).get());
@@ -170,7 +171,7 @@ final class OverlappingFaults {
   private void scheduleRepair(Runnable repair) {
     Object key = new Object();
     pendingRepairs.put(key, repair);
-    long millis = simulation.drawLogUniform(50, random.nextInt(6) == 0 ? 40_000 : 12_000);
+    long millis = simulation.drawLogUniform(minFaultMillis, random.nextInt(6) == 0 ? 40_000 : 12_000);
     simulation.schedule(
         Duration.ofMillis(millis),
         () -> {
