@@ -1,5 +1,6 @@
 package io.froe.testing.history;
 
+import java.util.List;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import io.froe.client.FroeClient;
@@ -16,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Writes and then reads one row, in rounds, and records each slow round as an {@link Outage}.
  *
- * <p>Thread-safe. At most one of its requests is in flight.
+ * <p>Thread-safe. At most one of its writes is in flight.
  */
 final class AvailabilityProbe {
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
@@ -27,6 +28,7 @@ final class AvailabilityProbe {
   private final Recorder recorder;
   private final History history;
   private final DirectAccess access;
+  private final List<? extends TableAccess> servers;
   private final RowSlot slot;
   private final Set<String> owners = new LinkedHashSet<>();
   private String lastOwner = "";
@@ -41,11 +43,13 @@ final class AvailabilityProbe {
       Recorder recorder,
       History history,
       FroeClient client,
+      List<? extends TableAccess> servers,
       int slotIndex) {
     this.environment = environment;
     this.options = options;
     this.recorder = recorder;
     this.history = history;
+    this.servers = servers;
     access = new DirectAccess(client);
     slot = new RowSlot(WorkloadOptions.formatSlotKey(slotIndex) + "-probe");
     client.getRoutingTable().addListener(this::addCurrentOwner);
@@ -91,8 +95,22 @@ final class AvailabilityProbe {
         write == null
             ? CompletableFuture.completedFuture(false)
             : recorder.sendWrite(access, write),
-        this::sendRead,
+        this::readAfterWrite,
         this::sendWrite);
+  }
+
+  /** A stale read is likeliest on the old owner, just after the new owner's first write. */
+  private void readAfterWrite() {
+    if (isRoundSlow()) {
+      for (TableAccess server : servers) {
+        var unused = recorder.sendRead(server, recorder.getRowKey(slot));
+      }
+    }
+    sendRead();
+  }
+
+  private synchronized boolean isRoundSlow() {
+    return recorder.getNowNanos() - roundStartNanos >= MIN_OUTAGE_NANOS;
   }
 
   private void sendRead() {
@@ -120,8 +138,8 @@ final class AvailabilityProbe {
   }
 
   private void recordOutage() {
-    long now = recorder.getNowNanos();
-    if (now - roundStartNanos >= MIN_OUTAGE_NANOS) {
+    if (isRoundSlow()) {
+      long now = recorder.getNowNanos();
       history.addOutage(
           new Outage(recorder.getRowKey(slot), roundStartNanos, now, ImmutableSet.copyOf(owners)));
     }

@@ -67,6 +67,8 @@ public final class Workload implements AutoCloseable {
     Settings tokenless = clientSettings.withValue(ClientSettings.IDEMPOTENCY_TOKENS, "false");
     tokenlessClient = FroeClient.create(environment, tokenless, transport, endpoints);
     Duration timeout = options.requestTimeout();
+    List<ForwardedAccess> servers =
+        endpoints.stream().map(endpoint -> new ForwardedAccess(transport, endpoint, timeout)).toList();
     generator =
         new RequestGenerator(
             environment,
@@ -76,13 +78,11 @@ public final class Workload implements AutoCloseable {
                 new DirectAccess(client.withTimeout(timeout)),
                 new DirectAccess(client.withTimeout(timeout.multipliedBy(3))),
                 new DirectAccess(tokenlessClient.withTimeout(timeout))),
-            endpoints.stream()
-                .map(endpoint -> new ForwardedAccess(transport, endpoint, timeout))
-                .toList());
+            servers);
     for (int index = 0; index < options.rangeCount(); index++) {
       probes.add(
           new AvailabilityProbe(
-              environment, options, recorder, history, client, options.getFirstSlot(index)));
+              environment, options, recorder, history, client, servers, options.getFirstSlot(index)));
     }
   }
 
