@@ -134,6 +134,7 @@ public final class SimulatedHdfs {
   public void setNameNodeAvailable(boolean isAvailable) {
     simulation.writeTrace(() -> "NameNode available=" + isAvailable);
     isNameNodeAvailable = isAvailable;
+    scheduleReplication();
   }
 
   /** While unreachable, each call of the host's processes waits for a timeout and fails. */

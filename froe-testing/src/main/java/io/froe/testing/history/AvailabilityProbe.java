@@ -1,6 +1,5 @@
 package io.froe.testing.history;
 
-import java.util.List;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import io.froe.client.FroeClient;
@@ -11,6 +10,7 @@ import io.froe.protocol.ServerAddress;
 import io.froe.runtime.Environment;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 

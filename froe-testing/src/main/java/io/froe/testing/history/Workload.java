@@ -68,7 +68,9 @@ public final class Workload implements AutoCloseable {
     tokenlessClient = FroeClient.create(environment, tokenless, transport, endpoints);
     Duration timeout = options.requestTimeout();
     List<ForwardedAccess> servers =
-        endpoints.stream().map(endpoint -> new ForwardedAccess(transport, endpoint, timeout)).toList();
+        endpoints.stream()
+            .map(endpoint -> new ForwardedAccess(transport, endpoint, timeout))
+            .toList();
     generator =
         new RequestGenerator(
             environment,
@@ -82,7 +84,13 @@ public final class Workload implements AutoCloseable {
     for (int index = 0; index < options.rangeCount(); index++) {
       probes.add(
           new AvailabilityProbe(
-              environment, options, recorder, history, client, servers, options.getFirstSlot(index)));
+              environment,
+              options,
+              recorder,
+              history,
+              client,
+              servers,
+              options.getFirstSlot(index)));
     }
   }
 

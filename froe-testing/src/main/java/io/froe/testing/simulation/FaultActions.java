@@ -37,6 +37,7 @@ final class FaultActions {
   private final SimulatedHdfs hdfs;
   private final WorkloadOptions options;
   private final SplittableRandom random;
+  private boolean hasDamagedReplicas;
 
   FaultActions(SimulatedCluster cluster, WorkloadOptions options) {
     this.cluster = cluster;
@@ -48,6 +49,11 @@ final class FaultActions {
 
   <T> T drawElement(List<T> elements) {
     return elements.get(random.nextInt(elements.size()));
+  }
+
+  /** Returns whether a disk was destroyed or a replica corrupted. */
+  boolean hasDamagedReplicas() {
+    return hasDamagedReplicas;
   }
 
   String drawServer() {
@@ -170,6 +176,7 @@ final class FaultActions {
 
   /** Corrupts one replica of a closed file that has three. */
   Runnable corruptReplica() {
+    hasDamagedReplicas = true;
     try {
       for (String path : hdfs.listFiles("/")) {
         int length = hdfs.getFileBytes(path).length;
@@ -336,6 +343,7 @@ final class FaultActions {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    hasDamagedReplicas = true;
     node.destroyDisk();
   }
 }

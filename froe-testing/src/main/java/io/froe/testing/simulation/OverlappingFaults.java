@@ -171,7 +171,8 @@ final class OverlappingFaults {
   private void scheduleRepair(Runnable repair) {
     Object key = new Object();
     pendingRepairs.put(key, repair);
-    long millis = simulation.drawLogUniform(minFaultMillis, random.nextInt(6) == 0 ? 40_000 : 12_000);
+    long millis =
+        simulation.drawLogUniform(minFaultMillis, random.nextInt(6) == 0 ? 40_000 : 12_000);
     simulation.schedule(
         Duration.ofMillis(millis),
         () -> {

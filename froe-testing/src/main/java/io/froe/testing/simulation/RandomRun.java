@@ -2,6 +2,7 @@ package io.froe.testing.simulation;
 
 import com.google.common.base.Throwables;
 import io.froe.simulation.Simulation;
+import io.froe.simulation.StorageNode;
 import io.froe.testing.history.CheckReport;
 import io.froe.testing.history.FaultInterval;
 import io.froe.testing.history.Violation;
@@ -9,6 +10,8 @@ import io.froe.testing.history.Workload;
 import io.froe.testing.history.WorkloadOptions;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -20,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * One simulated run: random settings, workload and faults, all of them a function of the seed.
  *
  * <p>After the faults are repaired the cluster has to serve within the limit of P4 and retire its
- * recoveries. All rows are then read, and in some runs again after a power loss on all machines.
+ * recoveries. All rows are then read, and in some runs again after a power loss on all machines,
+ * with or without the loss of two disks.
  */
 public final class RandomRun {
   /** gRPC never repeats a call, but the callers of these methods do. */
@@ -29,6 +33,9 @@ public final class RandomRun {
 
   /** Longer than the slowest injected delay, with the retries that it causes. */
   private static final Duration HEALTHY_PAUSE_LIMIT = Duration.ofSeconds(10);
+
+  /** The time in which abandoned log files are closed, and HDFS restores their replicas. */
+  private static final Duration REPLICATION_TIME = Duration.ofSeconds(8);
 
   private static final Duration SUPERVISOR_INTERVAL = Duration.ofMillis(700);
 
@@ -152,6 +159,9 @@ public final class RandomRun {
     workload.stop(CheckReport.HEAL_LIMIT);
     workload.readAllRows(CheckReport.HEAL_LIMIT);
     if (random.nextInt(3) == 0) {
+      if (!actions.hasDamagedReplicas() && random.nextBoolean()) {
+        destroyTwoDisks();
+      }
       cluster.restartAfterPowerLoss();
       workload.readAllRows(CheckReport.HEAL_LIMIT);
     }
@@ -161,13 +171,21 @@ public final class RandomRun {
     }
   }
 
+  /** Spares no replica, so it fails if an earlier fault has left a write on fewer than three. */
+  private void destroyTwoDisks() {
+    simulation.runFor(REPLICATION_TIME);
+    List<StorageNode> nodes = new ArrayList<>(cluster.getHdfs().getNodes());
+    nodes.remove(random.nextInt(nodes.size())).destroyDisk();
+    nodes.remove(random.nextInt(nodes.size())).destroyDisk();
+    simulation.countProbe("fault.two-disks-destroyed");
+  }
+
   private void injectToleratedFaults() {
     for (int count = 1 + random.nextInt(2); count > 0; count--) {
       cluster.getHdfs().setStuckRecoveryProbability(random.nextInt(4) == 0 ? 0.5 : 0);
       new ToleratedFaults(cluster, actions, workload).injectFault();
       awaitStableCluster();
-      // HDFS restores the replicas that the fault destroyed.
-      simulation.runFor(Duration.ofSeconds(count > 1 ? 8 : 0));
+      simulation.runFor(count > 1 ? REPLICATION_TIME : Duration.ZERO);
     }
   }
 

@@ -32,7 +32,8 @@ class StaleCoordinatorTest {
 
       table.putRows("row", 10);
       table.verifyRows();
-      assertThat(cluster.getSimulation().getProbeCount("hosting.older-message-ignored")).isPositive();
+      assertThat(cluster.getSimulation().getProbeCount("hosting.older-message-ignored"))
+          .isPositive();
     }
   }
 
@@ -45,7 +46,8 @@ class StaleCoordinatorTest {
   }
 
   /** Answers with the state of the first term, in which there is no table. */
-  private static final class StaleService extends CoordinatorServiceGrpc.CoordinatorServiceImplBase {
+  private static final class StaleService
+      extends CoordinatorServiceGrpc.CoordinatorServiceImplBase {
     private int sessionCount;
 
     @Override
