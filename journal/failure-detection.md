@@ -34,3 +34,10 @@ With 400 stub servers starting on an overloaded machine, two were fenced for "it
 3 s after registering, while ZooKeeper had expired no session. They had registered before their lock
 was visible, and were then starved for 2 s. The claim above, that a missing lock implies a long silence,
 holds only for a lock that existed. A new server now gets the grace period until its lock is first seen.
+
+## An elected coordinator that cannot work
+
+Found by reading the code: a coordinator cut off from HDFS or from the servers, but not from ZooKeeper,
+kept the election forever, and no server could be recovered. Halting it would have ended every
+coordinator in an HDFS outage. It now yields the election and stays a candidate. The price is one
+needless takeover after an HDFS outage of more than 20 s.

@@ -1,6 +1,7 @@
 package io.froe.coordinator;
 
 import io.froe.coordinator.admin.AdminService;
+import io.froe.coordinator.recovery.LivenessSettings;
 import io.froe.coordinator.recovery.LockView;
 import io.froe.coordinator.session.CoordinatorService;
 import io.froe.coordinator.store.CatalogLog;
@@ -12,6 +13,7 @@ import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.lock.LockService;
+import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.WriterState;
 import io.froe.transport.Transport;
 import java.io.FileNotFoundException;
@@ -38,16 +40,20 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator {
   private static final Logger logger = LoggerFactory.getLogger(Coordinator.class);
   private static final Duration TAKEOVER_RETRY_DELAY = Duration.ofMillis(500);
+  private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration YIELD_DELAY = Duration.ofSeconds(5);
   private static final Duration PORT_CHECK_TIMEOUT = Duration.ofSeconds(1);
 
   private final ProcessResources process;
   private final Environment environment;
+  private final LockService lockService;
   private final CatalogStore store;
   private final CoordinatorGauges gauges = new CoordinatorGauges();
   private final Executor eventThread;
   // The only thread that uses `store`.
   private final Executor storeThread;
   private LockView lockView = LockView.UNREACHABLE;
+  private int failedCheckCount;
   // The last other coordinator that was elected.
   private volatile @Nullable String predecessorEndpoint;
   private volatile boolean isElected;
@@ -55,8 +61,9 @@ public final class Coordinator {
   private volatile boolean hasTerm;
   private volatile Optional<ActiveTerm> activeTerm = Optional.empty();
 
-  private Coordinator(ProcessResources process) {
+  private Coordinator(ProcessResources process, LockService lockService) {
     this.process = process;
+    this.lockService = lockService;
     environment = process.environment();
     store =
         new CatalogStore(environment, process.settings(), process.fileStore(), process.sealer());
@@ -78,8 +85,9 @@ public final class Coordinator {
       throws IOException {
     Coordinator coordinator =
         new Coordinator(
-            ProcessResources.createResources(environment, settings, fileStore, transport));
-    coordinator.startServices(settings, lockService, transport);
+            ProcessResources.createResources(environment, settings, fileStore, transport),
+            lockService);
+    coordinator.startServices(settings, transport);
     return coordinator;
   }
 
@@ -88,8 +96,7 @@ public final class Coordinator {
     return activeTerm.isPresent();
   }
 
-  private void startServices(Settings settings, LockService lockService, Transport transport)
-      throws IOException {
+  private void startServices(Settings settings, Transport transport) throws IOException {
     String endpoint = RuntimeSettings.getEndpoint(settings);
     transport.listen(
         endpoint,
@@ -117,6 +124,30 @@ public final class Coordinator {
                   startTakeoverIfElected();
                 }));
     scheduleFollow();
+    environment.scheduleRepeatedly(
+        HEALTH_CHECK_INTERVAL, () -> eventThread.execute(this::yieldIfUnable));
+  }
+
+  /**
+   * The lock service cannot tell that the elected coordinator reaches neither files nor servers.
+   */
+  private void yieldIfUnable() {
+    boolean isUnable = isElected && activeTerm.map(term -> term.liveness().isCutOff()).orElse(true);
+    failedCheckCount = isUnable ? failedCheckCount + 1 : 0;
+    // A takeover may have to wait for a log that the file store cannot close.
+    Duration limit =
+        isActive()
+            ? YIELD_DELAY
+            : process
+                .settings()
+                .get(LogSettings.DIRECTORY_CHECK_VALIDITY)
+                .plus(process.settings().get(LivenessSettings.UNRESPONSIVE_TIMEOUT));
+    if (HEALTH_CHECK_INTERVAL.multipliedBy(failedCheckCount).compareTo(limit) >= 0) {
+      failedCheckCount = 0;
+      environment.reachProbe("coordinator.yielded");
+      logger.warn("Cannot use the file store or reach most servers; letting a standby take over");
+      lockService.yieldLeadership();
+    }
   }
 
   private void updateLocks(Optional<Set<Long>> holders) {
@@ -160,6 +191,7 @@ public final class Coordinator {
   private void activateTerm(CatalogLog log, long startNanos) {
     ActiveTerm term = ActiveTerm.startTerm(process, log, () -> lockView, () -> isElected);
     activeTerm = Optional.of(term);
+    failedCheckCount = 0;
     gauges.followTerm(term.admin());
     environment.reachProbe("coordinator.activated");
     logger.info(

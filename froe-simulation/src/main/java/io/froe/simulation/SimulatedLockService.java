@@ -135,6 +135,14 @@ public final class SimulatedLockService {
     }
 
     @Override
+    public void yieldLeadership() {
+      if (isConnected() && electionQueue.remove(this)) {
+        electionQueue.add(this);
+        scheduleUpdate();
+      }
+    }
+
+    @Override
     public Cancellable watchCoordinator(Consumer<String> endpointListener) {
       return addWatch(
           null,

@@ -69,7 +69,10 @@ public final class JavaCommand {
   }
 
   private static List<String> getCollectorOptions(Role role, long heapBytes, boolean hasAllCpus) {
-    if (role != Role.SERVER && heapBytes <= MAX_SERIAL_COLLECTOR_HEAP) {
+    // A full collection of a large catalog would delay a recovery.
+    boolean mayHoldLargeCatalog =
+        role == Role.COORDINATOR && heapBytes == MAX_SERIAL_COLLECTOR_HEAP;
+    if (role != Role.SERVER && !mayHoldLargeCatalog && heapBytes <= MAX_SERIAL_COLLECTOR_HEAP) {
       return List.of("-XX:+UseSerialGC", "-Xms" + (heapBytes >> 12) + "k");
     }
     List<String> options = new ArrayList<>();

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Joiner;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.froe.cli.config.DaemonSettings;
@@ -138,6 +139,13 @@ public final class CuratorLockService implements LockService, AutoCloseable {
             sessionTimeout,
             endpoint,
             leadershipListener));
+  }
+
+  @Override
+  public void yieldLeadership() {
+    executor.execute(
+        () -> Iterables.filter(reconcilers, Election.class).forEach(Election::yieldLeadership));
+    queueRun();
   }
 
   @Override

@@ -39,6 +39,7 @@ final class Election implements Reconciler {
   private final String endpoint;
   private final Consumer<Boolean> leadershipListener;
   private final Stopwatch sinceDisconnection = Stopwatch.createUnstarted();
+  private final Stopwatch sinceYield = Stopwatch.createUnstarted();
 
   private boolean isLeader;
   private boolean hasSeenLeader;
@@ -77,13 +78,16 @@ final class Election implements Reconciler {
     }
     Stat leader = client.checkExists().usingWatcher(watcher).forPath(leaderPath);
     if (leader == null) {
-      if (isLeader || !isGracePeriodActive()) {
+      if (!isRecent(sinceYield) && (isLeader || !isRecent(sinceDisconnection))) {
         acquireLeadership(parent, /* replacesLeader= */ false);
       }
       return;
     }
     if (leader.getEphemeralOwner() == CuratorLockService.getSessionId(client)) {
       setLeadership(true);
+      if (isRecent(sinceYield)) {
+        client.delete().forPath(leaderPath);
+      }
       return;
     }
     String leaderEndpoint =
@@ -107,9 +111,13 @@ final class Election implements Reconciler {
     }
   }
 
-  private boolean isGracePeriodActive() {
-    return sinceDisconnection.isRunning()
-        && sinceDisconnection.elapsed().compareTo(sessionTimeout) < 0;
+  /** Leaves the leader's node to the other candidates for one session timeout. */
+  void yieldLeadership() {
+    sinceYield.reset().start();
+  }
+
+  private boolean isRecent(Stopwatch sinceEvent) {
+    return sinceEvent.isRunning() && sinceEvent.elapsed().compareTo(sessionTimeout) < 0;
   }
 
   /** Evaluates the previous probe of the leader's port, and starts the next one. Never blocks. */

@@ -66,6 +66,21 @@ class CuratorLockServiceTest {
   }
 
   @Test
+  void passesYieldedLeadershipToAnotherCandidate() throws Exception {
+    List<Boolean> firstLeadership = new CopyOnWriteArrayList<>();
+    List<Boolean> secondLeadership = new CopyOnWriteArrayList<>();
+    CuratorLockService first = connectService("30s");
+    first.joinElection(formatEndpoint(1), firstLeadership::add);
+    awaitLastValue(firstLeadership, true);
+    connectService("30s").joinElection(formatEndpoint(2), secondLeadership::add);
+
+    first.yieldLeadership();
+
+    awaitLastValue(secondLeadership, true);
+    awaitLastValue(firstLeadership, false);
+  }
+
+  @Test
   void takesLockAndLeadershipAgainAfterZooKeeperIsWiped() throws Exception {
     List<Optional<Set<Long>>> locks = new CopyOnWriteArrayList<>();
     List<Boolean> leadership = new CopyOnWriteArrayList<>();

@@ -117,6 +117,21 @@ public final class LivenessMonitor implements CatalogListener, SessionListener {
     loop.scheduleRepeatedly(heartbeatInterval.dividedBy(2), this::checkServers);
   }
 
+  /**
+   * Returns whether the fault is likely this coordinator's own: for the whole timeout, its log has
+   * not synced, or most servers have held their locks without reaching it.
+   */
+  public boolean isCutOff() {
+    long now = environment.getMonotonicNanos();
+    LockView locks = lockView.get();
+    return log.getStallDuration().compareTo(unresponsiveTimeout) >= 0
+        || isMajority(
+            selectServers(
+                health ->
+                    measureSilence(health, now) >= unresponsiveTimeout.toNanos()
+                        && locks.holdsLock(health.server.getIncarnation())));
+  }
+
   /** Runs at intervals, and after each change of the locks. */
   public void checkServers() {
     long now = environment.getMonotonicNanos();

@@ -6,6 +6,7 @@ import io.froe.protocol.CatalogRecord;
 import io.froe.runtime.Failures;
 import io.froe.storage.wal.LogWriter;
 import io.grpc.StatusRuntimeException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,11 @@ public final class CatalogLog {
 
   public EventLoop getLoop() {
     return loop;
+  }
+
+  /** Returns the age of the oldest record that is not yet durable, or zero. */
+  public Duration getStallDuration() {
+    return writer.getStallDuration();
   }
 
   public void appendRecord(CatalogRecord.Builder record) {

@@ -52,6 +52,7 @@ public final class CatalogStore {
   private final LogSealer sealer;
   private final Executor executor;
   private @Nullable StandbyCatalog standby;
+  private boolean hasLoadFailed;
 
   public CatalogStore(
       Environment environment, Settings settings, FileStore fileStore, LogSealer sealer) {
@@ -88,8 +89,15 @@ public final class CatalogStore {
     environment.reachProbe("catalog.takeover-renamed");
 
     List<FileEntry> entries = fileStore.listDirectory(directory.path());
+    CompletableFuture<Void> mayCreateLog = new CompletableFuture<>();
     CompletableFuture<LogWriter> newWriter =
-        Environment.submitTask(executor, () -> createWriter(directory, loop));
+        mayCreateLog.thenCompose(
+            unused -> Environment.submitTask(executor, () -> createWriter(directory, loop)));
+    // Creation overlaps the load, unless each retry would leave one more empty log to seal.
+    if (!hasLoadFailed) {
+      mayCreateLog.complete(null);
+    }
+    hasLoadFailed = true;
     loop.addStopListener(() -> newWriter.thenAccept(LogWriter::close));
     CatalogDirectory.parseNumbers(entries, LOG_PREFIX)
         .forEach(logTerm -> sealer.noteRenamed(directory.getLogDirectory(logTerm)));
@@ -97,6 +105,8 @@ public final class CatalogStore {
     LoadedSnapshot snapshot = loadSnapshot(directory, entries);
 
     List<LogExtent> extents = replayLogs(directory, entries, snapshot, predecessorState.get());
+    hasLoadFailed = false;
+    mayCreateLog.complete(null);
     environment.reachProbe("catalog.takeover-loaded");
 
     TermStarted start =

@@ -27,6 +27,9 @@ public interface LockService {
    */
   void joinElection(String endpoint, Consumer<Boolean> leadershipListener);
 
+  /** If elected, lets another candidate be elected instead, and stays a candidate. */
+  void yieldLeadership();
+
   /** Reports the endpoint of the elected coordinator: once it is known, and after each change. */
   Cancellable watchCoordinator(Consumer<String> endpointListener);
 }

@@ -54,7 +54,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class ControlPlaneScaleIT {
   private static final int SERVER_COUNT = Integer.getInteger("froe.scale.servers", 400);
   private static final int RANGE_COUNT = Integer.getInteger("froe.scale.ranges", 80_000);
-  private static final String COORDINATOR_MEMORY = System.getProperty("froe.scale.memory", "2GB");
+  private static final String COORDINATOR_MEMORY = System.getProperty("froe.scale.memory", "1GB");
   private static final int RACK_SIZE = 20;
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 

@@ -120,6 +120,45 @@ final class TakeoverTest {
         .isGreaterThanOrEqualTo(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"file store", "servers"})
+  void yieldsToStandbyWhenCutOff(String peer) {
+    String host = cluster.awaitActiveCoordinator().getHost();
+    if (peer.equals("servers")) {
+      cluster
+          .getRunningServers()
+          .forEach(each -> cluster.network.blockLink(getProcess(each).getHost(), host));
+    } else {
+      cluster.hdfs.setHostReachable(host, false);
+    }
+
+    getProcess(server).crash();
+    cluster.runSeconds(50);
+
+    assertThat(cluster.getRunningServers().stream().mapToInt(each -> each.getRanges().size()).sum())
+        .isEqualTo(6);
+    assertThat(cluster.simulation.getProbeCount("coordinator.yielded")).isOne();
+  }
+
+  @Test
+  void leavesNoLogsBehindWhileTheCatalogIsUnreadable() {
+    flushFiles(2);
+    var faults =
+        cluster.hdfs.addFaultInjector(
+            (process, operation, path) ->
+                operation == FileOperation.OPEN && path.startsWith("/catalog")
+                    ? FileFault.FAIL_BEFORE
+                    : null);
+    cluster.awaitActiveCoordinator().crash();
+    cluster.runSeconds(40);
+    assertThat(cluster.simulation.getProbeCount("coordinator.takeover-failed")).isGreaterThan(5);
+
+    faults.cancel();
+
+    assertFileCount(2);
+    assertThat(cluster.simulation.getProbeCount("catalog.takeover-skipped-term")).isOne();
+  }
+
   /** F38. */
   @Test
   void rejectsSupersededCoordinatorAfterCleanup() {
