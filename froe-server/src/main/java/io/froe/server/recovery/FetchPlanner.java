@@ -10,9 +10,11 @@ import io.froe.protocol.SealedLog;
 import io.froe.protocol.TaskOutput;
 import io.froe.storage.logsplit.LogOffsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +33,15 @@ final class FetchPlanner<T> {
   private static final int MAX_REMOTE_FAILURES = 2;
 
   private final LogOffsets offsets;
+  private final LongSupplier random;
   private final Map<T, Progress> progressByRange = new LinkedHashMap<>();
   private final Map<Long, Source> sourcesById = new LinkedHashMap<>();
 
-  /** The sources that some range may need, oldest first. */
-  private final Map<Long, Source> candidatesById = new LinkedHashMap<>();
+  /**
+   * The sources that some range may need. Owners take them in random order: in the order of the
+   * coordinator's list they would all fetch from the same worker at once.
+   */
+  private final List<Source> candidates = new ArrayList<>();
 
   private final Multiset<Range<Long>> failedSpans = HashMultiset.create();
 
@@ -57,13 +63,14 @@ final class FetchPlanner<T> {
     }
   }
 
-  FetchPlanner(SealedLog log) {
+  FetchPlanner(SealedLog log, LongSupplier random) {
+    this.random = random;
     offsets = new LogOffsets(log);
   }
 
   void addRange(T range) {
     progressByRange.put(range, new Progress());
-    candidatesById.putAll(sourcesById);
+    resetCandidates();
   }
 
   void removeRange(T range) {
@@ -78,14 +85,15 @@ final class FetchPlanner<T> {
   }
 
   boolean hasCandidates() {
-    return !candidatesById.isEmpty();
+    return !candidates.isEmpty();
   }
 
   /** Returns null if no known output is needed. The caller must report the fetch's outcome. */
   @Nullable Fetch<T> startFetch() {
     while (hasCandidates()) {
-      Source source = candidatesById.values().iterator().next();
-      candidatesById.remove(source.output.getId());
+      Collections.swap(
+          candidates, Math.floorMod(random.getAsLong(), candidates.size()), candidates.size() - 1);
+      Source source = candidates.remove(candidates.size() - 1);
       List<T> ranges = new ArrayList<>();
       progressByRange.forEach(
           (range, progress) -> {
@@ -125,8 +133,7 @@ final class FetchPlanner<T> {
         }
       }
     }
-    candidatesById.clear();
-    candidatesById.putAll(sourcesById);
+    resetCandidates();
     return rejectedIds;
   }
 
@@ -151,9 +158,14 @@ final class FetchPlanner<T> {
     }
   }
 
+  private void resetCandidates() {
+    candidates.clear();
+    candidates.addAll(sourcesById.values());
+  }
+
   private void addSource(Source source) {
     sourcesById.put(source.output.getId(), source);
-    candidatesById.put(source.output.getId(), source);
+    candidates.add(source);
   }
 
   /** Returns the progress of the fetch's ranges that have not been removed since. */

@@ -50,7 +50,7 @@ final class LogReplay {
     this.context = context;
     this.incarnation = incarnation;
     environment = context.environment();
-    planner = new FetchPlanner<>(log);
+    planner = new FetchPlanner<>(log, environment::nextRandomLong);
     watchRequest = WatchOutputsRequest.newBuilder().setIncarnation(incarnation).build();
     watchLoop = context.queue().createLoop(this::watchOutputs);
     startNanos = environment.getMonotonicNanos();
@@ -114,33 +114,33 @@ final class LogReplay {
 
   private void scheduleFetches() {
     for (; planner.hasCandidates() && fetchTaskCount < context.threadCount(); fetchTaskCount++) {
-      context.executor().execute(this::runFetches);
+      context.executor().execute(this::runNextFetch);
     }
   }
 
-  private void runFetches() {
+  /** Runs one fetch and queues again, so that several logs share the threads. */
+  private void runNextFetch() {
+    Fetch<RangeReplay> fetch;
     PieceFetcher fetcher;
+    Map<Long, RangeReplay> rangesByEpoch = new HashMap<>();
     synchronized (this) {
+      fetch = planner.startFetch();
+      if (fetch == null) {
+        fetchTaskCount--;
+        return;
+      }
+      fetch.ranges().forEach(range -> rangesByEpoch.put(epochsByRange.get(range), range));
       fetcher = idleFetchers.isEmpty() ? context.fetcherFactory().get() : idleFetchers.pop();
     }
-    while (true) {
-      Fetch<RangeReplay> fetch;
-      Map<Long, RangeReplay> rangesByEpoch = new HashMap<>();
-      synchronized (this) {
-        fetch = planner.startFetch();
-        if (fetch == null) {
-          fetchTaskCount--;
-          idleFetchers.push(fetcher);
-          return;
-        }
-        fetch.ranges().forEach(range -> rangesByEpoch.put(epochsByRange.get(range), range));
-      }
-      try {
-        finishFetch(fetch, runFetch(fetch.source(), rangesByEpoch, fetcher));
-      } catch (IOException e) {
-        failFetch(fetch, e);
-      }
+    try {
+      finishFetch(fetch, runFetch(fetch.source(), rangesByEpoch, fetcher));
+    } catch (IOException e) {
+      failFetch(fetch, e);
     }
+    synchronized (this) {
+      idleFetchers.push(fetcher);
+    }
+    context.executor().execute(this::runNextFetch);
   }
 
   /** Returns the number of bytes fetched. */

@@ -1,15 +1,19 @@
 package io.froe.server.recovery;
 
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.froe.protocol.FetchBlocksRequest;
 import io.froe.protocol.FetchBlocksResponse;
 import io.froe.protocol.PieceServiceGrpc;
+import io.froe.protocol.ServerAddress;
 import io.froe.protocol.SplitTask;
 import io.froe.protocol.TaskOutput;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
+import io.froe.storage.logsplit.BlockCompressor;
 import io.froe.storage.logsplit.BlockDecoder;
 import io.froe.storage.logsplit.SplitSettings;
+import io.froe.storage.wal.RecordConsumer;
 import io.froe.transport.BulkStreams;
 import io.froe.transport.FrameConsumer;
 import io.froe.transport.Transport;
@@ -32,6 +36,7 @@ final class PieceFetcher {
   private final Transport transport;
   private final SplitWorker localWorker;
   private final Duration fetchTimeout;
+  private final SplitSettings.Compression compression;
   private final BlockDecoder decoder = new BlockDecoder();
   private long byteCount;
 
@@ -41,6 +46,7 @@ final class PieceFetcher {
     this.transport = transport;
     this.localWorker = localWorker;
     fetchTimeout = settings.get(SplitSettings.FETCH_TIMEOUT);
+    compression = settings.get(SplitSettings.COMPRESSION);
   }
 
   /** Runs {@code task} on this server and the calling thread, and passes on its blocks. */
@@ -50,17 +56,27 @@ final class PieceFetcher {
 
   /** Returns the number of bytes, after it has passed on every block that {@code task} asks for. */
   long fetchPieces(TaskOutput output, SplitTask task, BlockConsumer consumer) throws IOException {
+    boolean isLocal =
+        output.getWorker().getIncarnation() == localWorker.getAddress().getIncarnation();
     FetchBlocksRequest request =
-        FetchBlocksRequest.newBuilder().setOutputId(output.getId()).setTask(task).build();
+        FetchBlocksRequest.newBuilder()
+            .setOutputId(output.getId())
+            .setTask(task)
+            .setIsCompressed(!isLocal && needsCompression(output.getWorker()))
+            .build();
     byteCount = 0;
-    FrameConsumer blocks =
+    RecordConsumer decodeBlock =
         (buffer, offset, length) -> {
           decoder.decodeBlock(buffer, offset, length);
           consumer.acceptBlock(decoder);
           byteCount += length;
         };
+    FrameConsumer blocks =
+        request.getIsCompressed()
+            ? new BlockCompressor(decodeBlock)::decompressBlock
+            : decodeBlock::acceptRecord;
     BulkStreams streams = transport.getBulkStreams();
-    if (output.getWorker().getIncarnation() == localWorker.getIncarnation()) {
+    if (isLocal) {
       localWorker.readAllBlocks(request, blocks);
     } else if (streams != null && !output.getBulkEndpoint().isEmpty()) {
       streams.readResponse(output.getBulkEndpoint(), request.toByteArray(), fetchTimeout, blocks);
@@ -68,6 +84,18 @@ final class PieceFetcher {
       fetchPages(output.getWorker().getEndpoint(), request, blocks);
     }
     return byteCount;
+  }
+
+  private boolean needsCompression(ServerAddress worker) {
+    return switch (compression) {
+      case NEVER -> false;
+      case BETWEEN_HOSTS -> !getHost(worker).equals(getHost(localWorker.getAddress()));
+      case ALWAYS -> true;
+    };
+  }
+
+  private static String getHost(ServerAddress server) {
+    return HostAndPort.fromString(server.getEndpoint()).getHost();
   }
 
   private void fetchPages(String endpoint, FetchBlocksRequest request, FrameConsumer blocks)

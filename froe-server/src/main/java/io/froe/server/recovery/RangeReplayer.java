@@ -61,8 +61,7 @@ public final class RangeReplayer implements Replayer {
     environment = rangeContext.getEnvironment();
     catalog = rangeContext.getCatalog();
     Settings settings = rangeContext.getSettings();
-    int threadCount =
-        SplitSettings.getThreadCount(environment, settings, SplitSettings.REPLAY_THREADS);
+    int threadCount = settings.get(SplitSettings.REPLAY_THREADS);
     ReplayMemory memory = new ReplayMemory(environment, settings, rangeContext::getMemoryBytes);
     context =
         new ReplayContext(
@@ -72,7 +71,9 @@ public final class RangeReplayer implements Replayer {
             memory,
             environment.createExecutor("replay-fetch", threadCount),
             threadCount);
-    sortExecutor = environment.createExecutor("replay-sort", threadCount);
+    sortExecutor =
+        environment.createExecutor(
+            "replay-sort", Math.min(threadCount, environment.getProcessorCount()));
     environment
         .getMeterRegistry()
         .gauge("froe.replay.memory.bytes", memory, ReplayMemory::getUsedBytes);

@@ -132,7 +132,7 @@ public final class RecoveryWarmUp {
   }
 
   private LogExtent findLargestClosedFile() throws IOException {
-    String directory = StorePaths.getLogDirectory(worker.getIncarnation());
+    String directory = StorePaths.getLogDirectory(worker.getAddress().getIncarnation());
     LogExtent largest = LogExtent.getDefaultInstance();
     for (FileEntry file : fileStore.listDirectory(directory)) {
       String path = directory + "/" + file.name();

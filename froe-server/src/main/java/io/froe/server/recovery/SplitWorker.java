@@ -22,9 +22,11 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ScratchStore;
 import io.froe.runtime.filestore.ScratchStore.ScratchFile;
 import io.froe.server.hosting.CoordinatorLink;
+import io.froe.storage.logsplit.BlockCompressor;
 import io.froe.storage.logsplit.OutputStore;
 import io.froe.storage.logsplit.SplitOutput;
 import io.froe.storage.logsplit.SplitSettings;
+import io.froe.storage.wal.RecordConsumer;
 import io.froe.transport.BulkStreams;
 import io.froe.transport.FrameConsumer;
 import io.froe.transport.Transport;
@@ -85,7 +87,8 @@ public final class SplitWorker {
       CoordinatorLink link) {
     this.environment = environment;
     this.link = link;
-    threadCount = SplitSettings.getThreadCount(environment, settings, SplitSettings.WORKER_THREADS);
+    threadCount =
+        Math.min(settings.get(SplitSettings.WORKER_THREADS), environment.getProcessorCount());
     long memoryBudget =
         (long)
             (settings.get(RuntimeSettings.SERVER_MEMORY)
@@ -143,8 +146,8 @@ public final class SplitWorker {
     claimLoop.restartLoop();
   }
 
-  long getIncarnation() {
-    return address.getIncarnation();
+  ServerAddress getAddress() {
+    return address;
   }
 
   /** Runs {@code task} on the calling thread, without a claim. Blocks. */
@@ -154,7 +157,8 @@ public final class SplitWorker {
 
   /** Blocks. */
   void readAllBlocks(FetchBlocksRequest request, FrameConsumer consumer) throws IOException {
-    getOutput(request).readBlocks(request.getTask(), 0, Long.MAX_VALUE, consumer::acceptFrame);
+    getOutput(request)
+        .readBlocks(request.getTask(), 0, Long.MAX_VALUE, encodeBlocks(request, consumer));
   }
 
   private FetchBlocksResponse readPage(FetchBlocksRequest request) throws IOException {
@@ -165,9 +169,17 @@ public final class SplitWorker {
             request.getTask(),
             request.getBlockIndex(),
             fetchBytes,
-            (buffer, offset, length) ->
-                page.addBlocks(ByteString.copyFrom(buffer, offset, length)));
+            encodeBlocks(
+                request,
+                (buffer, offset, length) ->
+                    page.addBlocks(ByteString.copyFrom(buffer, offset, length))));
     return page.setNextBlockIndex(nextIndex).setIsLast(nextIndex == output.getBlockCount()).build();
+  }
+
+  private static RecordConsumer encodeBlocks(FetchBlocksRequest request, FrameConsumer frames) {
+    return request.getIsCompressed()
+        ? new BlockCompressor(frames::acceptFrame)::compressBlock
+        : frames::acceptFrame;
   }
 
   private SplitOutput getOutput(FetchBlocksRequest request) throws IOException {

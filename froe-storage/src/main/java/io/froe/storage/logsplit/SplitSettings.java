@@ -1,8 +1,6 @@
 package io.froe.storage.logsplit;
 
-import io.froe.runtime.Environment;
 import io.froe.runtime.Setting;
-import io.froe.runtime.Settings;
 import java.time.Duration;
 
 /** The settings of log splitting and replay. */
@@ -20,7 +18,7 @@ public final class SplitSettings {
           "split.replay-threads",
           6,
           1,
-          "Threads with which a server fetches and sorts pieces, up to its processor count.");
+          "Fetches that a server runs at once; also sorts, up to its processor count.");
   public static final Setting<Long> MAX_BYTES_PER_SECOND =
       Setting.defineSize(
           "split.max-bytes-per-second",
@@ -49,6 +47,18 @@ public final class SplitSettings {
           true,
           "Serve pieces at node.port + 2, and not over gRPC at node.port.");
 
+  /** Which fetches are compressed. Within one host, compression costs more than it saves. */
+  public enum Compression {
+    NEVER,
+    BETWEEN_HOSTS,
+    ALWAYS
+  }
+
+  public static final Setting<Compression> COMPRESSION =
+      Setting.defineEnum(
+          "split.compression",
+          Compression.BETWEEN_HOSTS,
+          "Which pieces travel compressed: never, between-hosts or always.");
   public static final Setting<Long> FETCH_SIZE =
       Setting.defineSize("split.fetch-size", "2MB", "Piece bytes in one gRPC response.");
   public static final Setting<Long> WARM_UP_SIZE =
@@ -85,10 +95,4 @@ public final class SplitSettings {
               + " it hands out tasks.");
 
   private SplitSettings() {}
-
-  /** Returns the value of a thread count setting, limited to the number of processors. */
-  public static int getThreadCount(
-      Environment environment, Settings settings, Setting<Integer> setting) {
-    return Math.min(settings.get(setting), environment.getProcessorCount());
-  }
 }

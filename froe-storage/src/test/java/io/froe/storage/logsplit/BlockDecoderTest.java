@@ -78,6 +78,23 @@ class BlockDecoderTest {
   }
 
   @Test
+  void restoresACompressedBlockOrRejectsIt() throws IOException {
+    byte[][] frame = {null};
+    new BlockCompressor((bytes, offset, length) -> frame[0] = Arrays.copyOf(bytes, length))
+        .compressBlock(BLOCK, 0, BLOCK.length);
+    BlockCompressor decompressor = new BlockCompressor(decoder::decodeBlock);
+
+    decompressor.decompressBlock(frame[0], 0, frame[0].length);
+
+    assertThat(decoder.getEntryCount()).isEqualTo(4);
+    for (int length = 0; length < frame[0].length; length++) {
+      byte[] truncated = Arrays.copyOf(frame[0], length);
+      assertThatIOException()
+          .isThrownBy(() -> decompressor.decompressBlock(truncated, 0, truncated.length));
+    }
+  }
+
+  @Test
   void decodesOrRejectsRandomContentWithAValidChecksum() {
     Random random = new Random(1);
     int rejectedCount = 0;

@@ -59,6 +59,7 @@ final class RandomSettings {
       split.task-size 1KB 4KB 32MB
       split.worker-memory-fraction 0.002 0.1
       split.worker-threads 1 2 4
+      split.compression never always
       sstable.block-size 64B 1KB 16KB
       sstable.blocks-per-partition 1 4 128
       sstable.cache-fraction 0 1000 1000

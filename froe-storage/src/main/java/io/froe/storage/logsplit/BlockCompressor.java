@@ -1,0 +1,58 @@
+package io.froe.storage.logsplit;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import io.froe.storage.cell.Bytes;
+import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.RecordConsumer;
+import java.io.IOException;
+
+/**
+ * Compresses piece blocks for the network, each into a 4-byte length and a Zstandard frame. The
+ * block's own checksum covers the round trip. Not thread-safe.
+ */
+public final class BlockCompressor {
+  private static final int ZSTD_LEVEL = 1;
+  private static final int MAX_BLOCK_LENGTH =
+      LogWriter.MAX_RECORD_LENGTH + PieceBlock.HEADER_LENGTH + PieceBlock.MAX_RECORD_PREFIX_LENGTH;
+
+  private final RecordConsumer consumer;
+  private byte[] output = {};
+
+  /** Creates a converter that passes each result to {@code consumer}, in a reused buffer. */
+  public BlockCompressor(RecordConsumer consumer) {
+    this.consumer = consumer;
+  }
+
+  public void compressBlock(byte[] block, int offset, int length) throws IOException {
+    int maxLength = (int) Zstd.compressBound(length);
+    reserveOutput(Integer.BYTES + maxLength);
+    Bytes.putInt(output, 0, length);
+    long compressedLength =
+        Zstd.compressByteArray(output, Integer.BYTES, maxLength, block, offset, length, ZSTD_LEVEL);
+    consumer.acceptRecord(output, 0, Integer.BYTES + (int) compressedLength);
+  }
+
+  public void decompressBlock(byte[] frame, int offset, int length) throws IOException {
+    int expectedLength = length > Integer.BYTES ? Bytes.getInt(frame, offset) : 0;
+    if (expectedLength <= 0 || expectedLength > MAX_BLOCK_LENGTH) {
+      throw new IOException("compressed piece block has an invalid blockLength=" + expectedLength);
+    }
+    reserveOutput(expectedLength);
+    long actualLength;
+    try {
+      actualLength =
+          Zstd.decompressByteArray(
+              output, 0, expectedLength, frame, offset + Integer.BYTES, length - Integer.BYTES);
+    } catch (ZstdException e) {
+      throw new IOException("cannot decompress a piece block: " + e.getMessage(), e);
+    }
+    consumer.acceptRecord(output, 0, (int) actualLength);
+  }
+
+  private void reserveOutput(int length) {
+    if (output.length < length) {
+      output = new byte[length + length / 16];
+    }
+  }
+}
