@@ -303,11 +303,13 @@ public final class SimulatedHdfs {
     }
   }
 
-  /** The client avoids a silent node almost at once, but the NameNode may overrule it. */
+  /** The client pings the nodes that it chooses. Among random faults, one may pause after that. */
   private boolean isMistakenForAlive(StorageNode node) {
     long ageNanos = node.getFailureAgeNanos();
     return ageNanos < HEARTBEAT_NANOS
-        || (ageNanos < WRITE_AVOIDANCE_NANOS && simulation.drawBoolean(0.2));
+        || (ageNanos < WRITE_AVOIDANCE_NANOS
+            && faultProbability > 0
+            && simulation.drawBoolean(0.5));
   }
 
   /** A recovery that interrupts a sync usually loses the replica whose fsync it interrupted. */

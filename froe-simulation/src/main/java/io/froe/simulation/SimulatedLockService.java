@@ -208,7 +208,8 @@ public final class SimulatedLockService {
       Duration delay = notificationDelaysByHost.getOrDefault(process.getHost(), Duration.ZERO);
       long latency = delay.toNanos() + simulation.drawLogUniform(200_000, 5_000_000);
       lastDeliveryNanos = Math.max(lastDeliveryNanos, now + latency);
-      process.schedule(Duration.ofNanos(lastDeliveryNanos - now), notification);
+      // On the virtual clock: the timers of a process whose clock drifts would change the order.
+      simulation.scheduler.scheduleCallback(process, lastDeliveryNanos - now, notification);
     }
   }
 

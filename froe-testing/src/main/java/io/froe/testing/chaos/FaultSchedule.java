@@ -126,6 +126,7 @@ final class FaultSchedule {
                 endNanos,
                 injection.isTolerated(),
                 injection.sparesOtherServers(),
+                injection.hitsCoordinator(),
                 injection.getAffectedServers()));
     awaitStableCluster(injection);
   }

@@ -199,6 +199,10 @@ final class Injection {
     return sparesOtherServers;
   }
 
+  boolean hitsCoordinator() {
+    return countFailed(Role.COORDINATOR) > 0;
+  }
+
   Set<String> getAffectedServers() {
     return affectedServers;
   }

@@ -3,7 +3,6 @@ package io.froe.testing.history;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import io.froe.client.FroeClient;
-import io.froe.client.routing.RoutingTable;
 import io.froe.client.routing.TableRoutes;
 import io.froe.protocol.RangeRoute;
 import io.froe.protocol.ServerAddress;
@@ -13,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes and then reads one row, in rounds, and records each slow round as an {@link Outage}.
@@ -32,6 +32,7 @@ final class AvailabilityProbe {
   private final RowSlot slot;
   private final Set<String> owners = new LinkedHashSet<>();
   private String lastOwner = "";
+  private @Nullable RangeRoute firstRoute;
   private long roundStartNanos;
   private long lastServedStartNanos = -1;
   private boolean isInRound;
@@ -63,6 +64,7 @@ final class AvailabilityProbe {
       isInRound = true;
       roundStartNanos = recorder.getNowNanos();
       owners.clear();
+      firstRoute = findRoute();
     }
     addCurrentOwner();
     sendWrite();
@@ -141,17 +143,35 @@ final class AvailabilityProbe {
     if (isRoundSlow()) {
       long now = recorder.getNowNanos();
       history.addOutage(
-          new Outage(recorder.getRowKey(slot), roundStartNanos, now, ImmutableSet.copyOf(owners)));
+          new Outage(
+              recorder.getRowKey(slot),
+              roundStartNanos,
+              now,
+              ImmutableSet.copyOf(owners),
+              wasHandedOver()));
     }
+  }
+
+  private boolean wasHandedOver() {
+    RangeRoute route = findRoute();
+    return firstRoute != null
+        && route != null
+        && route.getEpoch() != firstRoute.getEpoch()
+        && access.client().getRoutingTable().findServer(firstRoute.getOwner()) != null;
+  }
+
+  private @Nullable RangeRoute findRoute() {
+    TableRoutes table = access.client().getRoutingTable().findTable(options.tableName());
+    return table == null
+        ? null
+        : table.findRoute(ByteString.copyFromUtf8(recorder.getRowKey(slot)));
   }
 
   /** A range without an owner counts as its last owner's. */
   private void addCurrentOwner() {
-    RoutingTable routing = access.client().getRoutingTable();
-    TableRoutes table = routing.findTable(options.tableName());
-    RangeRoute route =
-        table == null ? null : table.findRoute(ByteString.copyFromUtf8(recorder.getRowKey(slot)));
-    ServerAddress owner = route == null ? null : routing.findServer(route.getOwner());
+    RangeRoute route = findRoute();
+    ServerAddress owner =
+        route == null ? null : access.client().getRoutingTable().findServer(route.getOwner());
     synchronized (this) {
       if (owner != null) {
         lastOwner = owner.getName();

@@ -18,4 +18,5 @@ public record FaultInterval(
     long endNanos,
     boolean isTolerated,
     boolean sparesOtherServers,
+    boolean hitsCoordinator,
     Set<String> servers) {}

@@ -334,7 +334,8 @@ final class FaultActions {
   private void destroyDisk(StorageNode node) {
     try {
       for (String path : hdfs.listFiles("/")) {
-        if (hdfs.countIntactReplicas(path, Set.of(node)) == 0) {
+        if (hdfs.countIntactReplicas(path, Set.of(node)) == 0
+            || hdfs.getReplicaNodes(path).equals(List.of(node))) {
           simulation.countProbe("fault.last-replica-spared");
           node.kill();
           return;

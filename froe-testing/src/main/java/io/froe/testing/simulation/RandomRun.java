@@ -199,7 +199,7 @@ public final class RandomRun {
         .getHistory()
         .addFault(
             new FaultInterval(
-                "overlapping", startNanos, endNanos, endNanos, false, false, Set.of()));
+                "overlapping", startNanos, endNanos, endNanos, false, false, true, Set.of()));
   }
 
   private void setBackgroundFaults(boolean isEnabled) {

@@ -51,7 +51,8 @@ final class ToleratedFaults {
       waitAtRandom();
       repairs.add(actions.failDataNode(dataNodes.remove(random.nextInt(dataNodes.size()))));
     }
-    if (random.nextInt(3) == 0 && cluster.getCoordinatorNames().size() > 1) {
+    boolean hitsCoordinator = random.nextInt(3) == 0 && cluster.getCoordinatorNames().size() > 1;
+    if (hitsCoordinator) {
       waitAtRandom();
       repairs.add(actions.failNode(actions.drawCoordinator()));
     }
@@ -75,6 +76,7 @@ final class ToleratedFaults {
                 workload.getNowNanos(),
                 true,
                 true,
+                hitsCoordinator,
                 servers));
   }
 
