@@ -1,0 +1,37 @@
+# Failed and rolled-back DataNodes
+
+## Keeping a silent DataNode off the request path
+
+With tuned settings, HDFS blocks a sync or a new file for 7 to 17 s on a paused DataNode, and a read for 2 s.
+
+| Path | Option | Result |
+|---|---|---|
+| Sync | Switch to a standby file after 300 ms | Chosen. The timeout doubles from the third switch on, or a slow disk under all nodes would turn every sync into a new file |
+| New file | Ping the three chosen nodes first | Chosen. It needs no record of which pipeline node was at fault, and with two DataNodes it creates no garbage files |
+| Read | HDFS's hedged reads | Rejected: measured earlier at 60-70% less read throughput, and its pool is global to the JVM |
+| Read | Choose the replica ourselves, with a 150 ms socket timeout and a shared list of suspects | Chosen. The normal read stays on the calling thread. The first read from a paused node takes about 300 ms: one timeout on a pooled connection, one on a new one |
+
+The measured stalls are in `docs/log.md`.
+
+## A lost write: the disk counter was not enough
+
+HDFS cuts an open block to the shortest replica once all its DataNodes have restarted. The first guard was a counter on each disk and in the NameNode, advanced every 500 ms; a disk that is behind rejoins as a new node. We judged its window harmless, because an image would have to be under a second old. The first chaos run with disk faults took an image 0.2 s before killing everything, and acknowledged writes were lost.
+
+| Option | Verdict |
+|---|---|
+| A faster counter | Only shrinks the window. Closing it needs a NameNode write per sync |
+| The sealer compares replica lengths | It could detect the problem, but no client call keeps a replica out of recovery or reads a restarted one |
+| Load restarted replicas as "being written", so that they are readable | An old image would then also shorten replicas that never restarted |
+| Each restarted replica asks its peers, and refuses to take part if it is shorter | Chosen. It hooks into the dataset factory, so it also covers recoveries that the NameNode starts by itself |
+
+Three details matter:
+
+- A replica refuses with an exception. Answering "no replica" would let HDFS delete the block when the longer peer dies at that moment. For the same reason a node that really lacks a synced block now throws too.
+- Lengths count only bytes with valid checksums. Otherwise a longer, corrupt replica would displace two intact ones.
+- A silent peer may hold the longest replica, but waiting for it forever breaks the 60 s bound. A replica waits 6 s per silent peer; after that the counter is the only guard. This is why the counter stays.
+
+The same chaos seed, and one more, then passed.
+
+## A replaced NameNode
+
+The timed sealing fallback is safe only if the writer's directory check cannot succeed after the rename. An HA NameNode that was replaced without noticing answers reads until its next write. So the check that extends the writer's validity sets the directory's time, which the JournalNodes reject. It runs every 2 s; the checks in between stay reads.

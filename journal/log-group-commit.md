@@ -1,0 +1,39 @@
+# Group commit, log pipeline and codec
+
+## Problem
+
+A sync costs about 3 ms of HDFS CPU whatever its size: at 300,000 records/s, six logs made 1,460 syncs/s and HDFS used 17.5 CPU s per million records. The policy decides latency and that cost.
+
+## Alternatives
+
+`bin/froe bench log --rate 1000000 --warmup 6s --duration 5s --set ...`, three alternating runs each, on a shared machine at load average 50-114. Only CPU and bytes are comparable; latency there is noise, and so is the sync rate, which drives HDFS's CPU.
+
+| Variant | Stored bytes per record | Writer CPU s per million | HDFS CPU s per million | Syncs/s |
+|---|---|---|---|---|
+| Default: sync at once, LZ4, 128 KB batches, 64 KB packets | 72.4-73.1 | 1.27-1.44 | 3.24-4.23 | 876-1,376 |
+| At most one sync per 10 ms | 72.6-72.9 | 1.24-1.47 | 2.83-3.22 | 440-584 |
+| No compression | 142.0-142.3 | 1.56-1.59 | 2.96-3.90 | 604-924 |
+| Zstandard level 1 | 71.2-71.6 | 1.58-1.73 | 3.72-4.20 | 964-1,370 |
+| 1 MB HDFS packets | 72.8-73.0 | 1.45-2.05 | 3.30-4.68 | 714-1,450 |
+| 4 MB batches, so nothing is compressed during a sync | 72.2-73.0 | 1.48-1.69 | 3.28-3.90 | 826-1,251 |
+
+The minimum interval again, on an idle machine at 1.5 million records/s, three runs each:
+
+| Policy | Syncs/s | p50 ms | p99 ms | HDFS CPU s per million |
+|---|---|---|---|---|
+| Sync at once | 1,363, 1,394, 1,605 | 6.8, 6.6, 5.8 | 15.9, 16.0, 13.7 | 2.65, 2.63, 2.43 |
+| 10 ms | 579, 587, 587 | 11.6, 9.3, 9.5 | 24.6, 18.4, 18.0 | 3.00, 1.80, 1.81 |
+
+The first 10 ms run was the first in that machine, and we do not know why it cost more. In a closed loop the logs carried 3.3 to 4.4 million records/s, which is 710 to 960 MB/s over three replicas on a disk that syncs about 1,060 MB/s.
+
+## Choices
+
+- **Sync at once.** A minimum interval saves HDFS CPU, but delays every write, and a closed-loop client loses throughput in proportion. It stays as `log.min-sync-interval`, off by default.
+- **LZ4.** It halves the bytes on disk and lowers the writer's CPU, because HDFS's client copies and checksums half as much. Zstandard saved 2% more for a fifth more writer CPU: the other half of a record is random. It worked in `ee8b141` and was removed in `9003286`.
+- **64 KB packets.** 1 MB packets help data files, but a log sync rarely fills one, and they showed no gain.
+- **One sync outstanding.** Measured before the project and not repeated: four overlapping syncs doubled the latency, because a DataNode fsyncs one stream serially, and they make lease recovery drop replicas.
+- **Compression during the previous sync** is kept, though its gain is within the noise here. It matters only when more than 128 KB arrives per sync.
+
+## Reading
+
+Reading a log replica on the same machine straight from its block file, under the log's own checksums, cost 0.14 and 0.21 CPU s per million records, against 0.47 twice through the DataNode (reader and HDFS together, same shared machine).
