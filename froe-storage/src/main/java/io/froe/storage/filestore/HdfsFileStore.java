@@ -23,7 +23,10 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CreateFlag;
@@ -49,7 +52,8 @@ import org.jspecify.annotations.Nullable;
  * and failovers, and execute at most once. Thread-safe.
  */
 public final class HdfsFileStore implements FileStore, Closeable {
-  private static final int BACKGROUND_THREAD_COUNT = 128;
+  private static final int MAX_THREAD_COUNT = 256;
+  private static final int LOCAL_OPEN_THREAD_COUNT = 16;
   private static final long BLOCK_SIZE_UNIT = 1 << 20;
   private static final long MIN_DATA_BLOCK_SIZE = 64 << 20;
 
@@ -58,10 +62,15 @@ public final class HdfsFileStore implements FileStore, Closeable {
   private final String writerHost;
   private final String writerRack;
   private final long dataBlockSize;
+  private final Duration responseTimeout;
   private final boolean hasSeveralNameNodes;
   private final DFSClient client;
   private final DFSClient dataClient;
-  private final ThreadPoolExecutor backgroundExecutor;
+  private final Executor probeExecutor = createPool("probe");
+
+  /** Its threads may block until a pipeline times out, which must not delay probes. */
+  private final Executor writeExecutor = createPool("write");
+
   private final DataNodeProber prober;
   private final ReplicaPlacer placer;
   private final HdfsReadableFile.Context readContext;
@@ -82,7 +91,7 @@ public final class HdfsFileStore implements FileStore, Closeable {
         dataBlockSize);
     writerHost = settings.get(RuntimeSettings.NODE_HOST);
     writerRack = settings.get(RuntimeSettings.NODE_RACK);
-    Duration responseTimeout = settings.get(HdfsSettings.DATANODE_RESPONSE_TIMEOUT);
+    responseTimeout = settings.get(HdfsSettings.DATANODE_RESPONSE_TIMEOUT);
 
     Configuration configuration = HdfsDefaults.createClientConfiguration(settings);
     UserGroupInformation.setConfiguration(configuration);
@@ -98,20 +107,13 @@ public final class HdfsFileStore implements FileStore, Closeable {
                 // Pooled connections keep their timeout, so this client needs its own pool.
                 "dfs.client.context",
                 "froe-timeout-" + responseTimeout.toMillis()));
-    backgroundExecutor =
-        new ThreadPoolExecutor(
-            BACKGROUND_THREAD_COUNT,
-            BACKGROUND_THREAD_COUNT,
-            10,
-            SECONDS,
-            new LinkedBlockingQueue<>(),
-            new ThreadFactoryBuilder().setDaemon(true).setNameFormat("froe-hdfs-%d").build());
-    backgroundExecutor.allowCoreThreadTimeOut(true);
-    prober = new DataNodeProber(client, configuration, backgroundExecutor);
+    prober = new DataNodeProber(client, configuration, probeExecutor);
     placer = new ReplicaPlacer(client, prober, responseTimeout);
     localReplicas =
         settings.get(HdfsSettings.LOCAL_READS)
-            ? new LocalReplicas(prober, backgroundExecutor)
+            ? new LocalReplicas(
+                prober,
+                Executors.newFixedThreadPool(LOCAL_OPEN_THREAD_COUNT, createThreadFactory("local")))
             : null;
     readContext =
         new HdfsReadableFile.Context(
@@ -137,14 +139,19 @@ public final class HdfsFileStore implements FileStore, Closeable {
     long blockSize = (maxLength / BLOCK_SIZE_UNIT + 1) * BLOCK_SIZE_UNIT;
     PlacementPreference preference =
         new PlacementPreference(writerHost, writerRack, avoidedNodes, /* prefersLocal= */ false);
-    return createFile(client, resolvePath(path), preference, blockSize, maxLength);
+    List<DatanodeInfo> nodes = placer.chooseNodes(preference, blockSize);
+    return createFile(client, resolvePath(path), nodes, blockSize, maxLength);
   }
 
   @Override
   public WritableFile createDataFile(String path) throws IOException {
     PlacementPreference preference =
         new PlacementPreference(writerHost, writerRack, Set.of(), /* prefersLocal= */ true);
-    return createFile(dataClient, resolvePath(path), preference, dataBlockSize, Long.MAX_VALUE);
+    List<DatanodeInfo> nodes = placer.chooseNodes(preference, dataBlockSize);
+    HdfsWritableFile file =
+        createFile(dataClient, resolvePath(path), nodes, dataBlockSize, Long.MAX_VALUE);
+    return new MonitoredDataFile(
+        resolvePath(path), file, nodes, prober, writeExecutor, responseTimeout);
   }
 
   @Override
@@ -258,11 +265,11 @@ public final class HdfsFileStore implements FileStore, Closeable {
     return closer.register(new DFSClient(FileSystem.getDefaultUri(configuration), configuration));
   }
 
-  private WritableFile createFile(
-      DFSClient writer, String path, PlacementPreference preference, long blockSize, long maxLength)
+  private HdfsWritableFile createFile(
+      DFSClient writer, String path, List<DatanodeInfo> nodes, long blockSize, long maxLength)
       throws IOException {
     InetSocketAddress[] favoredNodes =
-        placer.chooseNodes(preference, blockSize).stream()
+        nodes.stream()
             .map(node -> InetSocketAddress.createUnresolved(node.getIpAddr(), node.getXferPort()))
             .toArray(InetSocketAddress[]::new);
     DFSOutputStream stream;
@@ -282,8 +289,7 @@ public final class HdfsFileStore implements FileStore, Closeable {
     } catch (IOException e) {
       throw translateAlreadyExists(e, path);
     }
-    WritableFile file =
-        new HdfsWritableFile(path, stream, blockSize, maxLength, backgroundExecutor);
+    HdfsWritableFile file = new HdfsWritableFile(path, stream, blockSize, maxLength, writeExecutor);
     if (stream.getFileEncryptionInfo() != null) {
       file.abort();
       throw new IOException("file=" + path + " is in an encryption zone, which is not supported");
@@ -294,6 +300,24 @@ public final class HdfsFileStore implements FileStore, Closeable {
   private String resolvePath(String path) {
     checkArgument(path.startsWith("/"), "path=%s is not absolute", path);
     return path.equals("/") ? root : root + path;
+  }
+
+  private static Executor createPool(String name) {
+    return new ThreadPoolExecutor(
+        0,
+        MAX_THREAD_COUNT,
+        10,
+        SECONDS,
+        new SynchronousQueue<>(),
+        createThreadFactory(name),
+        new ThreadPoolExecutor.CallerRunsPolicy());
+  }
+
+  private static ThreadFactory createThreadFactory(String name) {
+    return new ThreadFactoryBuilder()
+        .setDaemon(true)
+        .setNameFormat("froe-hdfs-" + name + "-%d")
+        .build();
   }
 
   private static IOException translateAlreadyExists(IOException failure, String path) {

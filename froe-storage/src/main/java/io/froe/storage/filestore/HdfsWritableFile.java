@@ -6,6 +6,7 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.WritableFile;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import org.apache.hadoop.hdfs.DFSOutputStream;
@@ -111,6 +112,11 @@ final class HdfsWritableFile implements WritableFile {
   @Override
   public Set<String> getPipelineNodes() {
     return Arrays.stream(pipeline).map(DatanodeInfo::getXferAddr).collect(toImmutableSet());
+  }
+
+  /** Returns the last pipeline that was seen; empty before the first. Thread-safe. */
+  List<DatanodeInfo> getLastPipeline() {
+    return List.of(pipeline);
   }
 
   private void checkUsable() throws IOException {

@@ -154,6 +154,21 @@ class HdfsFileStoreIT extends FileStoreContract {
   }
 
   @Test
+  void failsADataFileWhoseDataNodeIsPaused() throws IOException {
+    WritableFile file = hdfs.store.createDataFile("/abandoned");
+    file.write(new byte[512], 0, 512);
+    file.sync();
+    Node node = hdfs.findReplicaNodes("/abandoned").get(0);
+    hdfs.cluster.pauseNode(node.name());
+    try {
+      assertThatThrownBy(file::close).isInstanceOf(IOException.class);
+      assertThatThrownBy(file::sync).hasMessageContaining("has failed");
+    } finally {
+      hdfs.cluster.resumeNode(node.name());
+    }
+  }
+
+  @Test
   void acknowledgesNothingWithTwoDataNodes() throws IOException {
     CountingLog log = hdfs.startLog("/two-nodes");
     log.writeRecords(100);

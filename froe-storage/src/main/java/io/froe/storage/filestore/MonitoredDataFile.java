@@ -1,0 +1,141 @@
+package io.froe.storage.filestore;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.froe.runtime.Environment;
+import io.froe.runtime.Failures;
+import io.froe.runtime.filestore.WritableFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+
+/**
+ * A data file that fails soon after one of its DataNodes goes silent. HDFS would hold the writer
+ * for 7 to 17 s, during which a server that cannot flush runs out of memory and stops taking
+ * writes.
+ *
+ * <p>Calls run on another thread, while the caller pings the pipeline if they are slow. A slow node
+ * that answers fails nothing. One task uses the file at a time.
+ */
+final class MonitoredDataFile implements WritableFile {
+  private static final int BUFFER_LENGTH = 256 << 10;
+
+  /** Longer than a read's timeout, because a failure here discards all that was written. */
+  private static final int PING_TIMEOUT_FACTOR = 4;
+
+  private interface FileCall {
+    void runCall() throws IOException;
+  }
+
+  private final String path;
+  private final HdfsWritableFile file;
+  private final List<DatanodeInfo> chosenNodes;
+  private final DataNodeProber prober;
+  private final Executor executor;
+  private final Duration responseTimeout;
+  private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_LENGTH);
+  private CompletableFuture<Boolean> lastCall = CompletableFuture.completedFuture(true);
+  private boolean isAborted;
+
+  MonitoredDataFile(
+      String path,
+      HdfsWritableFile file,
+      List<DatanodeInfo> chosenNodes,
+      DataNodeProber prober,
+      Executor executor,
+      Duration responseTimeout) {
+    this.path = path;
+    this.file = file;
+    this.chosenNodes = chosenNodes;
+    this.prober = prober;
+    this.executor = executor;
+    this.responseTimeout = responseTimeout;
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    checkNotAborted();
+    for (int copiedLength = 0; copiedLength < length; ) {
+      if (!buffer.hasRemaining()) {
+        runAfterBuffer(() -> {});
+      }
+      int count = Math.min(length - copiedLength, buffer.remaining());
+      buffer.put(bytes, offset + copiedLength, count);
+      copiedLength += count;
+    }
+  }
+
+  @Override
+  public void sync() throws IOException {
+    runAfterBuffer(file::sync);
+  }
+
+  @Override
+  public void close() throws IOException {
+    runAfterBuffer(file::close);
+  }
+
+  @Override
+  public void abort() {
+    if (!isAborted) {
+      isAborted = true;
+      lastCall.whenComplete((unused, failure) -> file.abort());
+    }
+  }
+
+  @Override
+  public Set<String> getPipelineNodes() {
+    return file.getPipelineNodes();
+  }
+
+  /** Writes the buffered bytes, then runs {@code call}. */
+  private void runAfterBuffer(FileCall call) throws IOException {
+    checkNotAborted();
+    lastCall =
+        Environment.submitTask(
+            executor,
+            () -> {
+              file.write(buffer.array(), 0, buffer.position());
+              call.runCall();
+              return true;
+            });
+    try {
+      while (!awaitResult(lastCall, responseTimeout)) {
+        checkNodes();
+      }
+    } catch (IOException e) {
+      abort();
+      throw e;
+    }
+    buffer.clear();
+  }
+
+  private void checkNodes() throws IOException {
+    List<DatanodeInfo> pipeline = file.getLastPipeline();
+    for (DatanodeInfo node : pipeline.isEmpty() ? chosenNodes : pipeline) {
+      if (!awaitResult(prober.pingNode(node), responseTimeout.multipliedBy(PING_TIMEOUT_FACTOR))
+          && !lastCall.isDone()) {
+        prober.suspectNode(node);
+        throw new IOException("file=" + path + " is abandoned: node=" + node + " does not answer");
+      }
+    }
+  }
+
+  private void checkNotAborted() throws IOException {
+    if (isAborted) {
+      throw new IOException("file=" + path + " has failed or was aborted");
+    }
+  }
+
+  /** Returns false after {@code timeout}. */
+  private static boolean awaitResult(CompletableFuture<Boolean> future, Duration timeout)
+      throws IOException {
+    return Failures.joinFuture(
+        future.copy().completeOnTimeout(false, timeout.toNanos(), NANOSECONDS));
+  }
+}
