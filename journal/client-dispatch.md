@@ -21,3 +21,18 @@ One batch touches healthy, recovering and dead ranges, some on the same server. 
 - **That all retries can be grouped by range.** A test that lost one response counted three RPCs instead of two: each range had its own jittered timer, so a batch over 200 ranges would come back as 200 RPCs, just when its server is in trouble. Failures of a whole server now share one backoff.
 - **That the backoff can carry over to a new owner.** After seconds of refused connections it stood at 250 ms, which the new owner's first "not mine yet" would have added to the heal time. It restarts with each epoch.
 - **That a held entry costs its bytes plus a constant.** A single-row call also holds a gRPC call, so the estimate now divides 2 KB among the entries of a call.
+
+## Forwarding and overload, on a loaded machine
+
+These runs shared 32 cores with other work (load average 85 to 184), so they establish no rate. Every run verified all acknowledged writes.
+
+`bin/froe bench write --memory 1800MB --set api.forward-memory-fraction=0.1 --concurrency 48 --warm-up 10s --duration 8s`, alternately without and with `--google-client`:
+
+| Client | Writes/s | Cluster CPU s per million |
+|---|---|---|
+| `froe-client` | 344,000; 529,000; 170,000 | 12.6; 16.6; 25.1 |
+| Google's Java client through one server | 499,000; 127,000; 109,000 | 16.1; 35.1; 39.5 |
+
+In a profile of the forwarding server of three (319 samples), parsing the request took 11% and serializing the entries again 17%. Forwarding entries as bytes would save part of both, and was not built.
+
+Offered 3 million writes/s in an open loop, three servers with 2 GB heaps acknowledged 611,000/s, against 717,000/s in a closed loop a few minutes earlier. The rest failed, and the run verified every acknowledged write.
