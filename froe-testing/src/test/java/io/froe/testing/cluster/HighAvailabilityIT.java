@@ -20,9 +20,11 @@ import org.apache.curator.RetryPolicy;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryUntilElapsed;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** With {@code --ha}, no single process of HDFS or ZooKeeper is needed. */
+@Tag("full")
 class HighAvailabilityIT {
   @Test
   void recoversServerWithoutActiveNameNodeAndRebuildsNameNodeFromItsPeer() throws IOException {
