@@ -90,15 +90,20 @@ public final class LocalCluster implements AutoCloseable {
         portRange == null ? spec : spec.toBuilder().setBasePort(portRange.getFirstPort()).build();
     LocalCluster cluster = new LocalCluster(placedSpec, isDetached, portRange);
     List<String> launchedNames = new ArrayList<>();
+    boolean hasLaunchedAll = false;
     try {
       for (NodeProcess process : cluster.prepareDirectory()) {
         process.launchProcess(isDetached);
         launchedNames.add(process.getNode().name());
       }
+      hasLaunchedAll = true;
       cluster.awaitNodes(cluster.getNodes(), START_TIMEOUT);
       return cluster;
     } catch (IOException | RuntimeException e) {
-      cluster.killNodes(launchedNames);
+      // A cluster that runs but does not serve stays up for its operator, as for accept-loss.
+      if (!isDetached || !hasLaunchedAll || !launchedNames.stream().allMatch(cluster::isRunning)) {
+        cluster.killNodes(launchedNames);
+      }
       cluster.releaseResources();
       throw e;
     }

@@ -109,7 +109,11 @@ final class HdfsDaemons {
     }
     // The first image must be durable before the first edit is.
     new MetadataSyncer(directories.roots()).startSyncing();
+    setDefault(ExcludedHosts.FILE_KEY, directory.resolve("excluded-hosts").toString());
+    ExcludedHosts excludedHosts = new ExcludedHosts(configuration);
+    String initialExclusions = excludedHosts.readContent();
     NameNode nameNode = new NameNode(new Configuration(configuration));
+    excludedHosts.startWatching(nameNode, initialExclusions);
     if (nameNodes.size() > 1) {
       new FailoverController(configuration, nameNode, nameNodes).startSupervisor();
       new JournalRejoiner(nameNode, journalNodes).startRejoining();

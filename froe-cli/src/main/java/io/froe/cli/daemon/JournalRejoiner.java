@@ -1,6 +1,7 @@
 package io.froe.cli.daemon;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Comparators;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.cli.command.Ports;
@@ -18,8 +19,8 @@ import org.slf4j.LoggerFactory;
  */
 record JournalRejoiner(NameNode nameNode, List<HostAndPort> journalNodes) {
   private static final Logger logger = LoggerFactory.getLogger(JournalRejoiner.class);
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
-  private static final Duration MIN_ROLL_INTERVAL = Duration.ofSeconds(3);
+  private static final Duration MIN_DELAY = Duration.ofMillis(250);
+  private static final Duration MAX_DELAY = Duration.ofSeconds(8);
 
   /** Follows each such JournalNode in the NameNode's report. */
   private static final String EXCLUDED_MARKER = "will try to re-sync on next segment";
@@ -29,19 +30,26 @@ record JournalRejoiner(NameNode nameNode, List<HostAndPort> journalNodes) {
   }
 
   private void rejoinRepeatedly() {
+    Duration delay = MIN_DELAY;
     while (true) {
-      Uninterruptibles.sleepUninterruptibly(CHECK_INTERVAL);
-      try {
-        if (nameNode.isActiveState() && hasReachableExcludedNode()) {
-          logger.info("Starting a new edit log segment, so that a JournalNode rejoins");
-          nameNode.getRpcServer().rollEditLog();
-          Uninterruptibles.sleepUninterruptibly(MIN_ROLL_INTERVAL);
-        }
-      } catch (IOException | RuntimeException e) {
-        logger.warn("Cannot start a new edit log segment: {}", e.toString());
-        Uninterruptibles.sleepUninterruptibly(MIN_ROLL_INTERVAL);
-      }
+      Uninterruptibles.sleepUninterruptibly(delay);
+      // A JournalNode that listens but cannot rejoin must not cause a stream of tiny segments.
+      delay = rollIfNeeded() ? Comparators.min(delay.multipliedBy(2), MAX_DELAY) : MIN_DELAY;
     }
+  }
+
+  /** Returns whether a new segment was attempted. */
+  private boolean rollIfNeeded() {
+    try {
+      if (!nameNode.isActiveState() || !hasReachableExcludedNode()) {
+        return false;
+      }
+      logger.info("Starting a new edit log segment, so that a JournalNode rejoins");
+      nameNode.getRpcServer().rollEditLog();
+    } catch (IOException | RuntimeException e) {
+      logger.warn("Cannot start a new edit log segment: {}", e.toString());
+    }
+    return true;
   }
 
   private boolean hasReachableExcludedNode() {

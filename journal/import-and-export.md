@@ -1,0 +1,35 @@
+# Import and export
+
+## Two passes
+
+Bad input must not be half applied, and a table has no transactions. The import therefore parses the
+whole file before it writes, and copies standard input to a temporary file to do so. A million rows
+of two cells took 13.6 s, and their export 6.2 s (one run on a shared, loaded machine).
+
+Entries in flight have no order, but the last line for a key has to win. One batch is in flight while
+the next is parsed, and lines with the same key in one batch become one entry.
+
+## Finding the header
+
+Choosing the line whose field count is the most common would skip titles that contain commas. It was
+rejected: when data lines have more fields than the header, it silently turns a data line into the
+header. Only lines with fewer than two values are skipped, and anything else is an error that names
+`--skip-lines`.
+
+## Variants of a sample file
+
+72 variants of a CSV file and 43 of a JSON Lines file (delimiters, encodings, line ends, titles,
+spellings) were imported and exported again.
+
+| Variant | Result | Change |
+|---|---|---|
+| A space after each delimiter | Values silently gained a space | Spaces are ignored if the header has one after every delimiter |
+| Reordered columns | Another column became the row key | The summary now names the key column |
+| Other spellings of numbers and dates; a totals row | Stored as typed | None: cells are bytes, and a guess would change them |
+| Two header rows, a units row, a JSON array, `NaN`, comments in JSON | Rejected | None |
+
+## Formulas
+
+An exported field that starts with `=`, `+`, `-` or `@`, and is not a number, gets an apostrophe. To
+keep the round trip exact, so does a field that is apostrophes followed by such a start, and the import
+removes one.
