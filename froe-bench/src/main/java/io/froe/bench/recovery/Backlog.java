@@ -65,6 +65,10 @@ final class Backlog {
     }
   }
 
+  int getValueBytes() {
+    return format.valueBytes();
+  }
+
   int getWriteCount() {
     return rowsByServer.stream().mapToInt(ServerRows::writeCount).sum();
   }

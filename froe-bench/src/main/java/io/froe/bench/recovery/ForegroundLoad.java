@@ -1,5 +1,6 @@
 package io.froe.bench.recovery;
 
+import com.google.common.primitives.Ints;
 import io.froe.bench.driver.TableDriver;
 import io.froe.bench.load.DeviceSampler;
 import io.froe.bench.load.LoadRunner;
@@ -16,6 +17,7 @@ record ForegroundLoad(LoadRunner writes, LoadRunner reads, LoadRunner scans) {
   private static final int BATCHES_PER_SECOND = 100;
   private static final int SCANS_PER_SECOND = 50;
   private static final int SCAN_ROW_LIMIT = 100;
+  private static final int SCAN_BYTE_LIMIT = 100_000;
 
   /** Starts the part {@code share} of the total load. */
   static ForegroundLoad start(
@@ -25,6 +27,7 @@ record ForegroundLoad(LoadRunner writes, LoadRunner reads, LoadRunner scans) {
       Backlog backlog,
       DeviceSampler devices,
       double share) {
+    int scanRowLimit = Ints.constrainToRange(SCAN_BYTE_LIMIT / backlog.getValueBytes(), 1, SCAN_ROW_LIMIT);
     double writeRate = options.writeRate * share;
     int batchSize = (int) Math.max(1, Math.round(writeRate / BATCHES_PER_SECOND));
     return new ForegroundLoad(
@@ -39,7 +42,7 @@ record ForegroundLoad(LoadRunner writes, LoadRunner reads, LoadRunner scans) {
             index -> {
               byte[] prefix = Arrays.copyOf(backlog.drawKey(devices.drawDevice()), Long.BYTES);
               return driver
-                  .scanRows(prefix, new byte[0], SCAN_ROW_LIMIT, ledger::checkRow)
+                  .scanRows(prefix, new byte[0], scanRowLimit, ledger::checkRow)
                   .thenApply(result -> 1);
             }));
   }
