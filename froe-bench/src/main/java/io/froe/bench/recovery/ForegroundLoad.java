@@ -27,7 +27,8 @@ record ForegroundLoad(LoadRunner writes, LoadRunner reads, LoadRunner scans) {
       Backlog backlog,
       DeviceSampler devices,
       double share) {
-    int scanRowLimit = Ints.constrainToRange(SCAN_BYTE_LIMIT / backlog.getValueBytes(), 1, SCAN_ROW_LIMIT);
+    int scanRowLimit =
+        Ints.constrainToRange(SCAN_BYTE_LIMIT / backlog.getValueBytes(), 1, SCAN_ROW_LIMIT);
     double writeRate = options.writeRate * share;
     int batchSize = (int) Math.max(1, Math.round(writeRate / BATCHES_PER_SECOND));
     return new ForegroundLoad(

@@ -14,15 +14,42 @@ import java.util.function.Supplier;
  */
 record HealProbe(CompletableFuture<Long> writeNanos, CompletableFuture<Long> readNanos) {
   private static final int RETRY_DELAY_MILLIS = 10;
+  private static final int WRITE_INTERVAL_MILLIS = 100;
 
   static HealProbe start(WriteLedger ledger, Backlog backlog, int[] devices) {
     return new HealProbe(
-        probeAll(devices, device -> ledger.writeRows(new int[] {device})),
+        probeAll(devices, device -> writeUntilAcknowledged(ledger, device)),
         probeAll(devices, device -> ledger.readRow(backlog.drawKey(device))));
   }
 
   CompletableFuture<Long> getHealNanos() {
     return writeNanos.thenCombine(readNanos, Math::max);
+  }
+
+  /**
+   * Sends a new write at each interval, without waiting for the earlier ones. A write that may have
+   * reached the failed server waits for the replay, even if its range accepts new writes.
+   */
+  private static CompletableFuture<Integer> writeUntilAcknowledged(WriteLedger ledger, int device) {
+    CompletableFuture<Integer> firstSuccess = new CompletableFuture<>();
+    sendWrites(ledger, device, firstSuccess);
+    return firstSuccess;
+  }
+
+  private static void sendWrites(
+      WriteLedger ledger, int device, CompletableFuture<Integer> firstSuccess) {
+    if (!firstSuccess.isDone()) {
+      ledger
+          .writeRows(new int[] {device})
+          .thenAccept(
+              rowCount -> {
+                if (rowCount > 0) {
+                  firstSuccess.complete(rowCount);
+                }
+              });
+      CompletableFuture.delayedExecutor(WRITE_INTERVAL_MILLIS, MILLISECONDS)
+          .execute(() -> sendWrites(ledger, device, firstSuccess));
+    }
   }
 
   private static CompletableFuture<Long> probeAll(
