@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 public final class JavaCommand {
   private static final long MAX_SERIAL_COLLECTOR_HEAP = 1L << 30;
   private static final int MAX_COLLECTOR_THREADS = 8;
+  private static final int FIRST_JDK_WITH_REGION_PINNING = 22;
   private static final int FIRST_JDK_WITH_UNSAFE_OPTION = 23;
   private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
 
@@ -46,6 +47,11 @@ public final class JavaCommand {
     command.addAll(
         List.of("-XX:MaxInlineLevel=8", "-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=150"));
     command.add("-XX:+ExitOnOutOfMemoryError");
+    if (Runtime.version().feature() < FIRST_JDK_WITH_REGION_PINNING) {
+      // The native codecs hold off collections. By default an allocation that is delayed three
+      // times fails with OutOfMemoryError, however much of the heap is garbage.
+      command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:GCLockerRetryAllocationCount=100"));
+    }
     // Otherwise a safepoint can wait for the busy disk that holds the JVM's statistics file.
     command.add("-XX:+PerfDisableSharedMem");
     // Its sampled stack traces cost 4% of a server that serves small requests.
