@@ -50,7 +50,8 @@ public final class JavaCommand {
     if (Runtime.version().feature() < FIRST_JDK_WITH_REGION_PINNING) {
       // The native codecs hold off collections. By default an allocation that is delayed three
       // times fails with OutOfMemoryError, however much of the heap is garbage.
-      command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:GCLockerRetryAllocationCount=100"));
+      command.addAll(
+          List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:GCLockerRetryAllocationCount=100"));
     }
     // Otherwise a safepoint can wait for the busy disk that holds the JVM's statistics file.
     command.add("-XX:+PerfDisableSharedMem");
