@@ -28,8 +28,8 @@ machine).
 ## Racks
 
 Hadoop's mappings see only the IP address, which all local DataNodes share. Each gets a host name of
-its own, and a mapping class looks that up. One side effect: HDFS compares favored nodes by host name,
-and warned for every file that they were not chosen, although the same message listed them as chosen.
+its own, and a mapping class looks that up. One side effect: the HDFS client compares the favored
+addresses with those host names, and so warned for every file that its favored nodes were not chosen.
 The logging configuration drops that message.
 
 ## Tests without switches in the product
