@@ -139,6 +139,21 @@ class ZombieServerTest {
     assertThat(viaSurvivor.getRow("row")).contains("new");
   }
 
+  /** H6: the log is sealed long before the old owner's lease expires. */
+  @Test
+  void newOwnerWaitsForTheLeaseOfTheOldOne() throws IOException {
+    startCluster(SimulatedCluster.createBuilder(9).putSetting("log.read-lease", "10s"));
+    viaZombie.putRow("row", "old");
+    cluster.setControlPlaneReachable(ZOMBIE, false);
+    cluster.getHdfs().setHostReachable(ZOMBIE, false);
+    assertThat(viaZombie.getRow("row")).contains("old");
+
+    cluster.getAdmin().fenceServer(ZOMBIE);
+    viaSurvivor.putRow("row", "new");
+
+    assertThatIOException().isThrownBy(() -> viaZombie.getRow("row"));
+  }
+
   /** H6: the lease was valid when the read began, and has expired when its data arrives. */
   @Test
   void leaseIsCheckedAfterTheRead() throws IOException {
