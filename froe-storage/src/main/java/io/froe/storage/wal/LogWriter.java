@@ -1,5 +1,6 @@
 package io.froe.storage.wal;
 
+import com.google.common.collect.Comparators;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.froe.runtime.Cancellable;
@@ -50,6 +51,8 @@ public final class LogWriter implements AutoCloseable {
   private boolean isCompletingWaiters;
   private long requestedFileNumber;
   private long idleCheckOrdinal;
+  private boolean isSyncRequested;
+  private long syncRequestNanos;
   private long earliestSyncNanos;
   private boolean isSyncDelayed;
   private @Nullable Cancellable idleTimer;
@@ -148,9 +151,16 @@ public final class LogWriter implements AutoCloseable {
     return queue.getEndPosition() - durable;
   }
 
-  /** Returns the age of the oldest record that is not yet durable, or zero. */
+  /**
+   * Returns the age of the oldest record that is not yet durable, or of the request for a sync that
+   * has not been acknowledged, or zero. A sync for a read lease or for an idle log has no record.
+   */
   public Duration getStallDuration() {
-    return queue.getOldestRecordAge();
+    long requestAgeNanos;
+    synchronized (lock) {
+      requestAgeNanos = isSyncRequested ? environment.getMonotonicNanos() - syncRequestNanos : 0;
+    }
+    return Comparators.max(queue.getOldestRecordAge(), Duration.ofNanos(requestAgeNanos));
   }
 
   /**
@@ -234,6 +244,10 @@ public final class LogWriter implements AutoCloseable {
     if (!isNeeded || failure != null || isSyncDelayed) {
       return;
     }
+    if (!isSyncRequested) {
+      isSyncRequested = true;
+      syncRequestNanos = environment.getMonotonicNanos();
+    }
     long delayNanos = earliestSyncNanos - environment.getMonotonicNanos();
     if (delayNanos > 0 && getBufferedBytes() < maxSyncSize) {
       isSyncDelayed = true;
@@ -276,6 +290,7 @@ public final class LogWriter implements AutoCloseable {
     durablePosition = sync.endPosition();
     leaseExpiryNanos = sync.startNanos() + leaseNanos;
     isLeaseRenewalRequested = false;
+    isSyncRequested = false;
     earliestSyncNanos = sync.startNanos() + minSyncIntervalNanos;
     waitersByPosition.removeWaitersThrough(sync.endPosition(), satisfiedWaiters);
     waitersBySyncOrdinal.removeWaitersThrough(sync.ordinal(), satisfiedWaiters);

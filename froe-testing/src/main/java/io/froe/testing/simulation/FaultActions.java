@@ -56,6 +56,22 @@ final class FaultActions {
     return hasDamagedReplicas;
   }
 
+  /** Returns whether every block keeps an intact replica without {@code nodes}. */
+  boolean hasReplicaOfEachFileOutside(Set<StorageNode> nodes) {
+    try {
+      for (String path : hdfs.listFiles("/")) {
+        List<StorageNode> replicaNodes = hdfs.getReplicaNodes(path);
+        if (hdfs.countIntactReplicas(path, nodes) == 0
+            || (!replicaNodes.isEmpty() && nodes.containsAll(replicaNodes))) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   String drawServer() {
     return drawElement(cluster.getServerNames());
   }
@@ -332,19 +348,12 @@ final class FaultActions {
   }
 
   private void destroyDisk(StorageNode node) {
-    try {
-      for (String path : hdfs.listFiles("/")) {
-        if (hdfs.countIntactReplicas(path, Set.of(node)) == 0
-            || hdfs.getReplicaNodes(path).equals(List.of(node))) {
-          simulation.countProbe("fault.last-replica-spared");
-          node.kill();
-          return;
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    if (hasReplicaOfEachFileOutside(Set.of(node))) {
+      hasDamagedReplicas = true;
+      node.destroyDisk();
+    } else {
+      simulation.countProbe("fault.last-replica-spared");
+      node.kill();
     }
-    hasDamagedReplicas = true;
-    node.destroyDisk();
   }
 }

@@ -1,5 +1,6 @@
 package io.froe.testing.simulation;
 
+import java.util.HashSet;
 import io.froe.simulation.Simulation;
 import io.froe.simulation.StorageNode;
 import io.froe.testing.history.CheckReport;
@@ -46,10 +47,15 @@ final class ToleratedFaults {
           default -> actions.failNode(server);
         });
     List<StorageNode> dataNodes = new ArrayList<>(cluster.getHdfs().getNodes());
+    Set<StorageNode> failedDataNodes = new HashSet<>();
     int dataNodeFaultCount = Math.min(random.nextInt(3), dataNodes.size() - 3);
     for (int index = 0; index < dataNodeFaultCount; index++) {
       waitAtRandom();
-      repairs.add(actions.failDataNode(dataNodes.remove(random.nextInt(dataNodes.size()))));
+      StorageNode node = dataNodes.remove(random.nextInt(dataNodes.size()));
+      failedDataNodes.add(node);
+      if (actions.hasReplicaOfEachFileOutside(failedDataNodes)) {
+        repairs.add(actions.failDataNode(node));
+      }
     }
     boolean hitsCoordinator = random.nextInt(3) == 0 && cluster.getCoordinatorNames().size() > 1;
     if (hitsCoordinator) {

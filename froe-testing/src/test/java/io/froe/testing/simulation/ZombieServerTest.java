@@ -89,6 +89,18 @@ class ZombieServerTest {
     viaSurvivor.verifyRows();
   }
 
+  /** The server keeps its lock and its heartbeats, and has no write that could stall. */
+  @Test
+  void serverWithoutAFileStoreIsReplacedUnderReadsAlone() throws IOException {
+    startCluster(SimulatedCluster.createBuilder(10));
+    cluster.getHdfs().setHostReachable(ZOMBIE, false);
+    cluster.getSimulation().runFor(Duration.ofSeconds(1));
+
+    table.verifyRows();
+
+    assertThat(table.findOwner("")).isNotEqualTo(ZOMBIE);
+  }
+
   /** F12. */
   @ParameterizedTest
   @ValueSource(strings = {"wal.roll", "wal.create-file", "wal.sync"})
