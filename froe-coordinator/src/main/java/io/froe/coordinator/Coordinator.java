@@ -3,6 +3,7 @@ package io.froe.coordinator;
 import io.froe.coordinator.admin.AdminService;
 import io.froe.coordinator.recovery.LivenessSettings;
 import io.froe.coordinator.recovery.LockView;
+import io.froe.coordinator.recovery.RecoveryManager;
 import io.froe.coordinator.session.CoordinatorService;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.coordinator.store.CatalogSettings;
@@ -54,6 +55,8 @@ public final class Coordinator {
   private final Executor storeThread;
   private LockView lockView = LockView.UNREACHABLE;
   private int failedCheckCount;
+  // Since the last activation.
+  private int yieldCount;
   // The last other coordinator that was elected.
   private volatile @Nullable String predecessorEndpoint;
   private volatile boolean isElected;
@@ -134,20 +137,25 @@ public final class Coordinator {
   private void yieldIfUnable() {
     boolean isUnable = isElected && activeTerm.map(term -> term.liveness().isCutOff()).orElse(true);
     failedCheckCount = isUnable ? failedCheckCount + 1 : 0;
-    // A takeover may have to wait for a log that the file store cannot close.
-    Duration limit =
-        isActive()
-            ? YIELD_DELAY
-            : process
-                .settings()
-                .get(LogSettings.DIRECTORY_CHECK_VALIDITY)
-                .plus(process.settings().get(LivenessSettings.UNRESPONSIVE_TIMEOUT));
+    Duration limit = isActive() ? YIELD_DELAY : getTakeoverLimit();
     if (HEALTH_CHECK_INTERVAL.multipliedBy(failedCheckCount).compareTo(limit) >= 0) {
       failedCheckCount = 0;
+      yieldCount++;
       environment.reachProbe("coordinator.yielded");
       logger.warn("Cannot use the file store or reach most servers; letting a standby take over");
       lockService.yieldLeadership();
     }
+  }
+
+  /**
+   * A takeover may have to wait for a log that the file store cannot close. The limit grows, so
+   * that coordinators that all need longer do not abort each other's takeovers forever.
+   */
+  private Duration getTakeoverLimit() {
+    Settings settings = process.settings();
+    return RecoveryManager.addClockMargin(settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY))
+        .plus(settings.get(LivenessSettings.UNRESPONSIVE_TIMEOUT))
+        .multipliedBy(1 + yieldCount);
   }
 
   private void updateLocks(Optional<Set<Long>> holders) {
@@ -193,6 +201,7 @@ public final class Coordinator {
     activeTerm = Optional.of(term);
     failedCheckCount = 0;
     gauges.followTerm(term.admin());
+    yieldCount = 0;
     environment.reachProbe("coordinator.activated");
     logger.info(
         "Active in term={} at index={} with rangeCount={}, takeoverMillis={}",

@@ -1,8 +1,8 @@
 package io.froe.storage.wal;
 
-import com.google.common.collect.Comparators;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Comparators;
 import io.froe.runtime.Cancellable;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;

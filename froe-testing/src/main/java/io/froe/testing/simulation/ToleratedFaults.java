@@ -1,6 +1,5 @@
 package io.froe.testing.simulation;
 
-import java.util.HashSet;
 import io.froe.simulation.Simulation;
 import io.froe.simulation.StorageNode;
 import io.froe.testing.history.CheckReport;
@@ -8,6 +7,7 @@ import io.froe.testing.history.FaultInterval;
 import io.froe.testing.history.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
