@@ -108,6 +108,22 @@ class RangeCompactionTest extends RangeTestBase {
   }
 
   @Test
+  void keepsCellsWhileClockIsBrieflyFarAhead() throws Exception {
+    GcRule.Builder rule = GcRule.newBuilder();
+    rule.getMaxAgeBuilder().setSeconds(3600);
+    fixture.changeGcRule(rule.build());
+    Range range = fixture.createRange();
+    putRows(range, "row", 10, -1);
+    range.flush();
+    fixture.getOwner(range).process.setClockOffset(Duration.ofDays(365));
+    simulation.runFor(Duration.ofMinutes(1));
+    assertThat(range.needsCompaction()).isFalse();
+    range.compact(true);
+
+    assertThat(scanValues(fixture.moveRange(range))).hasSize(10);
+  }
+
+  @Test
   void freesOldVersionsOfIdleRange() throws Exception {
     fixture.setSetting(RangeSettings.COMPACTION_IDLE_DELAY, "1m");
     fixture.changeGcRule(GcRule.newBuilder().setMaxNumVersions(1).build());
