@@ -33,6 +33,10 @@ Three details matter:
 
 The same chaos seed, and one more, then passed.
 
+## Abandoned log files stayed at two replicas
+
+A chaos run found a log file with two replicas a minute after its DataNode was back. The writer closes an abandoned file within a second of the kill, before the NameNode calls the node stale, so the NameNode may choose the dead node as the target of the new copy. It then waits 5 minutes for that copy: `PendingReconstructionBlocks` stayed at 2. Froe now ships a timeout of 10 s.
+
 ## A replaced NameNode
 
 The timed sealing fallback is safe only if the writer's directory check cannot succeed after the rename. An HA NameNode that was replaced without noticing answers reads until its next write. So the check that extends the writer's validity sets the directory's time, which the JournalNodes reject. It runs every 2 s; the checks in between stay reads.
