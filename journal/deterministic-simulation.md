@@ -40,8 +40,10 @@ seed 1:
 | the file watermark; the version check on coordinator messages | none in 150 |
 
 A server that was cut off lost its lease long before its lock expired, so the wait never mattered. The
-runs now fence such a server at the moment they cut it off. The last three safeguards need a message
-or a sync that the random faults rarely produce, and have scripted tests.
+runs now fence such a server at the moment they cut it off. Even so, a later run of 300 seeds missed the
+removal of that wait, and it took a 5 s lease to show it in 2 of 120. The last three safeguards need a
+message or a sync that the random faults rarely produce. All four have scripted tests; the one for the
+wait was written only after `.ci/remove-safeguards` had found that no test failed without it.
 
 The probe counts showed other gaps in the first 3,000 seeds: 3 had a torn log tail, 2 merged ranges,
 and 1 fenced an unresponsive server. The file model delivered nearly every unsynced batch whole,
@@ -59,6 +61,16 @@ Each of these reported a violation that was none. No limit was changed.
 - With a drawn log limit of 6 KB, a coordinator outage of 26 s throttled healthy ranges. The shipped
   limit covers a minute, so runs that check P4 keep that margin (seed 1069).
 - New files in the model ignored that a DataNode was silent for 7 s. `HdfsFileStore` avoids such a
-  node after 150 ms, and chaos runs measured a pause of 0.3 s.
+  node after 150 ms, and chaos runs measured a pause of 0.3 s. A first correction kept a 20% chance
+  of choosing it, which was invented: the real client pings each node first.
+- The lock model delivered notifications through the receiver's timers. With clock drift that changed
+  their order, which left a server or a coordinator with a stale view forever (6 of 17,000 seeds).
+- Two runs lost every reachable replica of a block, which P4 excludes: one of a block that had never
+  been synced, and one of a file that HDFS could not close and so never re-replicated.
+
+One check was replaced. A range that its server had closed for a split 1 ms before the coordinator
+crashed stayed closed until the takeover, 22 s later. The server cannot reopen it, because the close
+may be durable. The outage of such a range is now held to the heal limit, and only if the fault hit a
+coordinator, the range got a new epoch, and its first owner was not declared dead.
 
 Seed numbers refer to the commits of that time.

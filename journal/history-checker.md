@@ -32,4 +32,6 @@ between machines cannot cause or hide a violation.
 | Simulation: a server acknowledged writes 3 s after it was listed as dead | It had been paused. On resuming it forwarded the queued requests to the new owners and relayed their answers. The writes were durable, but P5 has no exception | A forwarded write needs the forwarder's read lease before it is sent and before the reply |
 | Simulation: no coordinator for over 60 s | Each interrupted takeover leaves a catalog log. The successor sealed them one after another, and waited 22 s for each that HDFS could not close | The wait counts once, from the rename |
 | Chaos: 856 rows had lost acknowledged writes | All processes were killed, and one DataNode came back with a disk image from 2 s before. HDFS truncated the open logs to that replica | The DataNode's disk counter |
-| Chaos, with the counter: 126 rows had lost acknowledged writes | The image was 0.2 s old, and the counter advances every 0.5 s. No periodic counter closes this window | Lease recovery must not use a restarted replica that is shorter than another |
+| Chaos, with the counter: 126 rows had lost acknowledged writes | The image was 0.2 s old, and the counter advances every 0.5 s. No periodic counter closes this window | Lease recovery keeps the longest verified replica among the restarted ones |
+| Simulation: a heal time of 66 s | A server's reported stall counted only syncs with records. One that had lost HDFS while idle looked healthy and was given recovered ranges. Under reads alone it would never have been fenced | The stall counts from the request of any sync |
+| Simulation: no coordinator ever became active | An elected coordinator yields if its takeover is slow. With a short unresponsive timeout that limit was below the timed sealing fallback, so the coordinators aborted each other in turn | The limit includes the fallback's clock margin, and grows with each yield |
