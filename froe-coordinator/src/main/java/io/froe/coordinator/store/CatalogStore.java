@@ -104,7 +104,9 @@ public final class CatalogStore {
     executor.execute(this::noteRenamedServerLogs);
     LoadedSnapshot snapshot = loadSnapshot(directory, entries);
 
-    List<LogExtent> extents = replayLogs(directory, entries, snapshot, predecessorState.get());
+    long loadedIndex = snapshot.catalog.getIndex();
+List<LogExtent> extents = replayLogs(directory, entries, snapshot, predecessorState.get());
+logger.info("Replayed recordCount={} from extentCount={} for term={}", snapshot.catalog.getIndex() - loadedIndex, extents.size(), term);
     hasLoadFailed = false;
     mayCreateLog.complete(null);
     environment.reachProbe("catalog.takeover-loaded");
