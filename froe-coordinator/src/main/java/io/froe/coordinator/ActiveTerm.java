@@ -107,7 +107,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMo
         new AdminHandlers(
             log,
             tables,
-            new StatusQueries(name, catalog, sessions, loads, timelines),
+            new StatusQueries(name, catalog, sessions, pool, loads, timelines),
             new OperatorCommands(log, pool, operations, balancer, recoveries),
             new RangeMaintenance(process.transport(), log),
             new StoreCommands(

@@ -70,6 +70,7 @@ final class AdminReports {
         .addField("rack", server.getAddress().getRack())
         .addJsonField("connected", server.getIsConnected())
         .addField("draining", server.getIsDraining())
+        .addJsonField("wrong_clock", server.getHasWrongClock())
         .addJsonField("operations_per_second", Math.round(server.getOperationsPerSecond()));
   }
 

@@ -153,7 +153,7 @@ public final class OperatorCommands {
     checkRequest(
         servers.contains(server),
         Status.FAILED_PRECONDITION,
-        "%s is fenced, draining or unresponsive",
+        "%s is fenced, draining or unresponsive, or has a wrong clock",
         server);
     return server.getIncarnation();
   }

@@ -1,5 +1,6 @@
 package io.froe.coordinator.admin;
 
+import io.froe.coordinator.assignment.ServerPool;
 import io.froe.coordinator.assignment.LoadTracker;
 import io.froe.coordinator.assignment.RangeLoad;
 import io.froe.coordinator.catalog.Catalog;
@@ -29,19 +30,20 @@ public final class StatusQueries {
   private final String coordinatorName;
   private final Catalog catalog;
   private final SessionManager sessions;
-  private final LoadTracker loads;
+  private final ServerPool pool;
+private final LoadTracker loads;
   private final RecoveryTimelines timelines;
 
   public StatusQueries(
       String coordinatorName,
       Catalog catalog,
-      SessionManager sessions,
-      LoadTracker loads,
+      SessionManager sessions, ServerPool pool, LoadTracker loads,
       RecoveryTimelines timelines) {
     this.coordinatorName = coordinatorName;
     this.catalog = catalog;
     this.sessions = sessions;
-    this.loads = loads;
+    this.pool = pool;
+this.loads = loads;
     this.timelines = timelines;
   }
 
@@ -123,7 +125,7 @@ public final class StatusQueries {
             .setState(server.getState())
             .setDeclaredDeadAtMicros(server.isDead() ? server.getDeath().getTimeMicros() : 0)
             .setRangeCount(server.getRangeIds().size())
-            .setIsDraining(server.isDraining())
+            .setIsDraining(server.isDraining()).setHasWrongClock(pool.hasWrongClock(server))
             .setOperationsPerSecond(loads.getServerRate(server.getIncarnation()));
     ServerSession session = sessions.findSession(server.getIncarnation());
     if (session != null) {

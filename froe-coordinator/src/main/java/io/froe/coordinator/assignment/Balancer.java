@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves ranges off draining servers, and from heavy servers to light ones (see {@link LoadScale}).
+ * Moves ranges off servers that drain or have a wrong clock, and from heavy servers to light ones (see {@link LoadScale}).
  *
  * <p>Each move narrows the gap between its two servers, so a steady load ends in no moves. A round
  * reads the totals of every server, and the ranges of only those that shed one. Confined to the
@@ -82,7 +82,7 @@ public final class Balancer {
 
   /** Starts moving the ranges of a draining server; each finished move starts the next. */
   public void drainServer(CatalogServer server) {
-    if (!server.isDraining() || pool.getHealthyServers().isEmpty()) {
+    if (!pool.shouldDrain(server) || pool.getHealthyServers().isEmpty()) {
       return;
     }
     for (long rangeId : server.getRangeIds()) {
@@ -103,7 +103,8 @@ public final class Balancer {
   }
 
   private void runRound() {
-    boolean isFencing = false;
+    pool.checkClocks();
+boolean isFencing = false;
     for (CatalogServer server : catalog.getServers()) {
       isFencing |= server.getState() == ServerState.FENCING && !isStuck(server);
       if (server.isLive()) {

@@ -1,5 +1,9 @@
 package io.froe.coordinator.assignment;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.stream.LongStream;
+import com.google.common.primitives.Longs;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.session.ServerSession;
@@ -19,7 +23,8 @@ import java.util.function.Predicate;
  * wait. Each query costs time in proportion to the servers. Confined to the event loop.
  */
 public final class ServerPool implements SessionListener {
-  private static final int MISSED_HEARTBEAT_COUNT = 3;
+  private static final Logger logger = LoggerFactory.getLogger(ServerPool.class);
+private static final int MISSED_HEARTBEAT_COUNT = 3;
   private static final Duration MAX_LOG_STALL = Duration.ofSeconds(2);
 
   /** Assignment waits while fewer than one in this many expected servers are connected. */
@@ -31,7 +36,9 @@ public final class ServerPool implements SessionListener {
   private final long heartbeatNanos;
   private final long startupWaitNanos;
   private final long activationNanos;
-  private long lastArrivalNanos;
+  private final long maxClockOffsetMicros;
+private Set<Long> wrongClockIncarnations = Set.of();
+private long lastArrivalNanos;
   // No server has stayed up since the cluster last had no session.
   private boolean isColdStart = true;
 
@@ -42,25 +49,48 @@ public final class ServerPool implements SessionListener {
     this.sessions = sessions;
     heartbeatNanos = settings.get(RuntimeSettings.HEARTBEAT_INTERVAL).toNanos();
     startupWaitNanos = settings.get(AssignmentSettings.STARTUP_WAIT).toNanos();
-    activationNanos = environment.getMonotonicNanos();
+    maxClockOffsetMicros = settings.get(AssignmentSettings.MAX_CLOCK_OFFSET).toNanos() / 1000;
+activationNanos = environment.getMonotonicNanos();
     lastArrivalNanos = activationNanos;
   }
 
-  /** Returns the connected servers that are not draining, report on time and can write. */
+  /** Returns the connected servers that may keep ranges, report on time and can write. */
   public List<CatalogServer> getHealthyServers() {
     long now = environment.getMonotonicNanos();
     return selectServers(
         session ->
-            !session.getServer().isDraining()
+            !shouldDrain(session.getServer())
                 && now - session.getLastMessageNanos() <= MISSED_HEARTBEAT_COUNT * heartbeatNanos
                 && session.getHeartbeat().getLogStallMillis() <= MAX_LOG_STALL.toMillis());
   }
 
-  /** Returns the best non-empty class of connected servers: any owner is better than none. */
+  /** Such a server rejects tokens, and may expire cells early. */
+public boolean hasWrongClock(CatalogServer server) { return wrongClockIncarnations.contains(server.getIncarnation()); }
+
+boolean shouldDrain(CatalogServer server) { return server.isDraining() || hasWrongClock(server); }
+
+/** Compares each clock with the median of all, including this coordinator's, which breaks a tie. */
+void checkClocks() {
+ long[] offsets = LongStream.concat(LongStream.of(0), sessions.getSessions().stream().mapToLong(ServerSession::getClockOffsetMicros)).sorted().toArray();
+ long median = Longs.constrainToRange(0, offsets[(offsets.length - 1) / 2], offsets[offsets.length / 2]);
+ Set<Long> incarnations = new HashSet<>();
+ for (ServerSession session : sessions.getSessions()) {
+  long offsetMicros = session.getClockOffsetMicros() - median;
+  boolean isWrong = offsetMicros > maxClockOffsetMicros || offsetMicros < -maxClockOffsetMicros;
+  if (isWrong) { incarnations.add(session.getIncarnation()); }
+  if (isWrong != hasWrongClock(session.getServer())) {
+   environment.reachProbe(isWrong ? "assignment.wrong-clock" : "assignment.clock-corrected");
+   logger.warn("The clock of {} is offsetSeconds={} from the median, so it gets {}", session.getServer(), offsetMicros / 1_000_000, isWrong ? "no ranges" : "ranges again");
+  }
+ }
+ wrongClockIncarnations = incarnations;
+}
+
+/** Returns the best non-empty class of connected servers: any owner is better than none. */
   List<CatalogServer> getCandidates() {
     List<CatalogServer> servers = getHealthyServers();
     if (servers.isEmpty()) {
-      servers = selectServers(session -> !session.getServer().isDraining());
+      servers = selectServers(session -> !shouldDrain(session.getServer()));
     }
     return servers.isEmpty() ? selectServers(session -> true) : servers;
   }

@@ -19,6 +19,7 @@ public final class ServerSession {
   long routingIndex;
   Heartbeat heartbeat = Heartbeat.getDefaultInstance();
   long lastMessageNanos;
+long clockOffsetMicros;
 
   ServerSession(CatalogServer server, SessionStream stream, long routingIndex, long nowNanos) {
     this.server = server;
@@ -40,7 +41,10 @@ public final class ServerSession {
     return heartbeat;
   }
 
-  public long getLastMessageNanos() {
+  /** Returns how far the server's wall clock was ahead of this one; 0 before the first heartbeat. */
+public long getClockOffsetMicros() { return clockOffsetMicros; }
+
+public long getLastMessageNanos() {
     return lastMessageNanos;
   }
 }

@@ -122,7 +122,8 @@ public final class SessionManager implements CatalogListener {
 
   private void receiveHeartbeat(ServerSession session, Heartbeat heartbeat) {
     session.lastMessageNanos = environment.getMonotonicNanos();
-    session.heartbeat = heartbeat.toBuilder().clearRanges().build();
+    session.clockOffsetMicros = heartbeat.getWallMicros() - environment.getWallMicros();
+session.heartbeat = heartbeat.toBuilder().clearRanges().build();
     if (heartbeat.getFileWatermark() > session.getServer().getFileWatermark()) {
       log.appendRecord(
           CatalogRecord.newBuilder()

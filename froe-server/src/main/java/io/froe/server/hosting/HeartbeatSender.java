@@ -63,7 +63,7 @@ final class HeartbeatSender {
     }
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
-            .setAppliedIndex(appliedIndex)
+            .setAppliedIndex(appliedIndex).setWallMicros(environment.getWallMicros())
             .setFileWatermark(commits.getFileWatermark())
             .setLogFileCount(backlog.getFileCount())
             .setLogStallMillis(context.getLog().getStallDuration().toMillis())

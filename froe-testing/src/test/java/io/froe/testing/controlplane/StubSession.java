@@ -77,7 +77,7 @@ final class StubSession {
 
   void sendHeartbeat(Heartbeat.Builder heartbeat) {
     if (call != null && isAccepted && !isMuted) {
-      heartbeat.setAppliedIndex(version.getIndex());
+      heartbeat.setAppliedIndex(version.getIndex()).setWallMicros(environment.getWallMicros());
       call.sendMessage(ServerMessage.newBuilder().setHeartbeat(heartbeat).build());
     }
   }
