@@ -1,8 +1,8 @@
 package io.froe.coordinator.admin;
 
-import io.froe.coordinator.assignment.ServerPool;
 import io.froe.coordinator.assignment.LoadTracker;
 import io.froe.coordinator.assignment.RangeLoad;
+import io.froe.coordinator.assignment.ServerPool;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.catalog.CatalogTable;
@@ -31,19 +31,21 @@ public final class StatusQueries {
   private final Catalog catalog;
   private final SessionManager sessions;
   private final ServerPool pool;
-private final LoadTracker loads;
+  private final LoadTracker loads;
   private final RecoveryTimelines timelines;
 
   public StatusQueries(
       String coordinatorName,
       Catalog catalog,
-      SessionManager sessions, ServerPool pool, LoadTracker loads,
+      SessionManager sessions,
+      ServerPool pool,
+      LoadTracker loads,
       RecoveryTimelines timelines) {
     this.coordinatorName = coordinatorName;
     this.catalog = catalog;
     this.sessions = sessions;
     this.pool = pool;
-this.loads = loads;
+    this.loads = loads;
     this.timelines = timelines;
   }
 
@@ -125,7 +127,8 @@ this.loads = loads;
             .setState(server.getState())
             .setDeclaredDeadAtMicros(server.isDead() ? server.getDeath().getTimeMicros() : 0)
             .setRangeCount(server.getRangeIds().size())
-            .setIsDraining(server.isDraining()).setHasWrongClock(pool.hasWrongClock(server))
+            .setIsDraining(server.isDraining())
+            .setHasWrongClock(pool.hasWrongClock(server))
             .setOperationsPerSecond(loads.getServerRate(server.getIncarnation()));
     ServerSession session = sessions.findSession(server.getIncarnation());
     if (session != null) {

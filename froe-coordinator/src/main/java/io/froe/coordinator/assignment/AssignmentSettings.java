@@ -16,9 +16,13 @@ public final class AssignmentSettings {
           "assignment.recovery-size-per-owner",
           "100MB",
           "Part of a dead server's log for each new owner, where there are enough servers.");
-  public static final Setting<Duration> MAX_CLOCK_OFFSET = Setting.defineDuration("assignment.max-clock-offset", "1m",
- "Distance of a server's wall clock from the cluster's median beyond which its ranges move" + " to other servers. Keep it well below token.window.");
-public static final Setting<Boolean> BALANCER_ENABLED =
+  public static final Setting<Duration> MAX_CLOCK_OFFSET =
+      Setting.defineDuration(
+          "assignment.max-clock-offset",
+          "1m",
+          "Distance of a server's wall clock from the cluster's median beyond which its ranges move"
+              + " to other servers. Keep it well below token.window.");
+  public static final Setting<Boolean> BALANCER_ENABLED =
       Setting.defineBoolean(
           "balancer.enabled", true, "Whether ranges move to even out load and range counts.");
   public static final Setting<Duration> BALANCER_DELAY =

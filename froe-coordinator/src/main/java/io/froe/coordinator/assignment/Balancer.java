@@ -20,7 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves ranges off servers that drain or have a wrong clock, and from heavy servers to light ones (see {@link LoadScale}).
+ * Moves ranges off servers that drain or have a wrong clock, and from heavy servers to light ones
+ * (see {@link LoadScale}).
  *
  * <p>Each move narrows the gap between its two servers, so a steady load ends in no moves. A round
  * reads the totals of every server, and the ranges of only those that shed one. Confined to the
@@ -104,7 +105,7 @@ public final class Balancer {
 
   private void runRound() {
     pool.checkClocks();
-boolean isFencing = false;
+    boolean isFencing = false;
     for (CatalogServer server : catalog.getServers()) {
       isFencing |= server.getState() == ServerState.FENCING && !isStuck(server);
       if (server.isLive()) {

@@ -1,8 +1,5 @@
 package io.froe.coordinator.assignment;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.stream.LongStream;
 import com.google.common.primitives.Longs;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
@@ -17,6 +14,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Says which servers may get ranges, and whether so many are about to appear that assignment should
@@ -24,7 +24,7 @@ import java.util.function.Predicate;
  */
 public final class ServerPool implements SessionListener {
   private static final Logger logger = LoggerFactory.getLogger(ServerPool.class);
-private static final int MISSED_HEARTBEAT_COUNT = 3;
+  private static final int MISSED_HEARTBEAT_COUNT = 3;
   private static final Duration MAX_LOG_STALL = Duration.ofSeconds(2);
 
   /** Assignment waits while fewer than one in this many expected servers are connected. */
@@ -37,8 +37,8 @@ private static final int MISSED_HEARTBEAT_COUNT = 3;
   private final long startupWaitNanos;
   private final long activationNanos;
   private final long maxClockOffsetMicros;
-private Set<Long> wrongClockIncarnations = Set.of();
-private long lastArrivalNanos;
+  private Set<Long> wrongClockIncarnations = Set.of();
+  private long lastArrivalNanos;
   // No server has stayed up since the cluster last had no session.
   private boolean isColdStart = true;
 
@@ -50,7 +50,7 @@ private long lastArrivalNanos;
     heartbeatNanos = settings.get(RuntimeSettings.HEARTBEAT_INTERVAL).toNanos();
     startupWaitNanos = settings.get(AssignmentSettings.STARTUP_WAIT).toNanos();
     maxClockOffsetMicros = settings.get(AssignmentSettings.MAX_CLOCK_OFFSET).toNanos() / 1000;
-activationNanos = environment.getMonotonicNanos();
+    activationNanos = environment.getMonotonicNanos();
     lastArrivalNanos = activationNanos;
   }
 
@@ -65,28 +65,46 @@ activationNanos = environment.getMonotonicNanos();
   }
 
   /** Such a server rejects tokens, and may expire cells early. */
-public boolean hasWrongClock(CatalogServer server) { return wrongClockIncarnations.contains(server.getIncarnation()); }
-
-boolean shouldDrain(CatalogServer server) { return server.isDraining() || hasWrongClock(server); }
-
-/** Compares each clock with the median of all, including this coordinator's, which breaks a tie. */
-void checkClocks() {
- long[] offsets = LongStream.concat(LongStream.of(0), sessions.getSessions().stream().mapToLong(ServerSession::getClockOffsetMicros)).sorted().toArray();
- long median = Longs.constrainToRange(0, offsets[(offsets.length - 1) / 2], offsets[offsets.length / 2]);
- Set<Long> incarnations = new HashSet<>();
- for (ServerSession session : sessions.getSessions()) {
-  long offsetMicros = session.getClockOffsetMicros() - median;
-  boolean isWrong = offsetMicros > maxClockOffsetMicros || offsetMicros < -maxClockOffsetMicros;
-  if (isWrong) { incarnations.add(session.getIncarnation()); }
-  if (isWrong != hasWrongClock(session.getServer())) {
-   environment.reachProbe(isWrong ? "assignment.wrong-clock" : "assignment.clock-corrected");
-   logger.warn("The clock of {} is offsetSeconds={} from the median, so it gets {}", session.getServer(), offsetMicros / 1_000_000, isWrong ? "no ranges" : "ranges again");
+  public boolean hasWrongClock(CatalogServer server) {
+    return wrongClockIncarnations.contains(server.getIncarnation());
   }
- }
- wrongClockIncarnations = incarnations;
-}
 
-/** Returns the best non-empty class of connected servers: any owner is better than none. */
+  boolean shouldDrain(CatalogServer server) {
+    return server.isDraining() || hasWrongClock(server);
+  }
+
+  /**
+   * Compares each clock with the median of all, including this coordinator's, which breaks a tie.
+   */
+  void checkClocks() {
+    long[] offsets =
+        LongStream.concat(
+                LongStream.of(0),
+                sessions.getSessions().stream().mapToLong(ServerSession::getClockOffsetMicros))
+            .sorted()
+            .toArray();
+    long median =
+        Longs.constrainToRange(0, offsets[(offsets.length - 1) / 2], offsets[offsets.length / 2]);
+    Set<Long> incarnations = new HashSet<>();
+    for (ServerSession session : sessions.getSessions()) {
+      long offsetMicros = session.getClockOffsetMicros() - median;
+      boolean isWrong = offsetMicros > maxClockOffsetMicros || offsetMicros < -maxClockOffsetMicros;
+      if (isWrong) {
+        incarnations.add(session.getIncarnation());
+      }
+      if (isWrong != hasWrongClock(session.getServer())) {
+        environment.reachProbe(isWrong ? "assignment.wrong-clock" : "assignment.clock-corrected");
+        logger.warn(
+            "The clock of {} is offsetSeconds={} from the median, so it gets {}",
+            session.getServer(),
+            offsetMicros / 1_000_000,
+            isWrong ? "no ranges" : "ranges again");
+      }
+    }
+    wrongClockIncarnations = incarnations;
+  }
+
+  /** Returns the best non-empty class of connected servers: any owner is better than none. */
   List<CatalogServer> getCandidates() {
     List<CatalogServer> servers = getHealthyServers();
     if (servers.isEmpty()) {

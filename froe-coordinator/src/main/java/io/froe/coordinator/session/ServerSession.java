@@ -19,7 +19,7 @@ public final class ServerSession {
   long routingIndex;
   Heartbeat heartbeat = Heartbeat.getDefaultInstance();
   long lastMessageNanos;
-long clockOffsetMicros;
+  long clockOffsetMicros;
 
   ServerSession(CatalogServer server, SessionStream stream, long routingIndex, long nowNanos) {
     this.server = server;
@@ -41,10 +41,14 @@ long clockOffsetMicros;
     return heartbeat;
   }
 
-  /** Returns how far the server's wall clock was ahead of this one; 0 before the first heartbeat. */
-public long getClockOffsetMicros() { return clockOffsetMicros; }
+  /**
+   * Returns how far the server's wall clock was ahead of this one; 0 before the first heartbeat.
+   */
+  public long getClockOffsetMicros() {
+    return clockOffsetMicros;
+  }
 
-public long getLastMessageNanos() {
+  public long getLastMessageNanos() {
     return lastMessageNanos;
   }
 }

@@ -105,8 +105,12 @@ public final class CatalogStore {
     LoadedSnapshot snapshot = loadSnapshot(directory, entries);
 
     long loadedIndex = snapshot.catalog.getIndex();
-List<LogExtent> extents = replayLogs(directory, entries, snapshot, predecessorState.get());
-logger.info("Replayed recordCount={} from extentCount={} for term={}", snapshot.catalog.getIndex() - loadedIndex, extents.size(), term);
+    List<LogExtent> extents = replayLogs(directory, entries, snapshot, predecessorState.get());
+    logger.info(
+        "Replayed recordCount={} from extentCount={} for term={}",
+        snapshot.catalog.getIndex() - loadedIndex,
+        extents.size(),
+        term);
     hasLoadFailed = false;
     mayCreateLog.complete(null);
     environment.reachProbe("catalog.takeover-loaded");

@@ -63,7 +63,8 @@ final class HeartbeatSender {
     }
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
-            .setAppliedIndex(appliedIndex).setWallMicros(environment.getWallMicros())
+            .setAppliedIndex(appliedIndex)
+            .setWallMicros(environment.getWallMicros())
             .setFileWatermark(commits.getFileWatermark())
             .setLogFileCount(backlog.getFileCount())
             .setLogStallMillis(context.getLog().getStallDuration().toMillis())

@@ -188,28 +188,28 @@ final class AssignmentTest {
   }
 
   @ParameterizedTest
-@ValueSource(longs = {-1, 1})
-void keepsRangesOffServerWhileItsClockIsWrong(long offsetHours) {
- startCluster(3, 30, Map.of());
- cluster.awaitActiveCoordinator().setClockOffset(Duration.ofDays(1));
- cluster.runSeconds(3);
- assertThat(listRangeCounts()).containsOnly(10);
- cluster.awaitActiveCoordinator().setClockOffset(Duration.ZERO);
- StubServer server = cluster.getServer(0);
+  @ValueSource(longs = {-1, 1})
+  void keepsRangesOffServerWhileItsClockIsWrong(long offsetHours) {
+    startCluster(3, 30, Map.of());
+    cluster.awaitActiveCoordinator().setClockOffset(Duration.ofDays(1));
+    cluster.runSeconds(3);
+    assertThat(listRangeCounts()).containsOnly(10);
+    cluster.awaitActiveCoordinator().setClockOffset(Duration.ZERO);
+    StubServer server = cluster.getServer(0);
 
- getProcess(server).setClockOffset(Duration.ofHours(offsetHours));
- cluster.runSeconds(3);
- assertThat(server.getRanges()).isEmpty();
- cluster.runSeconds(20);
- assertThat(server.getRanges()).isEmpty();
- assertThat(cluster.listServers()).filteredOn(ServerStatus::getHasWrongClock).hasSize(1);
+    getProcess(server).setClockOffset(Duration.ofHours(offsetHours));
+    cluster.runSeconds(3);
+    assertThat(server.getRanges()).isEmpty();
+    cluster.runSeconds(20);
+    assertThat(server.getRanges()).isEmpty();
+    assertThat(cluster.listServers()).filteredOn(ServerStatus::getHasWrongClock).hasSize(1);
 
- getProcess(server).setClockOffset(Duration.ZERO);
- cluster.waitUntil(() -> server.getRanges().size() >= 9);
- assertThat(cluster.listRecoveries()).isEmpty();
-}
+    getProcess(server).setClockOffset(Duration.ZERO);
+    cluster.waitUntil(() -> server.getRanges().size() >= 9);
+    assertThat(cluster.listRecoveries()).isEmpty();
+  }
 
-/** F33. */
+  /** F33. */
   @Test
   void reassignsUnclosedRangeOnlyThroughRecovery() {
     startCluster(2, 2, Map.of());
