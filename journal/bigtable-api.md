@@ -23,6 +23,7 @@ A new store has no clients. Users need libraries in their languages on the first
 | How it showed | Cause | Fix |
 |---|---|---|
 | Simulation: a server acknowledged a write after it was declared dead | It was paused with requests in its buffers, resumed, and forwarded them to the new owners. Its own log was never involved, so nothing told it that it was fenced. | A forwarded write needs the read lease before it is sent and after it is answered. |
-| Review of that fix | A fenced log's failure can have a `ConnectException` from the NameNode as its cause, which the dispatcher reads as "never sent". | The lease failure is replaced by one without a cause. |
+| Separate machines: with one server's clock an hour ahead, its writes failed permanently | The owner's refusal of a token's time was passed on as `FAILED_PRECONDITION`, although Froe had made the token a moment earlier. | A refusal of Froe's own token is retried until the deadline. A caller's token still fails at once. |
+| Review of the forwarding fix | A fenced log's failure can have a `ConnectException` from the NameNode as its cause, which the dispatcher reads as "never sent". | The lease failure is replaced by one without a cause. |
 | Review | 32 read threads could each build two copies of a 256 MB row. | Rows over 8 MB move to a pool of two threads. Twelve concurrent reads of a 200 MB row on 4 GB heaps then ended in 4 results and 8 retryable errors, and no server failed. |
 | Review | Every scan waits for its client after each response, so a memory bound on waiting scans evicted healthy ones. | Below three times the budget, only a scan that has waited for a second is evicted. |

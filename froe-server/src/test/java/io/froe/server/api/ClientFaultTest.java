@@ -5,6 +5,7 @@ import static io.froe.server.api.ApiCluster.createAppend;
 import static io.froe.server.api.ApiCluster.createBatch;
 import static io.froe.server.api.ApiCluster.createWrite;
 import static io.froe.server.api.ApiCluster.toBytes;
+import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -225,6 +226,25 @@ final class ClientFaultTest {
     assertThat(sentWrite).isNotDone();
     cluster.completeReplay(2);
     await(sentWrite);
+  }
+
+  @Test
+  void retriesWritesThatAnOwnerWithAWrongClockRefuses() throws IOException {
+    startCluster(Map.of());
+    cluster.servers.get(1).process.setClockOffset(ofHours(1));
+    CompletableFuture<Void> write = client.mutateRow(createWrite("h"));
+    CompletableFuture<Row> append = client.readModifyWriteRow(createAppend("i"));
+
+    assertThat(awaitFailure(client.withTimeout(ofSeconds(2)).mutateRow(createWrite("j"))))
+        .hasMessageContaining("token.window");
+    assertThat(write).isNotDone();
+    assertThat(append).isNotDone();
+    cluster.assignRange(1, 2, /* isRecovering= */ false);
+
+    await(write);
+    assertThat(getCells(await(append))).extracting(Cell::getValue).containsExactly(toBytes("x"));
+    assertThat(readCells("h")).hasSize(1);
+    assertThat(readCells("j")).isEmpty();
   }
 
   @Test

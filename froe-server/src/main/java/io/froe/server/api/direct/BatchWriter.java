@@ -97,7 +97,10 @@ final class BatchWriter {
       WriteOutcome outcome = batch.add(range, entry.getRowKey(), entry.getMutationsList(), token);
       return outcome == WriteOutcome.ACCEPTED ? null : Rejections.convertOutcome(outcome);
     } catch (InvalidRequestException | RuntimeException e) {
-      return Rejections.convertException(e, /* isWrite= */ true);
+      return e instanceof InvalidRequestException refusal
+              && !entry.getIdempotency().getToken().isEmpty()
+          ? Rejections.convertExternalTokenRefusal(refusal)
+          : Rejections.convertException(e, /* isWrite= */ true);
     }
   }
 

@@ -36,13 +36,28 @@ final class Rejections {
     return outcome == WriteOutcome.NOT_READY ? AWAITING_REPLAY : WRONG_OWNER;
   }
 
+  /**
+   * Converts the refusal of a write that has a caller's token. The caller chose its start time, so
+   * a refusal of that time is permanent.
+   */
+  static Rejection convertExternalTokenRefusal(InvalidRequestException refusal) {
+    return refusal.getCode() == Code.FAILED_PRECONDITION
+        ? createPermanent(Code.FAILED_PRECONDITION_VALUE, getMessage(refusal))
+        : convertException(refusal, /* isWrite= */ true);
+  }
+
   /** Converts an exception that a call to a range threw. */
   static Rejection convertException(Exception exception, boolean isWrite) {
     if (exception instanceof RangeUnavailableException unavailable) {
       return convertOutcome(unavailable.getOutcome());
     }
     if (exception instanceof InvalidRequestException invalid) {
-      return invalid.getCode() == Code.UNAVAILABLE || invalid.getCode() == Code.RESOURCE_EXHAUSTED
+      // Froe's own tokens are recent, so a wrong clock causes their refusal, and it can be
+      // corrected or its ranges moved. The sender knows whether an earlier attempt is unsettled.
+      boolean isTokenRefused = isWrite && invalid.getCode() == Code.FAILED_PRECONDITION;
+      return isTokenRefused
+              || invalid.getCode() == Code.UNAVAILABLE
+              || invalid.getCode() == Code.RESOURCE_EXHAUSTED
           ? createUnavailable(getMessage(invalid))
           : createPermanent(invalid.getCode().getNumber(), getMessage(invalid));
     }
