@@ -1,7 +1,10 @@
 package io.froe.coordinator.assignment;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multiset;
 import com.google.common.math.LongMath;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
@@ -84,8 +87,12 @@ public final class Assigner {
       }
     }
     for (long incarnation : rangesByLog.keySet()) {
+      // When several servers die, no survivor replays a second share before each has one.
+      Multiset<Long> replayCounts = incarnation == 0 ? ImmutableMultiset.of() : countReplays();
       servers.sort(
-          Comparator.<CatalogServer>comparingInt(server -> server.getRangeIds().size())
+          Comparator.<CatalogServer>comparingInt(
+                  server -> replayCounts.count(server.getIncarnation()))
+              .thenComparingInt(server -> server.getRangeIds().size())
               .thenComparingLong(CatalogServer::getIncarnation));
       if (incarnation == 0) {
         assignInTurn(rangesByLog.get(incarnation), servers);
@@ -100,6 +107,17 @@ public final class Assigner {
         CatalogRecord.newBuilder()
             .setRangesAssigned(
                 RangesAssigned.newBuilder().setOwner(owner).addAllRangeIds(rangeIds)));
+  }
+
+  /** Returns the owner of each range with a pending log, once for each such log. */
+  private Multiset<Long> countReplays() {
+    Multiset<Long> owners = HashMultiset.create();
+    for (CatalogServer server : catalog.getServers()) {
+      server
+          .getPendingRangeIds()
+          .forEach(rangeId -> owners.add(catalog.getRange(rangeId).getOwner()));
+    }
+    return owners;
   }
 
   /** Spreads a new table evenly, with adjacent ranges on different servers. */

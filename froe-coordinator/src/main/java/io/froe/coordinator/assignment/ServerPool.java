@@ -57,10 +57,18 @@ public final class ServerPool implements SessionListener {
   /** Returns the connected servers that may keep ranges, report on time and can write. */
   public List<CatalogServer> getHealthyServers() {
     long now = environment.getMonotonicNanos();
+    // A backlog on the event loop makes every session look late, so lateness is relative.
+    long[] ages =
+        sessions.getSessions().stream()
+            .mapToLong(session -> now - session.getLastMessageNanos())
+            .sorted()
+            .toArray();
+    long medianAge = ages.length == 0 ? 0 : ages[(ages.length - 1) / 2];
+    long maxAge = Math.max(MISSED_HEARTBEAT_COUNT * heartbeatNanos, 2 * medianAge + heartbeatNanos);
     return selectServers(
         session ->
             !shouldDrain(session.getServer())
-                && now - session.getLastMessageNanos() <= MISSED_HEARTBEAT_COUNT * heartbeatNanos
+                && now - session.getLastMessageNanos() <= maxAge
                 && session.getHeartbeat().getLogStallMillis() <= MAX_LOG_STALL.toMillis());
   }
 
