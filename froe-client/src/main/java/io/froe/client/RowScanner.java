@@ -5,10 +5,13 @@ import com.google.bigtable.v2.Row;
 import io.froe.client.dispatch.Dispatcher;
 import io.froe.client.scan.PageScanner;
 import io.froe.client.status.FroeException;
+import io.froe.protocol.ScanPage;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +42,33 @@ public final class RowScanner {
     return readRows(/* readsToEnd= */ true);
   }
 
+  /**
+   * Passes all remaining cells to {@code visitor}, at a fraction of the cost of building rows. An
+   * exception from the visitor ends the scan and fails the future.
+   */
+  public CompletableFuture<Void> visitRemainingCells(CellVisitor visitor) {
+    return consumePages(
+        page -> {
+          try {
+            new PageDecoder(page.getRows(), visitor).visitRows();
+            return true;
+          } catch (IOException e) {
+            throw PageScanner.createMalformedPageException(e);
+          }
+        });
+  }
+
   private CompletableFuture<List<Row>> readRows(boolean readsToEnd) {
+    List<Row> rows = new ArrayList<>();
+    return consumePages(
+            page -> {
+              rows.addAll(PageScanner.parseRows(page));
+              return readsToEnd || rows.isEmpty();
+            })
+        .thenApply(unused -> rows);
+  }
+
+  private CompletableFuture<Void> consumePages(Predicate<ScanPage> consumer) {
     if (pages == null) {
       try {
         pages = new PageScanner(dispatcher, request, deadlineSupplier);
@@ -47,13 +76,6 @@ public final class RowScanner {
         return CompletableFuture.failedFuture(e);
       }
     }
-    List<Row> rows = new ArrayList<>();
-    return pages
-        .consumePages(
-            page -> {
-              rows.addAll(PageScanner.parseRows(page));
-              return readsToEnd || rows.isEmpty();
-            })
-        .thenApply(unused -> rows);
+    return pages.consumePages(consumer);
   }
 }

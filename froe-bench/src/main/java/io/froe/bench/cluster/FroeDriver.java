@@ -17,8 +17,8 @@ import com.google.bigtable.v2.RowSet;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import io.froe.bench.driver.TableDriver;
+import io.froe.client.CellVisitor;
 import io.froe.client.FroeClient;
-import io.froe.client.RowScanner;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.Heartbeat;
 import io.froe.protocol.RangeQuery;
@@ -30,13 +30,13 @@ import io.froe.protocol.ServerState;
 import io.froe.protocol.ServerStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
 import java.util.function.BiConsumer;
 
 /** Drives Froe through {@link FroeClient}. */
@@ -126,10 +126,27 @@ class FroeDriver implements TableDriver {
   @Override
   public CompletableFuture<?> scanRows(
       byte[] startKey, byte[] endKey, int rowLimit, BiConsumer<byte[], byte[]> consumer) {
-    ReadRowsRequest request = createScanRequest(startKey, endKey, rowLimit);
-    return rowLimit > 0
-        ? client.readRows(request).thenAccept(rows -> consumeRows(rows, consumer))
-        : consumePages(client.scanRows(request), consumer);
+    return client
+        .scanRows(createScanRequest(startKey, endKey, rowLimit))
+        .visitRemainingCells(
+            new CellVisitor() {
+              private ByteString key = ByteString.EMPTY;
+
+              @Override
+              public void visitRow(ByteString rowKey) {
+                key = rowKey;
+              }
+
+              @Override
+              public void visitCell(
+                  String family,
+                  ByteString qualifier,
+                  long timestampMicros,
+                  ByteString value,
+                  List<String> labels) {
+                consumer.accept(key.toByteArray(), value.toByteArray());
+              }
+            });
   }
 
   @Override
@@ -154,9 +171,30 @@ class FroeDriver implements TableDriver {
 
   @Override
   public CompletableFuture<List<FieldRow>> scanRecords(byte[] startKey, int recordLimit) {
+    List<FieldRow> records = new ArrayList<>();
     return client
-        .readRows(createScanRequest(startKey, new byte[0], recordLimit))
-        .thenApply(rows -> rows.stream().map(FroeDriver::convertRow).toList());
+        .scanRows(createScanRequest(startKey, new byte[0], recordLimit))
+        .visitRemainingCells(
+            new CellVisitor() {
+              @Override
+              public void visitRow(ByteString rowKey) {
+                records.add(new FieldRow(rowKey.toByteArray(), new HashMap<>()));
+              }
+
+              @Override
+              public void visitCell(
+                  String family,
+                  ByteString qualifier,
+                  long timestampMicros,
+                  ByteString value,
+                  List<String> labels) {
+                records
+                    .get(records.size() - 1)
+                    .fields()
+                    .put(qualifier.toStringUtf8(), value.toByteArray());
+              }
+            })
+        .thenApply(unused -> records);
   }
 
   private static FieldRow convertRow(Row row) {
@@ -242,24 +280,6 @@ class FroeDriver implements TableDriver {
         .setRows(RowSet.newBuilder().addRowRanges(range))
         .setRowsLimit(rowLimit)
         .build();
-  }
-
-  private static CompletableFuture<Void> consumePages(
-      RowScanner scanner, BiConsumer<byte[], byte[]> consumer) {
-    return scanner
-        .readNextRows()
-        .thenComposeAsync(
-            rows -> {
-              consumeRows(rows, consumer);
-              return rows.isEmpty()
-                  ? CompletableFuture.completedFuture(null)
-                  : consumePages(scanner, consumer);
-            },
-            ForkJoinPool.commonPool());
-  }
-
-  private static void consumeRows(List<Row> rows, BiConsumer<byte[], byte[]> consumer) {
-    rows.forEach(row -> consumer.accept(row.getKey().toByteArray(), getValue(row)));
   }
 
   private static byte[] getValue(Row row) {

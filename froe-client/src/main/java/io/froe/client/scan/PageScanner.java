@@ -19,6 +19,7 @@ import io.froe.protocol.RowList;
 import io.froe.protocol.ScanPage;
 import io.froe.protocol.ScanRequest;
 import io.froe.runtime.Failures;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -91,9 +92,13 @@ public final class PageScanner {
     try {
       return RowList.parseFrom(page.getRows()).getRowsList();
     } catch (InvalidProtocolBufferException e) {
-      throw new CompletionException(
-          new FroeException(Code.DATA_LOSS, "a server sent a malformed page: " + e.getMessage()));
+      throw createMalformedPageException(e);
     }
+  }
+
+  public static CompletionException createMalformedPageException(IOException e) {
+    return new CompletionException(
+        new FroeException(Code.DATA_LOSS, "a server sent a malformed page: " + e.getMessage()));
   }
 
   /** Returns the number of pages that are requested and not yet consumed. */

@@ -4,11 +4,17 @@ import static io.froe.server.api.ApiCluster.TABLE;
 import static io.froe.server.api.ApiCluster.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.bigtable.v2.Cell;
+import com.google.bigtable.v2.Column;
+import com.google.bigtable.v2.Family;
+import com.google.bigtable.v2.Mutation;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.Row;
 import com.google.bigtable.v2.RowFilter;
 import com.google.bigtable.v2.RowRange;
 import com.google.bigtable.v2.RowSet;
+import com.google.protobuf.ByteString;
+import io.froe.client.CellVisitor;
 import io.froe.client.FroeClient;
 import io.froe.client.RowScanner;
 import io.froe.protocol.RangeRoute;
@@ -20,6 +26,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -55,6 +62,66 @@ final class ScanTest {
             .containsExactlyElementsOf(
                 selectKeys(keys, request).stream().map(ApiCluster::toBytes).toList());
       }
+    }
+  }
+
+  @Test
+  void visitsTheSameCellsAsItReturnsInRows() throws IOException {
+    try (ApiCluster cluster = new ApiCluster(Map.of("api.page-size", "20KB"))) {
+      FroeClient client = cluster.createClient(0);
+      for (int index = 0; index < 300; index++) {
+        ByteString value = ByteString.copyFrom(new byte[random.nextInt(3) * random.nextInt(600)]);
+        Mutation cell =
+            ApiCluster.createSetCell(
+                "f", "q".repeat(random.nextInt(3)), 1000L * random.nextInt(3), value);
+        cluster.simulation.await(
+            client.mutateRow(
+                ApiCluster.createWrite(drawKey()).toBuilder().addMutations(cell).build()));
+      }
+      ReadRowsRequest request =
+          ReadRowsRequest.newBuilder()
+              .setTableName(TABLE)
+              .setFilter(RowFilter.newBuilder().setApplyLabelTransformer("label"))
+              .build();
+      List<Object> expected = new ArrayList<>();
+      for (Row row : cluster.simulation.await(client.readRows(request))) {
+        expected.add(row.getKey());
+        for (Family family : row.getFamiliesList()) {
+          for (Column column : family.getColumnsList()) {
+            for (Cell cell : column.getCellsList()) {
+              expected.add(
+                  List.of(
+                      family.getName(),
+                      column.getQualifier(),
+                      cell.getTimestampMicros(),
+                      cell.getValue(),
+                      List.copyOf(cell.getLabelsList())));
+            }
+          }
+        }
+      }
+
+      List<Object> visited = new ArrayList<>();
+      CellVisitor visitor =
+          new CellVisitor() {
+            @Override
+            public void visitRow(ByteString rowKey) {
+              visited.add(rowKey);
+            }
+
+            @Override
+            public void visitCell(
+                String family,
+                ByteString qualifier,
+                long timestampMicros,
+                ByteString value,
+                List<String> labels) {
+              visited.add(List.of(family, qualifier, timestampMicros, value, labels));
+            }
+          };
+      cluster.simulation.await(client.scanRows(request).visitRemainingCells(visitor));
+
+      assertThat(visited).hasSizeGreaterThan(300).isEqualTo(expected);
     }
   }
 

@@ -10,6 +10,7 @@ import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 import com.google.bigtable.v2.Column;
 import com.google.bigtable.v2.Family;
 import com.google.bigtable.v2.Row;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.froe.protocol.RowList;
@@ -27,7 +28,7 @@ final class RowListWriter {
   /** Below half of the smallest G1 region, so that a page of small rows has no humongous array. */
   private static final int MAX_CHUNK_BYTES = 128 << 10;
 
-  private static final int CHUNK_GROWTH = 8;
+  private static final int MIN_CHUNK_BYTES = 4 << 10;
   private static final byte[] EMPTY = {};
 
   private ByteString fullChunks = ByteString.EMPTY;
@@ -59,7 +60,10 @@ final class RowListWriter {
     if (fieldBytes > chunk.length - position) {
       // The first chunk fits the first row exactly, which is all that a single-row read needs.
       fullChunks = serializeRows();
-      long plannedBytes = Math.min(MAX_CHUNK_BYTES, CHUNK_GROWTH * totalBytes);
+      long plannedBytes =
+          rowCount == 0
+              ? 0
+              : Longs.constrainToRange(totalBytes / 2, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
       chunk = new byte[Math.toIntExact(Math.max(fieldBytes, plannedBytes))];
       position = 0;
     }
