@@ -1,7 +1,6 @@
 package io.froe.storage.benchmark;
 
 import io.froe.storage.cell.CellCursor;
-import io.froe.storage.cell.Entries;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.SeekKeys;
@@ -9,17 +8,14 @@ import io.froe.storage.memtable.Memtable;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
  * Fills 200 memtables in random order on one thread, then seeks and scans them. Arguments: design
- * ({@code tree}, {@code skip-list}, {@code arena-skip-list} or {@code sorted-runs}), entry count,
- * and length of the keys' shared prefix.
+ * ({@code tree} or {@code sorted-runs}), entry count, and length of the keys' shared prefix.
  */
 public final class MemtableBenchmark {
   private static final int RANGE_COUNT = 200;
@@ -58,34 +54,10 @@ public final class MemtableBenchmark {
     }
   }
 
-  private static final class SkipList implements Design {
-    final ConcurrentSkipListSet<byte[]> entries =
-        new ConcurrentSkipListSet<>((left, right) -> Entries.compare(left, 0, right, 0));
-
-    @Override
-    public void add(byte[] entry) {
-      entries.add(Arrays.copyOf(entry, Entries.getLength(entry, 0)));
-    }
-
-    @Override
-    public long scan(Entry target, int limit) {
-      long length = 0;
-      for (byte[] entry : entries.tailSet(target.getBuffer())) {
-        length += entry.length;
-        if (--limit == 0) {
-          break;
-        }
-      }
-      return length;
-    }
-  }
-
   public static void main(String[] arguments) throws IOException {
     Supplier<Design> factory =
         switch (arguments[0]) {
           case "tree" -> Tree::new;
-          case "skip-list" -> SkipList::new;
-          case "arena-skip-list" -> ArenaSkipList::new;
           case "sorted-runs" -> SortedRuns::new;
           default -> throw new IllegalArgumentException("unknown design=" + arguments[0]);
         };
@@ -101,8 +73,6 @@ public final class MemtableBenchmark {
       tables.get(rangeIndex).add(entries.encodeEntry(rangeIndex, ++counters[rangeIndex]));
     }
     long addNanos = (getCpuNanos() - startNanos) / entryCount;
-    long processNanos =
-        ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / entryCount;
     GarbageCollectorMXBean collector = ManagementFactory.getGarbageCollectorMXBeans().get(0);
     String pauses =
         collector.getCollectionCount()
@@ -126,10 +96,9 @@ public final class MemtableBenchmark {
       totalLength += table.scan(SeekKeys.beforeAll(), Integer.MAX_VALUE);
     }
     System.out.printf(
-        "%s: add %d ns (process %d ns), seek %d ns, scan %d ns, heap %d B/entry, %s, checksum %d%n",
+        "%s: add %d ns, seek %d ns, scan %d ns, heap %d B/entry, %s, checksum %d%n",
         String.join(" ", arguments),
         addNanos,
-        processNanos,
         seekNanos,
         (getCpuNanos() - startNanos) / entryCount,
         heapBytes,
