@@ -52,3 +52,11 @@ took 4.8 s, of which 2.9 s was the replay of about 11,000 records with a cold JI
 replay of 50,000 records took 4.2 s. More frequent snapshots would write and parse 21 MB (219 MB at the
 larger size) each time. Instead each record carries the writer's durable index, and the standby applies
 what that proves durable. It needs no rollback, and normally never loads another snapshot.
+
+## Work that did not belong on the event thread
+
+In a rack loss on 400 real servers, seals finished after 5 s, but their phase was logged up to 6 s later.
+The stub tests had no status polling, and did not show it. Reading the code gave three causes: `ListRanges`
+built and serialized 80,000 entries on the event thread; each of 600 extents was dispatched there over
+380 waiting workers; and progress polls waited there for the split queue's lock. All three now run on
+other threads. Their separate shares of the delay were not measured.

@@ -52,7 +52,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMo
     RangeResizer resizer =
         new RangeResizer(environment, settings, log, sessions, publisher, pool, loads, operations);
     RecoveryTimelines timelines =
-        new RecoveryTimelines(environment, log, process.splitQueue(), loads);
+        new RecoveryTimelines(environment, log, process.splitQueue(), process.splitThread(), loads);
     RecoveryManager recoveries =
         new RecoveryManager(
             environment,
@@ -61,6 +61,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMo
             process.sealer(),
             process.sealExecutor(),
             process.splitQueue(),
+            process.splitThread(),
             timelines);
     LivenessMonitor liveness =
         new LivenessMonitor(

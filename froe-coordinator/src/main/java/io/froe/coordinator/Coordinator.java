@@ -107,7 +107,9 @@ public final class Coordinator {
             new CoordinatorService(environment, () -> activeTerm.map(ActiveTerm::serverRequests))
                 .bindService(),
             new AdminService(
-                    RuntimeSettings.getNodeName(settings), () -> activeTerm.map(ActiveTerm::admin))
+                    environment,
+                    RuntimeSettings.getNodeName(settings),
+                    () -> activeTerm.map(ActiveTerm::admin))
                 .bindService(),
             process.splitQueue().getService()));
     gauges.registerGauges(environment.getMeterRegistry());

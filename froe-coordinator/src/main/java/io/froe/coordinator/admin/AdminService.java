@@ -4,6 +4,8 @@ import com.google.bigtable.admin.v2.CreateTableRequest;
 import com.google.bigtable.admin.v2.DeleteTableRequest;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
 import com.google.bigtable.admin.v2.UpdateTableRequest;
+import com.google.common.base.Suppliers;
+import io.froe.coordinator.catalog.RequestErrors;
 import io.froe.coordinator.store.EventLoop;
 import io.froe.protocol.AcceptLossRequest;
 import io.froe.protocol.AdminResponse;
@@ -27,19 +29,31 @@ import io.froe.protocol.SplitRangeRequest;
 import io.froe.protocol.TableChange;
 import io.froe.protocol.TableList;
 import io.froe.protocol.TableQuery;
+import io.froe.runtime.Environment;
 import io.froe.transport.UnaryCalls;
+import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The gRPC service for administration. It outlives terms; a standby answers UNAVAILABLE. */
 public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
+  private static final int MAX_OPEN_QUERY_COUNT = 100;
+
+  private final Executor queryThread;
+  private final AtomicInteger openQueryCount = new AtomicInteger();
   private final String coordinatorName;
   private final Supplier<Optional<AdminHandlers>> activeHandlers;
 
-  public AdminService(String coordinatorName, Supplier<Optional<AdminHandlers>> activeHandlers) {
+  public AdminService(
+      Environment environment,
+      String coordinatorName,
+      Supplier<Optional<AdminHandlers>> activeHandlers) {
+    queryThread = environment.createExecutor("admin-query", 1);
     this.coordinatorName = coordinatorName;
     this.activeHandlers = activeHandlers;
   }
@@ -83,7 +97,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
   @Override
   public void listRanges(RangeQuery request, StreamObserver<RangeList> observer) {
-    runQuery(observer, term -> term.queries().listRanges(request));
+    runDeferredQuery(observer, term -> term.queries().captureRanges(request));
   }
 
   @Override
@@ -145,7 +159,36 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
   }
 
   private <R> void runQuery(StreamObserver<R> observer, Function<AdminHandlers, R> query) {
-    answerCall(observer, term -> term.log().submitRequest(() -> query.apply(term)));
+    runDeferredQuery(observer, term -> Suppliers.ofInstance(query.apply(term)));
+  }
+
+  /**
+   * Finishes and serializes the answer off the event thread, so that polling delays no recovery.
+   */
+  private <R> void runDeferredQuery(
+      StreamObserver<R> observer, Function<AdminHandlers, Supplier<R>> query) {
+    answerCall(
+        observer,
+        term -> {
+          if (openQueryCount.get() >= MAX_OPEN_QUERY_COUNT) {
+            return CompletableFuture.failedFuture(
+                RequestErrors.createError(
+                    Status.UNAVAILABLE,
+                    "%s status queries await their answers",
+                    MAX_OPEN_QUERY_COUNT));
+          }
+          return term.log().submitRequest(() -> query.apply(term)).thenCompose(this::buildAnswer);
+        });
+  }
+
+  private <R> CompletableFuture<R> buildAnswer(Supplier<R> answer) {
+    openQueryCount.incrementAndGet();
+    return Environment.submitTask(
+        queryThread,
+        () -> {
+          openQueryCount.decrementAndGet();
+          return answer.get();
+        });
   }
 
   private <R> void runOperation(

@@ -1,11 +1,13 @@
 package io.froe.coordinator.admin;
 
+import com.google.common.base.Strings;
 import io.froe.coordinator.assignment.LoadTracker;
 import io.froe.coordinator.assignment.RangeLoad;
 import io.froe.coordinator.assignment.ServerPool;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.catalog.CatalogTable;
+import io.froe.coordinator.catalog.RoutingHistory;
 import io.froe.coordinator.catalog.TableDecisions;
 import io.froe.coordinator.recovery.RecoveryTimelines;
 import io.froe.coordinator.session.ServerSession;
@@ -14,6 +16,7 @@ import io.froe.protocol.CoordinatorStatus;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeList;
 import io.froe.protocol.RangeQuery;
+import io.froe.protocol.RangeReport;
 import io.froe.protocol.RangeState;
 import io.froe.protocol.RangeStatus;
 import io.froe.protocol.RecoveryList;
@@ -22,11 +25,19 @@ import io.froe.protocol.RecoveryStatus;
 import io.froe.protocol.ServerList;
 import io.froe.protocol.ServerState;
 import io.froe.protocol.ServerStatus;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Builds status output from the catalog and the soft state. Confined to the event loop. */
 public final class StatusQueries {
+  private record CapturedRange(
+      RangeDescriptor descriptor, RangeReport report, double operationsPerSecond) {}
+
   private final String coordinatorName;
   private final Catalog catalog;
   private final SessionManager sessions;
@@ -67,22 +78,39 @@ public final class StatusQueries {
         .build();
   }
 
-  RangeList listRanges(RangeQuery query) {
+  /** Copies references only. The result builds the list, and may do so on any thread. */
+  Supplier<RangeList> captureRanges(RangeQuery query) {
     Collection<CatalogTable> tables =
         query.getTable().isEmpty()
             ? catalog.getTables()
             : List.of(TableDecisions.resolveTable(catalog, query.getTable()));
-    RangeList.Builder list = RangeList.newBuilder();
-    for (CatalogTable table : tables) {
-      for (RangeDescriptor range : table.getRanges()) {
-        CatalogServer owner = catalog.findServer(range.getOwner());
-        String ownerName = owner != null && owner.isLive() ? owner.getAddress().getName() : "";
-        if (query.getServer().isEmpty() || query.getServer().equals(ownerName)) {
-          list.addRanges(createRangeStatus(range, ownerName));
-        }
+    Map<Long, String> namesByLiveOwner = new HashMap<>();
+    for (CatalogServer server : catalog.getServers()) {
+      if (server.isLive()) {
+        namesByLiveOwner.put(server.getIncarnation(), server.getAddress().getName());
       }
     }
-    return list.build();
+    List<CapturedRange> ranges = new ArrayList<>();
+    for (CatalogTable table : tables) {
+      for (RangeDescriptor range : table.getRanges()) {
+        RangeLoad load = loads.getLoad(range.getId());
+        ranges.add(new CapturedRange(range, load.getReport(), load.getOperationsPerSecond()));
+      }
+    }
+    return () ->
+        RangeList.newBuilder()
+            .addAllRanges(
+                ranges.stream()
+                    .map(
+                        range ->
+                            createRangeStatus(
+                                range, namesByLiveOwner.get(range.descriptor.getOwner())))
+                    .filter(
+                        status ->
+                            query.getServer().isEmpty()
+                                || query.getServer().equals(status.getServer()))
+                    .toList())
+            .build();
   }
 
   ServerList listServers() {
@@ -103,20 +131,20 @@ public final class StatusQueries {
     return (int) catalog.getServers().stream().filter(server -> server.getState() == state).count();
   }
 
-  private RangeStatus createRangeStatus(RangeDescriptor range, String ownerName) {
-    RangeLoad load = loads.getLoad(range.getId());
-    RangeState state = load.getReport().getState();
+  /** {@code ownerName} is null unless the range has a live owner. */
+  private static RangeStatus createRangeStatus(CapturedRange range, @Nullable String ownerName) {
+    RangeState state = range.report.getState();
     if (state == RangeState.RANGE_STATE_UNSPECIFIED) {
-      state = ownerName.isEmpty() ? RangeState.UNASSIGNED : RangeState.OPENING;
+      state = ownerName == null ? RangeState.UNASSIGNED : RangeState.OPENING;
     }
     return RangeStatus.newBuilder()
-        .setRoute(catalog.getRoutingHistory().createRoute(range))
-        .setServer(ownerName)
+        .setRoute(RoutingHistory.createRoute(range.descriptor, ownerName != null))
+        .setServer(Strings.nullToEmpty(ownerName))
         .setState(state)
-        .setReport(load.getReport())
-        .setFileCount(range.getFilesCount())
-        .addAllPendingLogs(range.getPendingLogsList())
-        .setOperationsPerSecond(load.getOperationsPerSecond())
+        .setReport(range.report)
+        .setFileCount(range.descriptor.getFilesCount())
+        .addAllPendingLogs(range.descriptor.getPendingLogsList())
+        .setOperationsPerSecond(range.operationsPerSecond)
         .build();
   }
 

@@ -66,12 +66,16 @@ public final class RoutingHistory {
 
   public RangeRoute createRoute(RangeDescriptor range) {
     CatalogServer owner = catalog.findServer(range.getOwner());
+    return createRoute(range, owner != null && owner.isLive());
+  }
+
+  public static RangeRoute createRoute(RangeDescriptor range, boolean hasLiveOwner) {
     return RangeRoute.newBuilder()
         .setRangeId(range.getId())
         .setTableId(range.getTableId())
         .setStartKey(range.getStartKey())
         .setEndKey(range.getEndKey())
-        .setOwner(owner != null && owner.isLive() ? range.getOwner() : 0)
+        .setOwner(hasLiveOwner ? range.getOwner() : 0)
         .setEpoch(range.getEpoch())
         .build();
   }

@@ -15,6 +15,7 @@ import io.froe.protocol.SealedLog;
 import io.froe.protocol.SequenceNumber;
 import io.froe.protocol.ServerDead;
 import io.froe.protocol.ServerFencing;
+import io.froe.protocol.ServerState;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.StorePaths;
@@ -58,6 +59,7 @@ public final class RecoveryManager implements CatalogListener {
   private final LogSealer sealer;
   private final Executor sealExecutor;
   private final SplitTaskQueue splitQueue;
+  private final Executor splitThread;
   private final RecoveryTimelines timelines;
   private final Duration leaseWait;
 
@@ -68,12 +70,14 @@ public final class RecoveryManager implements CatalogListener {
       LogSealer sealer,
       Executor sealExecutor,
       SplitTaskQueue splitQueue,
+      Executor splitThread,
       RecoveryTimelines timelines) {
     this.environment = environment;
     this.log = log;
     this.sealer = sealer;
     this.sealExecutor = sealExecutor;
     this.splitQueue = splitQueue;
+    this.splitThread = splitThread;
     this.timelines = timelines;
     catalog = log.getCatalog();
     loop = log.getLoop();
@@ -93,9 +97,11 @@ public final class RecoveryManager implements CatalogListener {
             .map(CatalogServer::getIncarnation)
             .toList());
     for (CatalogServer server : catalog.getServers()) {
-      if (server.isDead()) {
-        publishSealedLog(server);
-      } else if (!server.isLive()) {
+      if (server.isDead() && !server.isRetired()) {
+        // Before the first worker reports: the queue has it delete the outputs of an unknown log.
+        splitQueue.setSealedLog(
+            server.getIncarnation(), server.getDeath().getLog(), collectFlushedCounters(server));
+      } else if (server.getState() == ServerState.FENCING) {
         environment.reachProbe("recovery.seal-resumed");
         startSeal(server, WriterState.POSSIBLY_ALIVE, MIN_RETRY_DELAY);
       }
@@ -118,7 +124,7 @@ public final class RecoveryManager implements CatalogListener {
         () -> {
           environment.reachProbe("recovery.fencing-durable");
           startSeal(server, writerState, MIN_RETRY_DELAY);
-          splitQueue.removeWorker(server.getIncarnation());
+          updateSplitQueue(() -> splitQueue.removeWorker(server.getIncarnation()));
         });
   }
 
@@ -146,7 +152,7 @@ public final class RecoveryManager implements CatalogListener {
     log.runWhenDurable(
         () -> {
           environment.reachProbe("recovery.log-retired");
-          splitQueue.removeLog(server.getIncarnation());
+          updateSplitQueue(() -> splitQueue.removeLog(server.getIncarnation()));
         });
   }
 
@@ -167,7 +173,8 @@ public final class RecoveryManager implements CatalogListener {
             loop.execute(
                 () -> {
                   if (!server.isDead() && !flushedCounters.isEmpty()) {
-                    splitQueue.addExtent(incarnation, extent, flushedCounters);
+                    updateSplitQueue(
+                        () -> splitQueue.addExtent(incarnation, extent, flushedCounters));
                   }
                 });
           }
@@ -230,8 +237,22 @@ public final class RecoveryManager implements CatalogListener {
       SealedLog sealedLog = server.getDeath().getLog();
       Map<Long, Long> flushedCounters = collectFlushedCounters(server);
       log.runWhenDurable(
-          () -> splitQueue.setSealedLog(server.getIncarnation(), sealedLog, flushedCounters));
+          () ->
+              updateSplitQueue(
+                  () ->
+                      splitQueue.setSealedLog(
+                          server.getIncarnation(), sealedLog, flushedCounters)));
     }
+  }
+
+  /** An update hands tasks to hundreds of workers, which must not delay the event loop. */
+  private void updateSplitQueue(Runnable update) {
+    splitThread.execute(
+        () -> {
+          if (!loop.isStopped()) {
+            update.run();
+          }
+        });
   }
 
   /** Returns the flushed counter of each epoch that a range needs from the server's log. */

@@ -22,6 +22,8 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * Follows each recovery through its phases, for status output and the log. Nothing that it holds
@@ -39,16 +41,22 @@ public final class RecoveryTimelines implements CatalogListener {
   private final CatalogLog log;
   private final Catalog catalog;
   private final SplitTaskQueue splitQueue;
+  private final Executor splitThread;
   private final LoadTracker loads;
   private final Map<Long, Recovery> recoveriesByIncarnation = new LinkedHashMap<>();
   private final ListMultimap<Long, Recovery> recoveriesByWaitingRangeId =
       MultimapBuilder.hashKeys().arrayListValues(1).build();
 
   public RecoveryTimelines(
-      Environment environment, CatalogLog log, SplitTaskQueue splitQueue, LoadTracker loads) {
+      Environment environment,
+      CatalogLog log,
+      SplitTaskQueue splitQueue,
+      Executor splitThread,
+      LoadTracker loads) {
     this.environment = environment;
     this.log = log;
     this.splitQueue = splitQueue;
+    this.splitThread = splitThread;
     this.loads = loads;
     catalog = log.getCatalog();
   }
@@ -182,14 +190,14 @@ public final class RecoveryTimelines implements CatalogListener {
       completePhase(recovery, Phase.REASSIGNED);
     }
     if (recovery.waitingRangeIds.isEmpty()) {
-      readProgress(recovery);
+      fetchProgress(recovery);
       completePhase(recovery, Phase.SPLIT);
       completePhase(recovery, Phase.REPLAYED);
     }
   }
 
   private void schedulePoll(Recovery recovery, Duration delay) {
-    if (recovery.hasPhase(Phase.SPLIT)) {
+    if (recovery.hasPhase(Phase.REPLAYED)) {
       return;
     }
     Duration nextDelay =
@@ -199,24 +207,34 @@ public final class RecoveryTimelines implements CatalogListener {
     log.getLoop()
         .schedule(
             delay,
-            () -> {
-              SplitProgress progress = readProgress(recovery);
-              if (progress.taskCount() > 0
-                  && progress.finishedTaskCount() == progress.taskCount()
-                  && recovery.hasPhase(Phase.REASSIGNED)) {
-                completePhase(recovery, Phase.SPLIT);
-              }
-              schedulePoll(recovery, nextDelay);
-            });
+            () ->
+                fetchProgress(recovery)
+                    .thenRun(
+                        () -> {
+                          SplitProgress progress = recovery.progress;
+                          if (progress.taskCount() > 0
+                              && progress.finishedTaskCount() == progress.taskCount()
+                              && recovery.hasPhase(Phase.REASSIGNED)) {
+                            completePhase(recovery, Phase.SPLIT);
+                          }
+                          schedulePoll(recovery, nextDelay);
+                        }));
   }
 
-  /** Keeps the last counts, because the queue forgets a retired log. */
-  private SplitProgress readProgress(Recovery recovery) {
-    SplitProgress progress = splitQueue.getProgress(recovery.server.getIncarnation());
-    if (progress.taskCount() > 0) {
-      recovery.progress = progress;
-    }
-    return recovery.progress;
+  /**
+   * Waits for the queue's lock off the event loop. Keeps the last counts, because the queue forgets
+   * a retired log.
+   */
+  private CompletableFuture<Void> fetchProgress(Recovery recovery) {
+    long incarnation = recovery.server.getIncarnation();
+    return Environment.submitTask(splitThread, () -> splitQueue.getProgress(incarnation))
+        .thenAcceptAsync(
+            progress -> {
+              if (progress.taskCount() > 0) {
+                recovery.progress = progress;
+              }
+            },
+            log.getLoop());
   }
 
   private List<SplitAttemptStatus> getAttempts(Recovery recovery) {
@@ -233,7 +251,7 @@ public final class RecoveryTimelines implements CatalogListener {
 
   private RecoveryStatus createStatus(Recovery recovery, long attemptsOf) {
     CatalogServer server = recovery.server;
-    SplitProgress progress = readProgress(recovery);
+    SplitProgress progress = recovery.progress;
     int rangeCount = server.isDead() ? server.getLostRangeCount() : server.getRangeIds().size();
     String blockingError =
         recovery.waitingRangeIds.stream()

@@ -1,7 +1,5 @@
 package io.froe.coordinator.split;
 
-import static com.google.common.base.Preconditions.checkNotNull;
-
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.SealedLog;
 import io.froe.protocol.SplitAttemptStatus;
@@ -11,6 +9,7 @@ import io.grpc.ServerServiceDefinition;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,22 +48,22 @@ public final class SplitTaskQueue {
 
   /** Queues the tasks of a closed file of a log that is still being sealed. */
   public void addExtent(long incarnation, LogExtent extent, Map<Long, Long> flushedCounters) {
-    getScheduler().addExtent(incarnation, extent, flushedCounters);
+    updateScheduler(current -> current.addExtent(incarnation, extent, flushedCounters));
   }
 
   /** Queues the missing tasks of {@code log}, and cancels those of any other extent. */
   public void setSealedLog(long incarnation, SealedLog log, Map<Long, Long> flushedCounters) {
-    getScheduler().setSealedLog(incarnation, log, flushedCounters);
+    updateScheduler(current -> current.setSealedLog(incarnation, log, flushedCounters));
   }
 
   /** Cancels the tasks of a log that no range needs, and has the workers delete its outputs. */
   public void removeLog(long incarnation) {
-    getScheduler().removeLog(incarnation);
+    updateScheduler(current -> current.removeLog(incarnation));
   }
 
   /** Queues again the claims and outputs of a server that is being fenced. */
   public void removeWorker(long incarnation) {
-    getScheduler().removeWorker(incarnation);
+    updateScheduler(current -> current.removeWorker(incarnation));
   }
 
   public SplitProgress getProgress(long incarnation) {
@@ -78,7 +77,11 @@ public final class SplitTaskQueue {
     return current == null ? List.of() : current.getAttempts(incarnation);
   }
 
-  private TaskScheduler getScheduler() {
-    return checkNotNull(scheduler, "the split task queue is used before its activation");
+  /** An update that arrives after the end of its term is dropped. */
+  private void updateScheduler(Consumer<TaskScheduler> update) {
+    TaskScheduler current = scheduler;
+    if (current != null) {
+      update.accept(current);
+    }
   }
 }
