@@ -8,7 +8,7 @@ With tuned settings, HDFS blocks a sync or a new file for 7 to 17 s on a paused 
 |---|---|---|
 | Sync | Switch to a standby file after 300 ms | Chosen. The timeout doubles from the third switch on, or a slow disk under all nodes would turn every sync into a new file |
 | New file | Ping the three chosen nodes first | Chosen. It needs no record of which pipeline node was at fault, and with two DataNodes it creates no garbage files |
-| Data file | Run the stream's calls on another thread, and ping the pipeline while one is slow | Chosen. A server that cannot flush for 17 s stops taking writes. Interrupting the writer was rejected: an interrupt also closes the file channels that it reads |
+| Data file | Run the stream's calls on another thread, and ping the pipeline while one is slow | Chosen. The flush fails after about 2 s, where 17 s could exhaust a busy server's memory. Interrupting the writer was rejected: an interrupt also closes the file channels that it reads |
 | Read | HDFS's hedged reads | Rejected: measured earlier at 60-70% less read throughput, and its pool is global to the JVM |
 | Read | Choose the replica ourselves, with a 150 ms socket timeout and a shared list of suspects | Chosen. The normal read stays on the calling thread. The first read from a paused node takes about 300 ms: one timeout on a pooled connection, one on a new one |
 

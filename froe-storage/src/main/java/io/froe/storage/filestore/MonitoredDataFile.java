@@ -25,9 +25,6 @@ import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 final class MonitoredDataFile implements WritableFile {
   private static final int BUFFER_LENGTH = 256 << 10;
 
-  /** Longer than a read's timeout, because a failure here discards all that was written. */
-  private static final int PING_TIMEOUT_FACTOR = 4;
-
   private interface FileCall {
     void runCall() throws IOException;
   }
@@ -115,12 +112,16 @@ final class MonitoredDataFile implements WritableFile {
     buffer.clear();
   }
 
+  /** A ping has the whole socket timeout, because a failure discards all that was written. */
   private void checkNodes() throws IOException {
     List<DatanodeInfo> pipeline = file.getLastPipeline();
     for (DatanodeInfo node : pipeline.isEmpty() ? chosenNodes : pipeline) {
-      if (!awaitResult(prober.pingNode(node), responseTimeout.multipliedBy(PING_TIMEOUT_FACTOR))
-          && !lastCall.isDone()) {
-        prober.suspectNode(node);
+      CompletableFuture<Boolean> ping = prober.pingNode(node);
+      Failures.joinFuture(CompletableFuture.anyOf(ping, lastCall));
+      if (lastCall.isDone()) {
+        return;
+      }
+      if (!ping.join()) {
         throw new IOException("file=" + path + " is abandoned: node=" + node + " does not answer");
       }
     }

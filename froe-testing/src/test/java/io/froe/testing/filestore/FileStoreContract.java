@@ -168,6 +168,10 @@ abstract class FileStoreContract {
     for (int pollCount = 0; !store.isFileClosed(renamedPath); pollCount++) {
       assertThat(pollCount).isLessThan(3000);
       getEnvironment().sleep(Duration.ofMillis(20));
+      if (pollCount % 500 == 499) {
+        // HDFS does not repeat an attempt that has timed out.
+        store.recoverLease(renamedPath);
+      }
     }
     assertThatThrownBy(
             () -> {
@@ -192,14 +196,21 @@ abstract class FileStoreContract {
   @Test
   void placesALogFileAwayFromAvoidedNodes() throws IOException {
     WritableFile first = writeLogFile(path, 512);
-    WritableFile second = store.createLogFile(path + "2", MAX_LENGTH, first.getPipelineNodes());
-    second.write(createBytes(512), 0, 512);
-    second.sync();
-
-    assertThat(first.getPipelineNodes()).hasSize(3);
-    assertThat(second.getPipelineNodes()).hasSize(3).isNotEqualTo(first.getPipelineNodes());
+    Set<String> firstNodes = first.getPipelineNodes();
     first.close();
-    second.close();
+    assertThat(firstNodes).hasSize(3);
+
+    // A free node is passed over while it answers slowly.
+    Set<String> nodes = firstNodes;
+    for (int attemptCount = 0; nodes.equals(firstNodes); attemptCount++) {
+      assertThat(attemptCount).isLessThan(100);
+      WritableFile second = store.createLogFile(path + attemptCount, MAX_LENGTH, firstNodes);
+      second.write(createBytes(512), 0, 512);
+      second.close();
+      nodes = second.getPipelineNodes();
+      getEnvironment().sleep(Duration.ofMillis(200));
+    }
+    assertThat(nodes).hasSize(3);
   }
 
   @Test

@@ -135,7 +135,7 @@ class HdfsFileStoreIT extends FileStoreContract {
   @Test
   void writesAndReadsWhileADataNodeIsPaused() throws IOException {
     byte[] bytes = writeDataFile("/paused-data");
-    CountingLog log = hdfs.startLog("/paused");
+    CountingLog log = hdfs.startLogWithDefaultTimeouts("/paused");
     log.writeRecords(100);
     Node node = hdfs.findReplicaNodes(log.getCurrentPath()).get(0);
     hdfs.cluster.pauseNode(node.name());
@@ -254,7 +254,7 @@ class HdfsFileStoreIT extends FileStoreContract {
     }
     corruptReplica(nodes.get(1), path);
     hdfs.startNodes(nodes.subList(0, 1));
-    hdfs.store.recoverLease(path);
+    hdfs.forceLeaseRecovery(path);
     hdfs.environment.sleep(Duration.ofSeconds(1));
     assertThat(hdfs.store.isFileClosed(path)).isFalse();
     hdfs.startNodes(nodes);

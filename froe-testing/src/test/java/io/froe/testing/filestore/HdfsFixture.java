@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.cli.cluster.Node;
+import io.froe.cli.command.Polling;
 import io.froe.cli.config.Role;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Settings;
@@ -15,6 +16,7 @@ import io.froe.storage.filestore.HdfsSettings;
 import io.froe.storage.wal.LogFileNames;
 import io.froe.storage.wal.LogReader;
 import io.froe.storage.wal.LogSealer;
+import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.LogWriter;
 import io.froe.storage.wal.WriterState;
 import java.io.IOException;
@@ -22,13 +24,17 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 
 /** A real HDFS without Froe's servers, and clients of it in this JVM. */
@@ -90,16 +96,36 @@ final class HdfsFixture implements AutoCloseable {
 
   /** Starts the stopped nodes among {@code nodes}, and waits until all running nodes serve. */
   void startNodes(List<Node> nodes) throws IOException {
+    long startMillis = System.currentTimeMillis();
+    Set<String> startedDataNodes = new HashSet<>();
     for (Node node : nodes) {
       if (!cluster.isRunning(node.name())) {
         cluster.startNode(node.name());
+        if (node.role() == Role.DATANODE) {
+          startedDataNodes.add(node.getEndpoint());
+        }
       }
     }
     cluster.awaitServing(TIMEOUT);
+    // The last heartbeat of a killed process can pass for one of its successor.
+    Polling.waitUntil(
+        "the new DataNode processes have reported their blocks",
+        TIMEOUT,
+        () ->
+            Stream.of(inspector.datanodeReport(DatanodeReportType.LIVE))
+                .filter(node -> node.getLastBlockReportTime() >= startMillis)
+                .map(DatanodeInfo::getXferAddr)
+                .toList()
+                .containsAll(startedDataNodes));
   }
 
+  /** Starts a log that a busy machine does not move off the file which a test damages. */
   CountingLog startLog(String directory) throws IOException {
-    return new CountingLog(directory);
+    return new CountingLog(directory, settings.withValue(LogSettings.SLOW_SYNC_TIMEOUT, "1m"));
+  }
+
+  CountingLog startLogWithDefaultTimeouts(String directory) throws IOException {
+    return new CountingLog(directory, settings);
   }
 
   @Override
@@ -123,10 +149,10 @@ final class HdfsFixture implements AutoCloseable {
     private final AtomicLong acknowledgedCount = new AtomicLong();
     private long appendedCount;
 
-    private CountingLog(String directory) throws IOException {
+    private CountingLog(String directory, Settings writerSettings) throws IOException {
       this.directory = directory;
       store.createDirectories(directory);
-      writer = LogWriter.create(writerEnvironment, store, settings, directory, failure -> {});
+      writer = LogWriter.create(writerEnvironment, store, writerSettings, directory, failure -> {});
     }
 
     String getCurrentPath() {

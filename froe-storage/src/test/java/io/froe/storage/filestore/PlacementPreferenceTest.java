@@ -1,0 +1,53 @@
+package io.froe.storage.filestore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.junit.jupiter.api.Test;
+
+class PlacementPreferenceTest {
+  @Test
+  void keepsALogOffItsWritersRackAndAvoidedNodes() {
+    PlacementPreference preference =
+        new PlacementPreference("host-0", "rack-0", Set.of("host-1:1"), /* prefersLocal= */ false);
+
+    assertThat(selectHosts(preference, 8, 4)).containsExactly("host-2", "host-3", "host-5");
+  }
+
+  @Test
+  void usesAnAvoidedNodeRatherThanFewerRacks() {
+    PlacementPreference preference =
+        new PlacementPreference(
+            "client", "other", Set.of("host-0:1", "host-1:1"), /* prefersLocal= */ false);
+
+    assertThat(selectHosts(preference, 4, 3)).containsExactly("host-2", "host-3", "host-1");
+  }
+
+  @Test
+  void startsADataFileOnItsWritersHost() {
+    PlacementPreference preference =
+        new PlacementPreference("host-4", "rack-1", Set.of(), /* prefersLocal= */ true);
+
+    assertThat(selectHosts(preference, 6, 3)).containsExactly("host-4", "host-0", "host-2");
+  }
+
+  private static List<String> selectHosts(
+      PlacementPreference preference, int nodeCount, int rackCount) {
+    List<DatanodeInfo> nodes =
+        IntStream.range(0, nodeCount)
+            .mapToObj(
+                index ->
+                    new DatanodeInfo.DatanodeInfoBuilder()
+                        .setIpAddr("host-" + index)
+                        .setHostName("host-" + index)
+                        .setDatanodeUuid("node-" + index)
+                        .setXferPort(1)
+                        .setNetworkLocation("/rack-" + index % rackCount)
+                        .build())
+            .toList();
+    return preference.selectNodes(nodes).stream().map(DatanodeInfo::getHostName).toList();
+  }
+}
