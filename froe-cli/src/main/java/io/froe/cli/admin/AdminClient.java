@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.cli.command.ConnectionOptions;
@@ -75,11 +76,14 @@ public final class AdminClient implements AutoCloseable {
     return callAdmin(DEFAULT_TIMEOUT, call);
   }
 
-  /** Makes {@code call}, and repeats it after UNAVAILABLE until {@code timeout}. */
+  /**
+   * Makes {@code call}, and repeats it after UNAVAILABLE until {@code timeout}, or until every
+   * endpoint has refused connections for {@link #DEFAULT_TIMEOUT}.
+   */
   @CanIgnoreReturnValue
   public <T> T callAdmin(Duration timeout, Function<AdminServiceBlockingStub, T> call) {
     Stopwatch stopwatch = Stopwatch.createStarted();
-    boolean hasConnected = false;
+    Duration limit = REFUSAL_TIMEOUT;
     for (int index = preferredIndex; ; index = (index + 1) % endpoints.size()) {
       String endpoint = endpoints.get(index);
       try {
@@ -95,8 +99,9 @@ public final class AdminClient implements AutoCloseable {
           throw e;
         }
         Throwable cause = Throwables.getRootCause(e);
-        hasConnected |= !(cause instanceof ConnectException);
-        Duration limit = hasConnected ? timeout : REFUSAL_TIMEOUT;
+        if (!(cause instanceof ConnectException)) {
+          limit = Comparators.min(timeout, stopwatch.elapsed().plus(DEFAULT_TIMEOUT));
+        }
         if (stopwatch.elapsed().plus(RETRY_DELAY).compareTo(limit) >= 0) {
           throw Status.fromCode(code)
               .withDescription("no answer from " + endpoint + ": " + cause.getMessage())

@@ -27,6 +27,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,6 +40,7 @@ import picocli.CommandLine.Parameters;
     footer = "  froe admin status --endpoint 127.0.0.1:8086")
 public final class AdminCommand {
   private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(30);
+  private static final int MAX_FENCE_ENDPOINTS = 3;
   private static final String SERVER_DESCRIPTION = "A name from `admin servers`.";
 
   /** A table, and optionally one row key in it. */
@@ -192,7 +194,20 @@ public final class AdminCommand {
       @Parameters(paramLabel = "SERVER", description = SERVER_DESCRIPTION) String server)
       throws IOException {
     FenceServerRequest request = FenceServerRequest.newBuilder().setServer(server).build();
-    runOperation(connection, stub -> stub.fenceServer(request));
+    // The fenced server exits before it can forward the answer, so the others are tried first.
+    Stream<String> otherEndpoints =
+        queryCluster(connection, stub -> stub.listServers(ServerQuery.getDefaultInstance()))
+            .getServersList()
+            .stream()
+            .filter(
+                status -> status.getIsConnected() && !status.getAddress().getName().equals(server))
+            .map(status -> status.getAddress().getEndpoint())
+            .limit(MAX_FENCE_ENDPOINTS);
+    List<String> endpoints =
+        Stream.concat(otherEndpoints, connection.getEndpoints().stream()).distinct().toList();
+    try (AdminClient client = AdminClient.create(endpoints, connection.readSettings())) {
+      client.callAdmin(connection.getTimeout(OPERATION_TIMEOUT), stub -> stub.fenceServer(request));
+    }
     System.out.println(server + " is declared dead.");
   }
 

@@ -59,7 +59,8 @@ class MonitorIT {
             .forEach(
                 name -> assertThat(metrics.indexOf(name.group())).as(name.group()).isNotNegative());
       }
-      assertThat(Main.runCommand("admin", "fence", "server-0", endpoint)).isZero();
+      String fencedEndpoint = "--endpoint=" + cluster.getNode("server-0").getEndpoint();
+      assertThat(Main.runCommand("admin", "fence", "server-0", fencedEndpoint)).isZero();
       assertThat(Main.runCommand("read", "t", "!", "z", endpoint)).isZero();
 
       String page =
