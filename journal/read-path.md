@@ -17,9 +17,11 @@ Joining several reads into one message would save more, and was not tried: the b
 
 A shared stream lets one read delay others. So a client falls back to unary calls when a stream has 256 unanswered reads, and a response over 1 MB is refused and fetched on a further connection.
 
+That does not isolate them fully. At 20,000 reads/s, with four readers of a 100 MB row in the same client (`bench read --rate 20000 --large-row-mb 100`), p50 went from 0.36 to 0.46 ms, but p99 from 4.5 to 126 ms. The cause was not found; collector pauses from the 100 MB arrays, in the client or the server, are the guess.
+
 ## Cache misses
 
-With data 10 times the cache, a read cost 476 µs of CPU, nearly all in the DataNode protocol, on both sides. HBase paid 620 µs without short-circuit reads, and 194 µs with the kind that needs no native library.
+With data 10 times the cache, a read cost 476 µs of CPU, nearly all in the DataNode protocol, on both sides. HBase paid 620 µs without short-circuit reads (and with fewer handlers), and 194 µs with the kind that needs no native library.
 
 | option | outcome |
 |---|---|
@@ -40,4 +42,11 @@ Scans had the worst ratios to HBase on the idle machine: 1.1 to 1.5. The client 
 | that change grew chunks eightfold, so a 15 KB page allocated 110 KB; they now grow by half | not timed by itself |
 | `visitRemainingCells`, which decodes a page in place | client CPU per row of a full scan from 0.85 to 0.40 µs, and per scan of 100 rows from 95 to 69 µs |
 
-The server still builds six objects for each row before it serializes them. Writing entries straight into the page is the next step.
+Afterwards, three alternating runs at a load average of 90 to 146 gave rates too noisy to use (Froe 0.9 to 2.9 times HBase). Their CPU times, cluster plus client, in µs:
+
+| load | Froe | HBase |
+|---|---|---|
+| scan of 100 rows | 275, 149, 219 | 349, 344, 402 |
+| full scan by 16, per row | 1.73, 1.39, 1.51 | 2.71, 2.65, 3.42 |
+
+So twice HBase's rate is not shown for scans. The server still builds six objects for each row before it serializes them. Writing entries straight into the page is the next step.
