@@ -41,3 +41,11 @@ Found by reading the code: a coordinator cut off from HDFS or from the servers, 
 kept the election forever, and no server could be recovered. Halting it would have ended every
 coordinator in an HDFS outage. It now yields the election and stays a candidate. The price is one
 needless takeover after an HDFS outage of more than 20 s.
+
+## Bug: waits that added up to more than 60 s
+
+Seeds 30062711 and 30004704 healed in 63 s: the election (4 s), a catalog log that HDFS could not close
+(22 s), the grace period for a silent majority (9 s), a server log that could not be closed (22 s), and
+the wait for missing servers (5 s). The two shorter waits started afresh although their purpose had long
+been served. The grace period now counts from when the standby saw the locks go, and the wait for
+missing servers from the last fence.

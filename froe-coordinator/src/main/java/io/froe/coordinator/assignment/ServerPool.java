@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
@@ -124,11 +125,14 @@ public final class ServerPool implements SessionListener {
   /** Returns whether ranges that have been unassigned since {@code sinceNanos} should wait. */
   boolean shouldDelayAssignment(long sinceNanos) {
     int liveCount = 0;
+    long lastFenceMicros = 0;
     Set<String> expectedEndpoints = new HashSet<>();
     for (CatalogServer server : catalog.getServers()) {
       liveCount += server.isLive() ? 1 : 0;
       if (!server.isRetired()) {
         expectedEndpoints.add(server.getAddress().getEndpoint());
+        lastFenceMicros =
+            Math.max(lastFenceMicros, server.isLive() ? 0 : server.getFencing().getTimeMicros());
       }
     }
     long now = environment.getMonotonicNanos();
@@ -136,7 +140,13 @@ public final class ServerPool implements SessionListener {
     boolean isReconnecting = connectedCount < liveCount && now - activationNanos < heartbeatNanos;
     boolean isMostMissing =
         connectedCount * (isColdStart ? 1 : MIN_CONNECTED_DIVISOR) < expectedEndpoints.size();
-    boolean mayStillArrive = Math.min(now - lastArrivalNanos, now - sinceNanos) < startupWaitNanos;
+    // A slow seal has already given the missing servers time to restart.
+    long fencedNanos =
+        lastFenceMicros == 0
+            ? 0
+            : TimeUnit.MICROSECONDS.toNanos(environment.getWallMicros() - lastFenceMicros);
+    long waitedNanos = Math.max(now - sinceNanos, fencedNanos);
+    boolean mayStillArrive = Math.min(now - lastArrivalNanos, waitedNanos) < startupWaitNanos;
     if (connectedCount == 0 || isReconnecting || (isMostMissing && mayStillArrive)) {
       return true;
     }

@@ -152,10 +152,14 @@ public final class LivenessMonitor implements CatalogListener, SessionListener {
     }
     for (Health health : silent) {
       long silence = measureSilence(health, now);
+      // A server may have used up its grace period during a slow takeover.
+      boolean hasGraceEnded =
+          silence >= graceNanos
+              || (health.lastMessageNanos == null && now - locks.lastLossNanos() >= graceNanos);
       if (locks.holders().isPresent()
           && !locks.holdsLock(health.server.getIncarnation())
           && now - locks.reachableSinceNanos() >= graceNanos
-          && (silence >= graceNanos || !(isMajoritySilent || health.isTakingLock))) {
+          && (hasGraceEnded || !(isMajoritySilent || health.isTakingLock))) {
         fenceServer(health, "liveness.lock-expired", "its lock expired");
       } else if (Math.min(silence, now - majoritySilentNanos) >= timeoutNanos) {
         fenceServer(health, "liveness.unresponsive", "it sends no heartbeats");

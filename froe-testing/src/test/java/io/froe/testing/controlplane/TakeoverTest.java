@@ -159,6 +159,21 @@ final class TakeoverTest {
     assertThat(cluster.simulation.getProbeCount("catalog.takeover-skipped-term")).isOne();
   }
 
+  @Test
+  void healsWithinAMinuteWhenMostServersGoSilentAndNoLogCloses() {
+    cluster.writeLog(server, 1);
+    cluster.runSeconds(11);
+    cluster.hdfs.setLeaseRecoveryDelay(Duration.ofHours(1));
+    double start = cluster.getNowSeconds();
+
+    cluster.awaitActiveCoordinator().pause();
+    getProcess(server).pause();
+    getProcess(cluster.getServer(1)).pause();
+    cluster.waitUntil(() -> cluster.getServer(2).getRanges().size() == 6);
+
+    assertThat(cluster.getNowSeconds() - start).isBetween(44.0, 53.0);
+  }
+
   /** F38. */
   @Test
   void rejectsSupersededCoordinatorAfterCleanup() {
