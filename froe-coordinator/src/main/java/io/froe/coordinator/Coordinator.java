@@ -42,6 +42,7 @@ public final class Coordinator {
   private static final Logger logger = LoggerFactory.getLogger(Coordinator.class);
   private static final Duration TAKEOVER_RETRY_DELAY = Duration.ofMillis(500);
   private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final int REACHABLE_STORE_LIMIT_FACTOR = 3;
   private static final Duration YIELD_DELAY = Duration.ofSeconds(5);
   private static final Duration PORT_CHECK_TIMEOUT = Duration.ofSeconds(1);
 
@@ -53,10 +54,13 @@ public final class Coordinator {
   private final Executor eventThread;
   // The only thread that uses `store`.
   private final Executor storeThread;
+  private final Executor storeCheckThread;
   private LockView lockView = LockView.UNREACHABLE;
   private int failedCheckCount;
   // Since the last activation.
   private int yieldCount;
+  private int unansweredCheckCount;
+  private CompletableFuture<Void> storeCheck = CompletableFuture.completedFuture(null);
   // The last other coordinator that was elected.
   private volatile @Nullable String predecessorEndpoint;
   private volatile boolean isElected;
@@ -71,6 +75,7 @@ public final class Coordinator {
     store =
         new CatalogStore(environment, process.settings(), process.fileStore(), process.sealer());
     eventThread = environment.createExecutor("coordinator", 1);
+    storeCheckThread = environment.createExecutor("store-check", 1);
     storeThread = environment.createExecutor("catalog-load", 1);
   }
 
@@ -139,6 +144,9 @@ public final class Coordinator {
   private void yieldIfUnable() {
     boolean isUnable = isElected && activeTerm.map(term -> term.liveness().isCutOff()).orElse(true);
     failedCheckCount = isUnable ? failedCheckCount + 1 : 0;
+    if (isUnable && !isActive()) {
+      checkFileStore();
+    }
     Duration limit = isActive() ? YIELD_DELAY : getTakeoverLimit();
     if (HEALTH_CHECK_INTERVAL.multipliedBy(failedCheckCount).compareTo(limit) >= 0) {
       failedCheckCount = 0;
@@ -150,14 +158,29 @@ public final class Coordinator {
   }
 
   /**
-   * A takeover may have to wait for a log that the file store cannot close. The limit grows, so
-   * that coordinators that all need longer do not abort each other's takeovers forever.
+   * A takeover may have to wait for a log that the file store cannot close, and a successor would
+   * wait again, so one that reaches the file store gets much longer. The limit also grows, so that
+   * coordinators that all need longer do not abort each other's takeovers forever.
    */
   private Duration getTakeoverLimit() {
     Settings settings = process.settings();
     return RecoveryManager.addClockMargin(settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY))
         .plus(settings.get(LivenessSettings.UNRESPONSIVE_TIMEOUT))
-        .multipliedBy(1 + yieldCount);
+        .multipliedBy((1L + yieldCount) * (isStoreAnswering() ? REACHABLE_STORE_LIMIT_FACTOR : 1));
+  }
+
+  private boolean isStoreAnswering() {
+    return HEALTH_CHECK_INTERVAL.multipliedBy(unansweredCheckCount).compareTo(YIELD_DELAY) < 0;
+  }
+
+  /** Starts a call to the file store, unless the last one is unanswered. */
+  private void checkFileStore() {
+    unansweredCheckCount++;
+    if (storeCheck.isDone()) {
+      storeCheck =
+          Environment.submitTask(storeCheckThread, () -> process.fileStore().exists("/"))
+              .thenRunAsync(() -> unansweredCheckCount = 0, eventThread);
+    }
   }
 
   private void updateLocks(Optional<Set<Long>> holders) {

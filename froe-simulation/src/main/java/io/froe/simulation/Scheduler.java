@@ -60,6 +60,7 @@ final class Scheduler {
     private final SimulatedProcess process;
     private final Runnable body;
     private @Nullable Baton baton;
+    private boolean isFrozen;
     @Nullable Breakpoint pendingBreakpoint;
 
     private Task(SimulatedProcess process, Runnable body) {
@@ -148,7 +149,9 @@ final class Scheduler {
    */
   void freezeTask(Task task) {
     addEvent(new Event(Long.MIN_VALUE, nextSequence++, task.process, task, null));
+    task.isFrozen = true;
     blockTask(task);
+    task.isFrozen = false;
   }
 
   Event addEvent(Event event) {
@@ -178,7 +181,7 @@ final class Scheduler {
   void killTasks(SimulatedProcess process) {
     for (Task task : blockedTasks) {
       if (task.process == process) {
-        addEvent(new Event(nowNanos, nextSequence++, null, task, null));
+        scheduleUnwinding(task);
       }
     }
   }
@@ -215,7 +218,7 @@ final class Scheduler {
   void shutDown() {
     List<Task> tasks = new ArrayList<>(blockedTasks);
     events.clear();
-    tasks.forEach(task -> addEvent(new Event(Long.MIN_VALUE, nextSequence++, null, task, null)));
+    tasks.forEach(this::scheduleUnwinding);
     while (!isDeadlocked && !blockedTasks.isEmpty()) {
       try {
         runUntil(blockedTasks::isEmpty, 0);
@@ -224,6 +227,12 @@ final class Scheduler {
       }
     }
     events.clear();
+  }
+
+  /** A frozen task goes first, because it may hold a lock that the others need to unwind. */
+  private void scheduleUnwinding(Task task) {
+    addEvent(
+        new Event(task.isFrozen ? Long.MIN_VALUE : nowNanos, nextSequence++, null, task, null));
   }
 
   private long computeTime(long delayNanos) {

@@ -98,6 +98,11 @@ public final class SimulatedHdfs {
     return namespace.getFile(path).replicas.stream().map(replica -> replica.node).toList();
   }
 
+  /** Returns whether HDFS gave the file's block fewer than three replicas from the start. */
+  public boolean hasShortPipeline(String path) throws IOException {
+    return namespace.getFile(path).hasShortPipeline;
+  }
+
   /** Returns the bytes of a closed file, or all bytes written to an open one. */
   public byte[] getFileBytes(String path) throws IOException {
     StoredFile file = namespace.getFile(path);
@@ -319,6 +324,7 @@ public final class SimulatedHdfs {
     }
     if (!file.isPipelineBroken
         && file.isSyncInProgress
+        && !file.isRecoveryStuck
         && file.getResponsiveReplicas().size() == REPLICA_COUNT
         && simulation.drawBoolean(0.7)) {
       simulation.countProbe("hdfs.recovery-dropped-replica");

@@ -146,6 +146,7 @@ final class SimulatedWritableFile implements WritableFile {
         && !file.isLeaseRevoked) {
       hdfs.placeReplicas(file, avoidedNodes, true);
       file.hasBlock = !file.replicas.isEmpty();
+      file.hasShortPipeline = file.hasBlock && file.replicas.size() < REPLICA_COUNT;
       pipelineNodes =
           file.replicas.stream()
               .map(replica -> replica.node.getHost())

@@ -44,6 +44,7 @@ final class StoredFile {
   int reportedLength;
 
   boolean hasBlock;
+  boolean hasShortPipeline;
   boolean isClosed;
   boolean isDeleted;
 

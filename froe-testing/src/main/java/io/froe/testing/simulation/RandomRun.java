@@ -1,6 +1,7 @@
 package io.froe.testing.simulation;
 
 import com.google.common.base.Throwables;
+import io.froe.simulation.SimulatedHdfs;
 import io.froe.simulation.Simulation;
 import io.froe.simulation.StorageNode;
 import io.froe.testing.history.CheckReport;
@@ -171,12 +172,25 @@ public final class RandomRun {
     }
   }
 
-  /** Spares no replica, so it fails if an earlier fault has left a write on fewer than three. */
-  private void destroyTwoDisks() {
+  /**
+   * Fails the run if an earlier fault has left a write on fewer than three replicas. It spares only
+   * an open file that never had three: that holds no acknowledged write, but P4 needs a replica.
+   */
+  private void destroyTwoDisks() throws IOException {
     simulation.runFor(REPLICATION_TIME);
-    List<StorageNode> nodes = new ArrayList<>(cluster.getHdfs().getNodes());
-    nodes.remove(random.nextInt(nodes.size())).destroyDisk();
-    nodes.remove(random.nextInt(nodes.size())).destroyDisk();
+    SimulatedHdfs hdfs = cluster.getHdfs();
+    List<StorageNode> nodes = new ArrayList<>(hdfs.getNodes());
+    while (nodes.size() > 2) {
+      nodes.remove(random.nextInt(nodes.size()));
+    }
+    for (String path : hdfs.listFiles("/")) {
+      if (hdfs.hasShortPipeline(path)
+          && !hdfs.connectDirectly().isFileClosed(path)
+          && nodes.containsAll(hdfs.getReplicaNodes(path))) {
+        return;
+      }
+    }
+    nodes.forEach(StorageNode::destroyDisk);
     simulation.countProbe("fault.two-disks-destroyed");
   }
 

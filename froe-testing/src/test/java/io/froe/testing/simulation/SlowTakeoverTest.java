@@ -1,0 +1,29 @@
+package io.froe.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.froe.simulation.Breakpoint;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class SlowTakeoverTest {
+  @Test
+  void slowTakeoverThatReachesTheFileStoreIsNotAborted() throws IOException {
+    try (SimulatedCluster cluster =
+        SimulatedCluster.createBuilder(22).setCoordinatorCount(3).startCluster()) {
+      SimulatedTable table = cluster.createTable();
+      table.putRows("row", 10);
+      Breakpoint takeover = cluster.getSimulation().addBreakpoint("catalog.takeover-renamed");
+      cluster.awaitActiveCoordinator().crash();
+      cluster.runUntil(takeover::isReached);
+
+      cluster.getSimulation().runFor(Duration.ofSeconds(45));
+      takeover.resume();
+
+      assertThat(cluster.awaitActiveCoordinator()).isSameAs(takeover.getProcess());
+      assertThat(cluster.getSimulation().getProbeCount("coordinator.yielded")).isZero();
+      table.verifyRows();
+    }
+  }
+}
