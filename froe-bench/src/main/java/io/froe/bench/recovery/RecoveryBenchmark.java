@@ -82,6 +82,9 @@ public final class RecoveryBenchmark {
     double affectedShare =
         affectedDevices.getTotalWeight()
             / (affectedDevices.getTotalWeight() + healthyDevices.getTotalWeight());
+    // Another tool's fault does not wait for this query.
+    TableDriver.Backlog earlyBacklog =
+        options.faultTimeFile == null ? null : sumVictimBacklogs(driver);
     faults.waitForSchedule();
     progress.printStep(
         "Starting skewed load: %,d writes/s and %,d reads/s", options.writeRate, options.readRate);
@@ -94,7 +97,7 @@ public final class RecoveryBenchmark {
     long warmNanos = System.nanoTime();
     sleepUninterruptibly(halfTimeBefore);
 
-    TableDriver.Backlog unflushed = sumVictimBacklogs(driver);
+    TableDriver.Backlog unflushed = earlyBacklog == null ? sumVictimBacklogs(driver) : earlyBacklog;
     double cpuAtFault = cpuMeter.readCpuSeconds();
     long faultNanos = faults.failVictims(unflushed);
     HealProbe probe = HealProbe.start(ledger, backlog, probeDevices);
