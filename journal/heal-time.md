@@ -34,6 +34,8 @@ The first run on a new VM also pays for the host's page faults: in E the virtual
 - **Four split threads** healed as fast as six, and the longest gap in healthy writes fell from 665 to 179 ms (with the other changes of G). Kept.
 - **Second key word copied in the sequential pass.** Random loads of it were 3.5 of the sort's 6.8 CPU s in F. Not measured by itself.
 
+With all kept changes, and without the profiler, three runs healed in 2.67, 2.89 and 3.14 s. Writes to healthy ranges still stall for about half a second, while their reads take under 80 ms; the cause was not found.
+
 ## Wrong guesses
 
 - A first test showed 4.7 s per gigabyte for the first touch of a heap, and 0.1 s with transparent huge pages. The second JVM had only reused the pages of the first: this VM returns free pages to its host after two seconds, and a later run with huge pages took 4.2 s too.
