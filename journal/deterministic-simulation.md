@@ -68,9 +68,29 @@ Each of these reported a violation that was none. No limit was changed.
 - Two runs lost every reachable replica of a block, which P4 excludes: one of a block that had never
   been synced, and one of a file that HDFS could not close and so never re-replicated.
 
-One check was replaced. A range that its server had closed for a split 1 ms before the coordinator
+One check was relaxed. A range that its server had closed for a split 1 ms before the coordinator
 crashed stayed closed until the takeover, 22 s later. The server cannot reopen it, because the close
 may be durable. The outage of such a range is now held to the heal limit, and only if the fault hit a
 coordinator, the range got a new epoch, and its first owner was not declared dead.
+
+A review of that change noted that it also exempts a range which stalls for another reason and happens
+to be moved in the same outage. The guarantees now state the exception.
+
+## The first 100,000 seeds
+
+100,130 seeds gave no wrong data, and 22 liveness failures:
+
+| seeds | cause | fix |
+|---|---|---|
+| 13 | An elected coordinator yielded during a takeover that was working, and its successor waited out the sealing fallback again. A first fix had only added a margin, but each older catalog log adds a second | A takeover that still reaches the file store gets three times as long |
+| 2 | Two sealing fallbacks, the grace period and the startup wait added up to over 60 s | The last two count from the loss of the lock and from the fence |
+| 4 | Harness: a server halted between two faults and was not restarted, so the second fault took the last one | All nodes run before each fault that P4 covers |
+| 1 | Harness: a task that was paused inside a lock was unwound after one that needed the lock | It is unwound first |
+| 1 | Model: a lease recovery that never completed still dropped a replica, which HDFS does only on completion | It drops none |
+| 1 | Harness: the final loss of two disks took both replicas of a file that never had three, and so held no acknowledged write | Such a file is spared |
+
+The rarest probes were `split.unknown-log-expired` (1 seed), `flush.rejected` (5),
+`coordinator.server-is-ahead` (61), `range.early-writes-appended-again` (93),
+`wal.seal-lost-unsynced-tail` (145) and `wal.seal-torn-tail` (260).
 
 Seed numbers refer to the commits of that time.

@@ -197,6 +197,8 @@ public final class RandomRun {
   private void injectToleratedFaults() {
     for (int count = 1 + random.nextInt(2); count > 0; count--) {
       cluster.getHdfs().setStuckRecoveryProbability(random.nextInt(4) == 0 ? 0.5 : 0);
+      // An earlier fault may have fenced a server since the last wait.
+      awaitStableCluster();
       new ToleratedFaults(cluster, actions, workload).injectFault();
       awaitStableCluster();
       simulation.runFor(count > 1 ? REPLICATION_TIME : Duration.ZERO);
