@@ -28,14 +28,14 @@ The cluster had 4 servers, 5 DataNodes and 2 coordinators on one loaded machine,
 - 36 threads sent puts, deletes, increments, compare-and-set and reads to 240 rows, with skew: 16
   through `froe-client`, 16 through plain Bigtable stubs, and 4 through stubs with tokens.
 - 4 threads sent batches of unique puts, overwrites and row deletes to single-writer rows.
-- From seed 2 on, operator moves, splits, flushes and compactions overlapped the faults.
+- For seeds 2 and 3, operator moves, splits, flushes and compactions overlapped the faults.
 - The 11 kinds of fault were SIGKILL or SIGSTOP of a server: alone, with the coordinator, with two
   DataNodes, or with two more servers; pauses of one or three DataNodes; a pause or a kill of all
   servers, coordinators and DataNodes; and a kill of every process.
 
 The markers settle which writes of unknown outcome were applied, so the search for a linearization
 is exhaustive. To show that the checker can fail, each run repeats the search with one read per row
-changed to an overwritten value. It rejected all 239 changed histories of each run.
+changed to an overwritten value. It rejected all 957 changed histories.
 
 ## Counts
 
@@ -44,6 +44,7 @@ changed to an overwritten value. It rejected all 239 changed histories of each r
 | 1 | 8 | 312,743 | 773,700 | 25 | 0 | 0 |
 | 2 | 21 | 687,205 | 1,840,500 | 59 | 169 | 0 |
 | 3, server pauses only | 6 | 293,784 | 822,000 | 12 | 1,045 | 0 |
+| 4, the same without operator commands | 7 | 329,856 | 944,000 | 21 | 1,211 | 0 |
 
 Seed 1 ran on 5ca3c21, and the others on 27ab449. No request to a dead server succeeded, and no call
 of `froe-client` failed. All 22 API checks passed.
@@ -64,9 +65,9 @@ of `froe-client` failed. All 22 API checks passed.
    first, and an admin call fails after 30 s of refused connections.
 2. guarantees.md said that every status but OK and `UNKNOWN` means "not applied". A write with a
    token can get `DEADLINE_EXCEEDED` and be applied. The page is corrected.
-3. In one of seven server pauses, a range that another server had owned just before stalled for
+3. In one of seven server pauses with operator commands, a range that another server had owned just before stalled for
    4.1 s. The likely cause is an operator move to the paused server before it was suspected; the
-   logs do not confirm it.
+   logs do not confirm it. Seven pauses without operator commands showed at most 0.2 s.
 4. One of three DataNode pauses delayed a probe (a write and a read) by 1.3 s; the target is 1 s.
    The machine's load average was two to three times its core count.
 
