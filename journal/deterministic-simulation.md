@@ -93,4 +93,10 @@ The rarest probes were `split.unknown-log-expired` (1 seed), `flush.rejected` (5
 `coordinator.server-is-ahead` (61), `range.early-writes-appended-again` (93),
 `wal.seal-lost-unsynced-tail` (145) and `wal.seal-torn-tail` (260).
 
+In the next 100,000 seeds, two runs again had no service for over 60 s. A takeover creates its new log
+while it seals the old one, and noticed one failed `mkdir` only after the 22 s fallback. It then
+started over, and waited again. The `mkdir` is now retried. The class of failure remains: three
+sealing fallbacks in a row exceed 60 s, so a takeover that fails late for another reason, with
+unclosable catalog and server logs, can still miss P4.
+
 Seed numbers refer to the commits of that time.

@@ -21,6 +21,7 @@ import io.froe.storage.wal.LogSealer;
 import io.froe.storage.wal.LogWriter;
 import io.froe.storage.wal.WriterState;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -45,6 +46,9 @@ public final class CatalogStore {
 
   /** The newest snapshot's header, and a catalog that has at least its records. */
   private record LoadedSnapshot(SnapshotHeader header, Catalog catalog) {}
+
+  private static final int MAX_STAGING_ATTEMPT_COUNT = 10;
+  private static final Duration STAGING_RETRY_DELAY = Duration.ofMillis(100);
 
   private final Environment environment;
   private final Settings settings;
@@ -178,10 +182,25 @@ public final class CatalogStore {
   private LogWriter createWriter(CatalogDirectory directory, EventLoop loop) throws IOException {
     String logDirectory = directory.getLogDirectory(directory.term());
     // Creating it in place would recreate the parent after a successor has renamed that (F38).
-    String stagedDirectory = createStagingPath();
-    fileStore.createDirectories(stagedDirectory);
-    sealer.renameDirectory(stagedDirectory, logDirectory);
+    sealer.renameDirectory(createStagingDirectory(), logDirectory);
     return LogWriter.create(environment, fileStore, settings, logDirectory, e -> loop.stopTerm());
+  }
+
+  /** Retries under new names, because a repeated takeover would wait for its seals again. */
+  private String createStagingDirectory() throws IOException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      String path = createStagingPath();
+      try {
+        fileStore.createDirectories(path);
+        return path;
+      } catch (IOException e) {
+        if (attemptCount == MAX_STAGING_ATTEMPT_COUNT) {
+          throw e;
+        }
+        logger.warn("Cannot create directory={}; retrying: {}", path, e.toString());
+        environment.sleep(STAGING_RETRY_DELAY.multipliedBy(attemptCount));
+      }
+    }
   }
 
   private String createStagingPath() {

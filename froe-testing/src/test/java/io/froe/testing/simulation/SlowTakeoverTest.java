@@ -3,11 +3,28 @@ package io.froe.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.simulation.Breakpoint;
+import io.froe.simulation.FileFault;
+import io.froe.simulation.FileOperation;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class SlowTakeoverTest {
+  @Test
+  void failedCreationOfTheStagingDirectoryDoesNotRepeatTheTakeover() {
+    try (SimulatedCluster cluster = SimulatedCluster.createBuilder(23).startCluster()) {
+      cluster
+          .getHdfs()
+          .injectFault(FileOperation.CREATE_DIRECTORIES, "/staging", FileFault.FAIL_THEN_APPLY);
+
+      cluster.awaitActiveCoordinator().crash();
+      cluster.awaitActiveCoordinator();
+
+      assertThat(cluster.getSimulation().getProbeCount("hdfs.fault.FAIL_THEN_APPLY")).isOne();
+      assertThat(cluster.getSimulation().getProbeCount("coordinator.takeover-failed")).isZero();
+    }
+  }
+
   @Test
   void slowTakeoverThatReachesTheFileStoreIsNotAborted() throws IOException {
     try (SimulatedCluster cluster =
