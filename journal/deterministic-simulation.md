@@ -100,3 +100,15 @@ sealing fallbacks in a row exceed 60 s, so a takeover that fails late for anothe
 unclosable catalog and server logs, can still miss P4.
 
 Seed numbers refer to the commits of that time.
+
+## Two false pauses of healthy ranges
+
+Both were found at 37a09ea, and both were errors of the harness.
+
+- Seed 43102557: the simulated reader paid the hedge delay on every read from a paused DataNode. With
+  64-byte blocks and no cache, a row then took longer than the client's attempt timeout of 1 s, and no
+  attempt finished. The real reader avoids a node after one timeout, and the model now does so for each
+  open file. It remains true that a read which needs longer than `client.attempt-timeout` fails.
+- Seed 45500792: the range was the crashed server's, and was reassigned between two rounds of its probe.
+  The probe saw only the new owner, and took the range for a healthy one. It now counts the owners
+  from the end of its previous round.

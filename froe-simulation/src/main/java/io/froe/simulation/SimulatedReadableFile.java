@@ -15,7 +15,7 @@ final class SimulatedReadableFile implements ReadableFile {
   private final FileCalls calls;
   private final String path;
   private final StoredFile file;
-  private final int preferredIndex;
+  private int preferredIndex;
   private final long visibleLength;
   private volatile boolean isClosed;
 
@@ -95,7 +95,12 @@ final class SimulatedReadableFile implements ReadableFile {
       return 0;
     }
     StorageNode node = file.replicas.get(preferredIndex % file.replicas.size()).node;
-    return node.isPaused() ? HEDGE_DELAY_NANOS : node.getDiskDelayNanos();
+    if (node.isPaused()) {
+      // Like the real reader, this one avoids a node after its first timeout.
+      preferredIndex++;
+      return HEDGE_DELAY_NANOS;
+    }
+    return node.getDiskDelayNanos();
   }
 
   private Replica getReplica(int index) throws IOException {

@@ -63,7 +63,6 @@ final class AvailabilityProbe {
       }
       isInRound = true;
       roundStartNanos = recorder.getNowNanos();
-      owners.clear();
       firstRoute = findRoute();
     }
     addCurrentOwner();
@@ -136,6 +135,11 @@ final class AvailabilityProbe {
     isInRound = false;
     lastServedStartNanos = roundStartNanos;
     recordOutage();
+    // The next round counts the owners from here: a range can be reassigned between two rounds.
+    owners.clear();
+    if (!lastOwner.isEmpty()) {
+      owners.add(lastOwner);
+    }
     environment.schedule(options.probeInterval(), this::startRound);
   }
 
