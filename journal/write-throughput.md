@@ -30,3 +30,14 @@ With `--set log.max-files=3 --warm-up 10s --duration 35s`, before any change:
 - The load generator starts with a larger, touched heap.
 
 Rejected: flushing before the limit, to stagger the ranges. It would make the backlog limit mean something else, and make recovery look faster by having less to recover. Also rejected: zstd for SSTables, which stores 66 bytes per write instead of 78 for 504 ns instead of 267. That is 7% of the disk traffic, and every uncached read would pay for it.
+
+## Result
+
+| run, on commit `fb96fee` | writes/s | p50 / p99 ms | CPU s per million |
+|---|---|---|---|
+| 1 million/s, as above | 0.98 to 1.02 million in every 5 s | 34 / 343 | 13.3 |
+| closed loop, 120 s, `log.max-files=5` | about 1.11 million; 0.57 to 1.65 million in 5 s intervals | 67 / 250 | 9.4 |
+
+At the fixed rate the p99 fell from 638 to 343 ms, but the p50 rose from 14 to 34 ms and the CPU from 11.3 to 13.3. These are single runs, on commits that differ in other ways too, so they show neither the gain nor the cost of each change. Both targets (1.5 million/s; p99 under 100 ms) are missed.
+
+Open: the sustained run stays a third below the disk's roofline, and was not profiled. In the closed loop before the changes, the kernel took 19 to 25% of the CPUs. The next things to try are fewer, larger flush files (one file for adjacent ranges, which bounded references already allow), and a profile of the kernel time.
