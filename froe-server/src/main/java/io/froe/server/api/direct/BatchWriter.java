@@ -99,6 +99,7 @@ final class BatchWriter {
     } catch (InvalidRequestException | RuntimeException e) {
       return e instanceof InvalidRequestException refusal
               && !entry.getIdempotency().getToken().isEmpty()
+              && !host.hasClockJumped()
           ? Rejections.convertExternalTokenRefusal(refusal)
           : Rejections.convertException(e, /* isWrite= */ true);
     }

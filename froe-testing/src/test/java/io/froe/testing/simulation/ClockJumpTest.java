@@ -1,0 +1,49 @@
+package io.froe.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.MutateRowRequest;
+import com.google.protobuf.ByteString;
+import io.froe.transport.Transport;
+import io.froe.transport.UnaryCalls;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ClockJumpTest {
+  @Test
+  void appliesWriteWithCallerTokenAfterItsOwnersClockJumps() throws IOException {
+    try (SimulatedCluster cluster =
+        SimulatedCluster.createBuilder(1).setServerCount(3).startCluster()) {
+      SimulatedTable table = cluster.createTable();
+      table.putRow("row", "value");
+      String owner = table.findOwner("row");
+      MutateRowRequest.Builder request =
+          MutateRowRequest.newBuilder()
+              .setTableName(table.getName())
+              .setRowKey(ByteString.copyFromUtf8("row"));
+      request.addMutationsBuilder().getDeleteFromRowBuilder();
+      request
+          .getIdempotencyBuilder()
+          .setToken(ByteString.copyFromUtf8("12345678"))
+          .getStartTimeBuilder()
+          .setSeconds(cluster.getClientProcess().getWallMicros() / 1_000_000);
+
+      cluster.setClockOffset(owner, Duration.ofHours(1));
+      Transport transport = cluster.getClientTransport();
+      CompletableFuture<?> write =
+          UnaryCalls.startCall(
+              transport.getChannel(SimulatedCluster.getEndpoint(owner)),
+              BigtableGrpc.getMutateRowMethod(),
+              request.build(),
+              transport.createDeadline(Duration.ofSeconds(30)));
+      cluster.runUntil(write::isDone);
+
+      assertThat(write).isCompleted();
+      assertThat(table.findOwner("row")).isNotEqualTo(owner);
+      assertThat(table.getRow("row")).isEmpty();
+    }
+  }
+}
