@@ -155,7 +155,7 @@ public final class Dispatcher implements AutoCloseable {
     if (table != null) {
       return CompletableFuture.completedFuture(table);
     }
-    if (isAbsenceConfirmed(sinceNanos)) {
+    if (isAbsenceConfirmed(tableName, sinceNanos)) {
       return CompletableFuture.failedFuture(
           new FroeException(Code.NOT_FOUND, describeMissingTable(tableName, sinceNanos)));
     }
@@ -251,7 +251,7 @@ public final class Dispatcher implements AutoCloseable {
     }
     long sinceNanos = operation.tableMissingSinceNanos;
     String message = describeMissingTable(operation.getCall().tableName, sinceNanos);
-    if (isAbsenceConfirmed(sinceNanos)) {
+    if (isAbsenceConfirmed(operation.getCall().tableName, sinceNanos)) {
       operation.fail(Code.NOT_FOUND_VALUE, message);
       return;
     }
@@ -260,9 +260,11 @@ public final class Dispatcher implements AutoCloseable {
     holdQueue.holdOperation(operation, Trigger.BACKOFF, message);
   }
 
-  private boolean isAbsenceConfirmed(long sinceNanos) {
+  /** Looks the table up last: the caller's lookup may have preceded the confirming update. */
+  private boolean isAbsenceConfirmed(String tableName, long sinceNanos) {
     return routingSource.isRefreshedSince(sinceNanos)
-        && environment.getMonotonicNanos() - sinceNanos >= options.unknownTableTimeout().toNanos();
+        && environment.getMonotonicNanos() - sinceNanos >= options.unknownTableTimeout().toNanos()
+        && routingTable.findTable(tableName) == null;
   }
 
   private String describeMissingTable(String tableName, long sinceNanos) {
