@@ -111,12 +111,17 @@ final class HdfsFixture implements AutoCloseable {
     Polling.waitUntil(
         "the new DataNode processes have reported their blocks",
         TIMEOUT,
-        () ->
-            Stream.of(inspector.datanodeReport(DatanodeReportType.LIVE))
+        () -> {
+          try {
+            return Stream.of(inspector.datanodeReport(DatanodeReportType.LIVE))
                 .filter(node -> node.getLastBlockReportTime() >= startMillis)
                 .map(DatanodeInfo::getXferAddr)
                 .toList()
-                .containsAll(startedDataNodes));
+                .containsAll(startedDataNodes);
+          } catch (IOException e) {
+            return false; // The inspector's connection was to a NameNode that has been killed.
+          }
+        });
   }
 
   /** Starts a log that a busy machine does not move off the file which a test damages. */
