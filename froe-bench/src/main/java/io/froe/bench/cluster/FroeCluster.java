@@ -33,10 +33,6 @@ final class FroeCluster implements BenchCluster {
       String prefix = FroeDriver.getServerName(index) + ":";
       spec.putSetting(
           prefix + RuntimeSettings.SERVER_MEMORY.key(), Long.toString(options.getMemory(index)));
-      if (options.victimCount > 1) {
-        int rack = index < options.victimCount ? 0 : 1 + index % Math.max(1, options.rackCount - 1);
-        spec.putSetting(prefix + RuntimeSettings.NODE_RACK.key(), "rack-" + rack);
-      }
       if (coreCount > 0) {
         spec.putSetting(
             prefix + DaemonSettings.NODE_CPUS.key(),
