@@ -77,3 +77,6 @@ The demo passed in 45 s. SIGINT after 5 s and after 30 s left no process and no 
 
 Power loss, partitions, lost or corrupt replicas, clock skew, `--ha`, TLS, Google's client libraries,
 and backlogs of full size. Scans over several rows were checked only after the faults.
+
+## Repeat on commit `0763cbf`
+Seed 5, 4 minutes: 14 faults, 586,876 operations checked for linearizability and 1,482,600 batch writes, with no violation. Three later fixes were not covered: the takeover's directory retry, tokens after a clock jump, and the NOT_FOUND race.
