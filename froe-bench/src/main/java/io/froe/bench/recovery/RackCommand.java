@@ -22,6 +22,7 @@ public final class RackCommand extends RecoveryCommand {
   static final class Defaults implements IDefaultValueProvider {
     private static final Map<String, String> VALUES_BY_OPTION =
         Map.of(
+            "--base-port", "12000",
             "--servers", "40",
             "--victims", "20",
             "--fault", "rack",
