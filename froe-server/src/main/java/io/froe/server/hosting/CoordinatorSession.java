@@ -1,5 +1,6 @@
 package io.froe.server.hosting;
 
+import io.froe.client.routing.RoutingTable;
 import io.froe.protocol.CatalogVersion;
 import io.froe.protocol.CoordinatorMessage;
 import io.froe.protocol.CoordinatorServiceGrpc;
@@ -12,7 +13,6 @@ import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -29,8 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class CoordinatorSession implements CoordinatorLink {
   private static final Logger logger = LoggerFactory.getLogger(CoordinatorSession.class);
-  private static final Comparator<CatalogVersion> VERSION_ORDER =
-      Comparator.comparingLong(CatalogVersion::getTerm).thenComparingLong(CatalogVersion::getIndex);
 
   private final Environment environment;
   private final Executor eventThread;
@@ -133,7 +131,7 @@ public final class CoordinatorSession implements CoordinatorLink {
             null);
         return;
       }
-      if (VERSION_ORDER.compare(message.getVersion(), version) < 0) {
+      if (RoutingTable.VERSION_ORDER.compare(message.getVersion(), version) < 0) {
         // Later deltas of this stream would build on the ignored message.
         environment.reachProbe("hosting.older-message-ignored");
         scheduleReconnect();

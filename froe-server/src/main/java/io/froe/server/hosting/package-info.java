@@ -1,5 +1,5 @@
 /**
  * Keeps a server's ranges equal to the coordinator's assignments, and schedules their flushes and
- * compactions. Depends on storage and transport, and on no other server package.
+ * compactions. Depends on storage, transport and routing, and on no other server package.
  */
 package io.froe.server.hosting;
