@@ -85,8 +85,7 @@ final class RackLossTest {
     Map<String, Long> counts = subtractCounters(readCounters(cluster, serverCount), before);
     System.out.printf("takeover: servers=%d %s%n", serverCount, counts);
     assertThat(counts.get("catalogRecords")).isOne();
-    // One for each stream. A retry can connect just before the notice of the election replaces it.
-    assertThat(counts.get("sessionMessages")).isLessThan(serverCount * 11L / 10);
+    assertThat(counts.get("sessionMessages")).isEqualTo(serverCount - RACK_SIZE);
     assertThat(counts.get("sessionBytes") / serverCount)
         .isLessThan(RANGES_PER_SERVER * FILES_PER_RANGE * 32);
     assertThat(counts.get("nameNodeCalls")).isLessThan(500);
