@@ -126,27 +126,9 @@ class FroeDriver implements TableDriver {
   @Override
   public CompletableFuture<?> scanRows(
       byte[] startKey, byte[] endKey, int rowLimit, BiConsumer<byte[], byte[]> consumer) {
-    return client
-        .scanRows(createScanRequest(startKey, endKey, rowLimit))
-        .visitRemainingCells(
-            new CellVisitor() {
-              private ByteString key = ByteString.EMPTY;
-
-              @Override
-              public void visitRow(ByteString rowKey) {
-                key = rowKey;
-              }
-
-              @Override
-              public void visitCell(
-                  String family,
-                  ByteString qualifier,
-                  long timestampMicros,
-                  ByteString value,
-                  List<String> labels) {
-                consumer.accept(key.toByteArray(), value.toByteArray());
-              }
-            });
+    return visitCells(
+        createScanRequest(startKey, endKey, rowLimit),
+        (key, qualifier, value) -> consumer.accept(key, value.toByteArray()));
   }
 
   @Override
@@ -172,13 +154,35 @@ class FroeDriver implements TableDriver {
   @Override
   public CompletableFuture<List<FieldRow>> scanRecords(byte[] startKey, int recordLimit) {
     List<FieldRow> records = new ArrayList<>();
+    return visitCells(
+            createScanRequest(startKey, new byte[0], recordLimit),
+            (key, qualifier, value) -> {
+              if (records.isEmpty() || records.get(records.size() - 1).key() != key) {
+                records.add(new FieldRow(key, new HashMap<>()));
+              }
+              records
+                  .get(records.size() - 1)
+                  .fields()
+                  .put(qualifier.toStringUtf8(), value.toByteArray());
+            })
+        .thenApply(unused -> records);
+  }
+
+  /** Receives the cells of a scan. The cells of one row get the same {@code key} array. */
+  private interface FieldConsumer {
+    void acceptField(byte[] key, ByteString qualifier, ByteString value);
+  }
+
+  private CompletableFuture<Void> visitCells(ReadRowsRequest request, FieldConsumer consumer) {
     return client
-        .scanRows(createScanRequest(startKey, new byte[0], recordLimit))
+        .scanRows(request)
         .visitRemainingCells(
             new CellVisitor() {
+              private byte[] key = {};
+
               @Override
               public void visitRow(ByteString rowKey) {
-                records.add(new FieldRow(rowKey.toByteArray(), new HashMap<>()));
+                key = rowKey.toByteArray();
               }
 
               @Override
@@ -188,13 +192,9 @@ class FroeDriver implements TableDriver {
                   long timestampMicros,
                   ByteString value,
                   List<String> labels) {
-                records
-                    .get(records.size() - 1)
-                    .fields()
-                    .put(qualifier.toStringUtf8(), value.toByteArray());
+                consumer.acceptField(key, qualifier, value);
               }
-            })
-        .thenApply(unused -> records);
+            });
   }
 
   private static FieldRow convertRow(Row row) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.froe.protocol.KeyInterval;
 import io.froe.protocol.RangeRoute;
 import io.froe.protocol.TableDescriptor;
+import io.froe.protocol.keys.RowKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -1,9 +1,9 @@
 package io.froe.client.scan;
 
-import static io.froe.client.routing.RowKeys.compareKeys;
-import static io.froe.client.routing.RowKeys.exceedsEnd;
-import static io.froe.client.routing.RowKeys.getSuccessor;
-import static io.froe.client.routing.RowKeys.isBeforeEnd;
+import static io.froe.protocol.keys.RowKeys.compareKeys;
+import static io.froe.protocol.keys.RowKeys.exceedsEnd;
+import static io.froe.protocol.keys.RowKeys.getSuccessor;
+import static io.froe.protocol.keys.RowKeys.isBeforeEnd;
 
 import com.google.bigtable.v2.RowRange;
 import com.google.bigtable.v2.RowSet;

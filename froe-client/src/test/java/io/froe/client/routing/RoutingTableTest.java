@@ -7,6 +7,7 @@ import io.froe.protocol.CatalogVersion;
 import io.froe.protocol.RangeRoute;
 import io.froe.protocol.RoutingUpdate;
 import io.froe.protocol.TableDescriptor;
+import io.froe.protocol.keys.RowKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;

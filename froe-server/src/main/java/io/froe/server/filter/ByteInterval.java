@@ -1,5 +1,7 @@
 package io.froe.server.filter;
 
+import static io.froe.protocol.keys.RowKeys.getSuccessor;
+
 import com.google.bigtable.v2.ColumnRange;
 import com.google.bigtable.v2.ValueRange;
 import com.google.protobuf.ByteString;
@@ -8,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The byte strings in {@code [start, end)}. A null end is unbounded. */
 record ByteInterval(ByteString start, @Nullable ByteString end) {
-  private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
   private static final Comparator<ByteString> ORDER =
       ByteString.unsignedLexicographicalComparator();
 
@@ -38,9 +39,5 @@ record ByteInterval(ByteString start, @Nullable ByteString end) {
 
   boolean contains(ByteString value) {
     return ORDER.compare(start, value) <= 0 && (end == null || ORDER.compare(value, end) < 0);
-  }
-
-  private static ByteString getSuccessor(ByteString value) {
-    return value.concat(ZERO_BYTE);
   }
 }

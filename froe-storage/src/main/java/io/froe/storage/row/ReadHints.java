@@ -2,6 +2,7 @@ package io.froe.storage.row;
 
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.protobuf.ByteString;
+import io.froe.protocol.keys.RowKeys;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +31,6 @@ public record ReadHints(
       new ReadHints(
           null, ByteString.EMPTY, null, 0, Long.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE);
 
-  private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
-
   public ReadHints withFamilyIds(Collection<Integer> ids) {
     return new ReadHints(
         ImmutableSortedSet.copyOf(ids),
@@ -49,7 +48,7 @@ public record ReadHints(
 
   /** Selects exactly {@code qualifier}. */
   public ReadHints withQualifier(ByteString qualifier) {
-    return withQualifiers(qualifier, qualifier.concat(ZERO_BYTE));
+    return withQualifiers(qualifier, RowKeys.getSuccessor(qualifier));
   }
 
   public ReadHints withTimestamps(long start, long end) {

@@ -4,9 +4,9 @@ import com.google.bigtable.v2.RowRange;
 import com.google.bigtable.v2.SampleRowKeysRequest;
 import com.google.bigtable.v2.SampleRowKeysResponse;
 import com.google.protobuf.ByteString;
-import io.froe.client.routing.RowKeys;
 import io.froe.client.routing.TableRoutes;
 import io.froe.protocol.RangeRoute;
+import io.froe.protocol.keys.RowKeys;
 import java.util.ArrayList;
 import java.util.List;
 

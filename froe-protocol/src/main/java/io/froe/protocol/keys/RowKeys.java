@@ -1,4 +1,4 @@
-package io.froe.client.routing;
+package io.froe.protocol.keys;
 
 import com.google.protobuf.ByteString;
 
@@ -47,7 +47,7 @@ public final class RowKeys {
   }
 
   /** Returns the first 8 bytes, zero-padded, as a number whose signed order is the key order. */
-  static long getPrefix(ByteString key) {
+  public static long getPrefix(ByteString key) {
     int length = Math.min(key.size(), Long.BYTES);
     long prefix = 0;
     for (int index = 0; index < length; index++) {
