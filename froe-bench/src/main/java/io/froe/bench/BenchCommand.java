@@ -3,6 +3,7 @@ package io.froe.bench;
 import io.froe.bench.log.LogCommand;
 import io.froe.bench.read.ReadCommand;
 import io.froe.bench.read.ScanCommand;
+import io.froe.bench.recovery.ChartCommand;
 import io.froe.bench.recovery.RackCommand;
 import io.froe.bench.recovery.RecoveryCommand;
 import io.froe.bench.write.WriteCommand;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Spec;
       LogCommand.class,
       RecoveryCommand.class,
       RackCommand.class,
+      ChartCommand.class,
       WriteCommand.class,
       ReadCommand.class,
       ScanCommand.class,

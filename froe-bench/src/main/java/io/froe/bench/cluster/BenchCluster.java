@@ -4,6 +4,7 @@ import io.froe.bench.driver.TableDriver;
 import io.froe.protocol.RecoveryStatus;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** The processes of the store under test. Closing it stops them and deletes their data. */
@@ -21,6 +22,11 @@ public interface BenchCluster extends AutoCloseable {
 
   /** Returns the store's own account of a server's recovery, if it has one. */
   Optional<RecoveryStatus> findRecovery(int serverIndex);
+
+  /** Returns a server's Prometheus metrics by name and labels; none if it reports none. */
+  default Map<String, Double> readServerMetrics(int serverIndex) {
+    return Map.of();
+  }
 
   @Override
   void close() throws IOException;

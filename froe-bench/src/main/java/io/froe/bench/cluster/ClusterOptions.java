@@ -157,6 +157,10 @@ public final class ClusterOptions {
     addDefaultSetting(StoreSystem.HBASE, "hfile.block.cache.size", fraction);
   }
 
+  public boolean isSystem(StoreSystem candidate) {
+    return system == candidate;
+  }
+
   public String getSystemName() {
     return Ascii.toLowerCase(system.name());
   }

@@ -1,5 +1,8 @@
 package io.froe.bench.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Doubles;
 import io.froe.bench.driver.TableDriver;
 import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
@@ -8,12 +11,19 @@ import io.froe.client.FroeClient;
 import io.froe.protocol.RecoveryStatus;
 import io.froe.runtime.RuntimeSettings;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLConnection;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** A Froe cluster on this machine, with two coordinators. */
 final class FroeCluster implements BenchCluster {
+  private static final int METRICS_TIMEOUT_MILLIS = 2000;
+
   private final RunDirectory runDirectory;
   private final LocalCluster cluster;
   private final FroeDriver driver;
@@ -93,6 +103,30 @@ final class FroeCluster implements BenchCluster {
   @Override
   public Optional<RecoveryStatus> findRecovery(int serverIndex) {
     return driver.findRecovery(serverIndex);
+  }
+
+  @Override
+  public Map<String, Double> readServerMetrics(int serverIndex) {
+    String endpoint = cluster.getNode(FroeDriver.getServerName(serverIndex)).getHttpEndpoint();
+    Map<String, Double> metrics = new HashMap<>();
+    try {
+      URLConnection connection =
+          URI.create("http://" + endpoint + "/metrics").toURL().openConnection();
+      connection.setReadTimeout(METRICS_TIMEOUT_MILLIS);
+      try (InputStream input = connection.getInputStream()) {
+        for (String line : new String(input.readAllBytes(), UTF_8).lines().toList()) {
+          int separator = line.lastIndexOf(' ');
+          Double value =
+              line.startsWith("#") ? null : Doubles.tryParse(line.substring(separator + 1));
+          if (value != null) {
+            metrics.put(line.substring(0, separator), value);
+          }
+        }
+      }
+    } catch (IOException ignored) {
+      // A failed server reports nothing.
+    }
+    return metrics;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.froe.bench.load;
 
 import com.google.gson.FieldNamingPolicy;
+import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import picocli.CommandLine.Option;
 
@@ -14,13 +15,14 @@ public final class OutputOptions {
   }
 
   public void printResult(Object result, String text) {
-    System.out.println(
-        isJson
-            ? new GsonBuilder()
-                .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
-                .serializeNulls()
-                .create()
-                .toJson(result)
-            : text);
+    System.out.println(isJson ? createGson().toJson(result) : text);
+  }
+
+  /** Returns the converter between results and their JSON. */
+  public static Gson createGson() {
+    return new GsonBuilder()
+        .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
+        .serializeNulls()
+        .create();
   }
 }

@@ -23,11 +23,11 @@ import java.util.stream.IntStream;
  * devices, so the keys of any device can be computed.
  */
 final class Backlog {
-  private static final int BATCH_BYTES = 116_000;
 
   private final TableDriver driver;
   private final RowFormat format;
   private final WriteLedger ledger;
+  private final int batchBytes;
   private final int[] owners;
   private final int[] positionsByDevice;
   private final List<ServerRows> rowsByServer = new ArrayList<>();
@@ -42,10 +42,12 @@ final class Backlog {
       List<Integer> rangeOwners,
       int deviceCount,
       int serverCount,
+      int batchBytes,
       IntUnaryOperator getWriteCount) {
     this.driver = driver;
     this.format = format;
     this.ledger = ledger;
+    this.batchBytes = batchBytes;
     owners = rangeOwners.stream().mapToInt(Integer::intValue).toArray();
     positionsByDevice = new int[deviceCount];
     for (int server = 0; server < serverCount; server++) {
@@ -170,7 +172,7 @@ final class Backlog {
   }
 
   private int getBatchSize() {
-    return Math.max(1, BATCH_BYTES / (RowFormat.KEY_BYTES + format.valueBytes()));
+    return Math.max(1, batchBytes / (RowFormat.KEY_BYTES + format.valueBytes()));
   }
 
   private int getOwner(int device) {

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class FaultInjector {
   // The clocks of separate machines differ, and a victim must not answer a probe.
   private static final Duration EXTERNAL_FAULT_MARGIN = Duration.ofMillis(300);
+  // Longer than the default lock timeout.
+  private static final Duration PAUSE_OBSERVATION = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final long PRINT_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -83,6 +85,24 @@ final class FaultInjector {
             .minusSeconds(2));
   }
 
+  /** Stops the first victim for {@code --pause}, and checks that the store tolerates that. */
+  void pauseVictim() throws IOException {
+    if (options.getPause().isZero()) {
+      return;
+    }
+    List<Integer> owners = cluster.getDriver().getRangeOwners();
+    List<Long> victim = List.of(cluster.getServerProcessId(0));
+    sendSignal("STOP", victim);
+    sleepUninterruptibly(options.getPause());
+    sendSignal("CONT", victim);
+    sleepUninterruptibly(PAUSE_OBSERVATION);
+    if (cluster.findRecovery(0).isPresent()
+        || !cluster.getDriver().getRangeOwners().equals(owners)) {
+      throw new IOException("ranges were reassigned after --pause=" + options.pause);
+    }
+    progress.printStep("A pause of server-0 for %s reassigned nothing", options.pause);
+  }
+
   /** Fails the victims, or waits for another tool to do so. Returns the time of the fault. */
   long failVictims(TableDriver.Backlog backlog) throws IOException {
     String description = describeFault();
@@ -107,7 +127,7 @@ final class FaultInjector {
     faultMicros = getWallMicros();
     faultNanos = System.nanoTime();
     if (options.fault == Fault.SILENT) {
-      Commands.runCommand(List.of("sh", "-c", "kill -STOP " + Joiner.on(' ').join(processIds)));
+      sendSignal("STOP", processIds);
     } else {
       processIds.forEach(FaultInjector::killProcess);
     }
@@ -116,7 +136,9 @@ final class FaultInjector {
     return faultNanos;
   }
 
-  /** Injects the second fault once a split task has finished, and returns the time of the heal. */
+  /**
+   * Injects the second fault once a third of the split is done, and returns the time of the heal.
+   */
   long waitForHeal(CompletableFuture<Long> healNanos) throws IOException {
     long printNanos = faultNanos;
     while (!healNanos.isDone()) {
@@ -237,8 +259,13 @@ final class FaultInjector {
   }
 
   private static boolean isInMidSplit(RecoveryStatus status) {
-    return status.getFinishedTaskCount() > 0
+    return 3 * status.getFinishedTaskCount() > status.getTaskCount()
         && status.getFinishedTaskCount() < status.getTaskCount();
+  }
+
+  private static void sendSignal(String signal, List<Long> processIds) throws IOException {
+    Commands.runCommand(
+        List.of("sh", "-c", "kill -" + signal + " " + Joiner.on(' ').join(processIds)));
   }
 
   private static void killProcess(long processId) {

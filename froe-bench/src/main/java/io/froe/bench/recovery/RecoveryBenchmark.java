@@ -21,9 +21,12 @@ import io.froe.bench.recovery.RecoveryResult.Sample;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a backlog on a fresh cluster, fails its server under load, and measures the heal. */
@@ -59,6 +62,7 @@ public final class RecoveryBenchmark {
     checkArgument(
         options.backlogWriteCount > 0 && options.survivorWriteCount > 0,
         "--backlog-writes and --survivor-writes must be positive");
+    checkArgument(options.backlogBatchBytes > 0, "--backlog-batch-bytes must not be negative");
     try (BenchCluster cluster = clusterOptions.startCluster(progress)) {
       return measureRecovery(cluster, format);
     }
@@ -92,12 +96,18 @@ public final class RecoveryBenchmark {
         ForegroundLoad.start(options, driver, ledger, backlog, affectedDevices, affectedShare);
     ForegroundLoad healthy =
         ForegroundLoad.start(options, driver, ledger, backlog, healthyDevices, 1 - affectedShare);
+    faults.pauseVictim();
     Duration halfTimeBefore = options.getTimeBefore().dividedBy(2);
     sleepUninterruptibly(halfTimeBefore);
     long warmNanos = System.nanoTime();
     sleepUninterruptibly(halfTimeBefore);
 
     TableDriver.Backlog unflushed = earlyBacklog == null ? sumVictimBacklogs(driver) : earlyBacklog;
+    int[] survivors =
+        IntStream.range(0, clusterOptions.getServerCount()).filter(isAffected.negate()).toArray();
+    long splitBytesAtStart = sumSplitBytes(cluster, survivors);
+    MemoryMonitor memory =
+        new MemoryMonitor(cluster, options.watchesMemory ? survivors : new int[0]);
     double cpuAtFault = cpuMeter.readCpuSeconds();
     long faultNanos = faults.failVictims(unflushed);
     HealProbe probe = HealProbe.start(ledger, backlog, probeDevices);
@@ -114,6 +124,7 @@ public final class RecoveryBenchmark {
     long endNanos = System.nanoTime();
     affected.stop();
     healthy.stop();
+    Map<String, Long> peakMemoryBytes = memory.stopSampling();
 
     progress.printStep("Verifying %,d acknowledged writes", ledger.getAcknowledgedCount());
     long writeNanos = probe.writeNanos().join();
@@ -132,6 +143,8 @@ public final class RecoveryBenchmark {
         summarizeLoad(healthy, log -> log.summarizeInterval(faultNanos, endNanos)),
         summarizeLoad(affected, log -> log.summarizeInterval(warmNanos, faultNanos)),
         summarizeLoad(affected, log -> log.summarizeContainedRequests(healNanos, afterNanos)),
+        sumSplitBytes(cluster, survivors) - splitBytesAtStart,
+        peakMemoryBytes,
         ledger.verifyTable(),
         createSamples(healthy, affected, warmNanos, faultNanos, endNanos));
   }
@@ -147,6 +160,7 @@ public final class RecoveryBenchmark {
             driver.getRangeOwners(),
             dataOptions.deviceCount,
             clusterOptions.getServerCount(),
+            options.backlogBatchBytes,
             server ->
                 server < clusterOptions.getVictimCount()
                     ? options.backlogWriteCount
@@ -180,6 +194,15 @@ public final class RecoveryBenchmark {
     return sum;
   }
 
+  private static long sumSplitBytes(BenchCluster cluster, int[] serverIndexes) {
+    return (long)
+        Arrays.stream(serverIndexes)
+            .mapToDouble(
+                index ->
+                    cluster.readServerMetrics(index).getOrDefault("froe_split_bytes_total", 0.0))
+            .sum();
+  }
+
   private static Latencies summarizeLoad(
       ForegroundLoad load, Function<LatencyLog, Summary> summarize) {
     return new Latencies(
@@ -209,7 +232,9 @@ public final class RecoveryBenchmark {
                   .getLatencies()
                   .summarizeInterval(start, start + step)
                   .rowsPerSecond(),
-              healthyWrites.p99Millis()));
+              healthyWrites.p99Millis(),
+              healthy.reads().getLatencies().summarizeInterval(start, start + step).p99Millis(),
+              affected.reads().getLatencies().summarizeInterval(start, start + step).p99Millis()));
     }
     return samples;
   }

@@ -30,6 +30,11 @@ public final class RecoveryOptions {
       description = "new_rows, mixed (half overwrites and deletes) or one_cell.")
   BacklogShape backlogShape = BacklogShape.NEW_ROWS;
 
+  @Option(
+      names = "--backlog-batch-bytes",
+      description = "Size of the backlog's batches; 0 is 116,000, and ten times that for HBase.")
+  int backlogBatchBytes;
+
   @Option(names = "--survivor-writes", description = "Unflushed writes on each other server.")
   int survivorWriteCount = 7_000_000;
 
@@ -55,6 +60,14 @@ public final class RecoveryOptions {
               + " you fail the victims, at least --before later.")
   @Nullable Path faultTimeFile;
 
+  @Option(
+      names = "--pause",
+      description = "Before the fault, stop server-0 this long. The run fails if a range moves.")
+  String pause = "0";
+
+  @Option(names = "--watch-memory", description = "Report the survivors' highest memory gauges.")
+  boolean watchesMemory;
+
   @Option(names = "--before", description = "Duration of the foreground load before the fault.")
   String timeBefore = "10s";
 
@@ -76,5 +89,9 @@ public final class RecoveryOptions {
 
   Duration getTimeout() {
     return Setting.parseDuration(timeout);
+  }
+
+  Duration getPause() {
+    return Setting.parseDuration(pause);
   }
 }

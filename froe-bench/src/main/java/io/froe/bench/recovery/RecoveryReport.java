@@ -22,6 +22,12 @@ public final class RecoveryReport {
     formatLatencies("healthy, during recovery", result.healthyDuring(), output);
     formatLatencies("affected, before the fault", result.affectedBefore(), output);
     formatLatencies("affected, after the heal", result.recoveredAfter(), output);
+    if (result.splitBytes() > 0) {
+      output.format("%nSurviving workers split %,d bytes%n", result.splitBytes());
+    }
+    result
+        .peakMemoryBytes()
+        .forEach((gauge, bytes) -> output.format("Highest %s: %,d%n", gauge, bytes));
     output.format(
         "%nBacklog: %,d writes, %,d bytes, %d log files, %d ranges%n"
             + "Heal time: %.3f s, %.1f CPU s (%.1f CPU s with the load and the flush)%n%s",

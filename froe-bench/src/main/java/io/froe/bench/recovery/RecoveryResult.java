@@ -4,6 +4,7 @@ import io.froe.bench.driver.TableDriver;
 import io.froe.bench.load.LatencyLog.Summary;
 import io.froe.bench.load.WriteLedger.Verification;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param healCpuSeconds of all processes, from the fault until the heal, foreground load included
  * @param totalCpuSeconds of all processes, from the start of the load until the log's deletion
  * @param recoveredAfter the affected ranges, for requests that start after the heal
+ * @param splitBytes produced by the surviving workers; above the backlog's if tasks were repeated
+ * @param peakMemoryBytes the highest value of each memory gauge on any survivor
  */
 public record RecoveryResult(
     String system,
@@ -30,6 +33,8 @@ public record RecoveryResult(
     Latencies healthyDuring,
     Latencies affectedBefore,
     Latencies recoveredAfter,
+    long splitBytes,
+    Map<String, Long> peakMemoryBytes,
     Verification verification,
     List<Sample> samples) {
 
@@ -38,10 +43,12 @@ public record RecoveryResult(
 
   public record Latencies(Summary writes, Summary reads, Summary scans) {}
 
-  /** The foreground writes that ended in the half second from {@code seconds}. */
+  /** The foreground requests that ended in the half second from {@code seconds}. */
   public record Sample(
       double seconds,
       long healthyWritesPerSecond,
       long affectedWritesPerSecond,
-      double healthyP99Millis) {}
+      double healthyP99Millis,
+      double healthyReadP99Millis,
+      double affectedReadP99Millis) {}
 }
