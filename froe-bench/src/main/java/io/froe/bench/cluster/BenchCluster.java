@@ -11,6 +11,11 @@ import java.util.Optional;
 public interface BenchCluster extends AutoCloseable {
   TableDriver getDriver();
 
+  /** Returns a driver that writes with Google's Java client, through one server. */
+  default TableDriver getGoogleClientDriver() throws IOException {
+    throw new IOException("--google-client needs a Froe cluster that the benchmark starts");
+  }
+
   /** Returns the process ids of every role, including HDFS and ZooKeeper. */
   List<Long> getProcessIds() throws IOException;
 

@@ -81,11 +81,6 @@ public final class ClusterOptions {
   @Option(names = "--set", description = "A setting of the store: key=value. Repeatable.")
   Map<String, String> settings = new LinkedHashMap<>();
 
-  @Option(
-      names = "--google-client",
-      description = "Write with Google's Java client through one server; see docs/clients.md.")
-  boolean usesGoogleClient;
-
   @Option(names = "--hbase-profile", description = "tuned or default.")
   String hbaseProfile = "tuned";
 

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A Froe cluster on this machine, with two coordinators. */
 final class FroeCluster implements BenchCluster {
@@ -27,11 +28,9 @@ final class FroeCluster implements BenchCluster {
   private final RunDirectory runDirectory;
   private final LocalCluster cluster;
   private final FroeDriver driver;
+  private @Nullable FroeDriver googleClientDriver;
 
   FroeCluster(ClusterOptions options, Path directory) throws IOException {
-    if (options.usesGoogleClient) {
-      GoogleClientDriver.checkEnvironment();
-    }
     ClusterSpec.Builder spec =
         ClusterSpec.createBuilder(directory)
             .setBasePort(options.getBasePort())
@@ -61,11 +60,21 @@ final class FroeCluster implements BenchCluster {
               }
             });
     cluster = LocalCluster.startCluster(spec.putSettings(options.getSettings()).build());
-    FroeClient client = FroeClient.create(cluster.getServerEndpoints(), cluster.getSettings());
-    driver =
-        options.usesGoogleClient
-            ? GoogleClientDriver.createDriver(client, cluster.getServerEndpoints().get(0))
-            : new FroeDriver(client, TableDriver.TABLE_ID);
+    driver = new FroeDriver(createClient(), TableDriver.TABLE_ID);
+  }
+
+  private FroeClient createClient() {
+    return FroeClient.create(cluster.getServerEndpoints(), cluster.getSettings());
+  }
+
+  @Override
+  public TableDriver getGoogleClientDriver() throws IOException {
+    if (googleClientDriver == null) {
+      GoogleClientDriver.checkEnvironment();
+      googleClientDriver =
+          GoogleClientDriver.createDriver(createClient(), cluster.getServerEndpoints().get(0));
+    }
+    return googleClientDriver;
   }
 
   @Override
@@ -131,6 +140,9 @@ final class FroeCluster implements BenchCluster {
 
   @Override
   public void close() throws IOException {
+    if (googleClientDriver != null) {
+      googleClientDriver.close();
+    }
     driver.close();
     cluster.close();
     runDirectory.close();

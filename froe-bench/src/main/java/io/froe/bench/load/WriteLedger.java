@@ -64,18 +64,27 @@ public final class WriteLedger {
 
   /** Writes one new row for each device. Completes with the number of acknowledged rows. */
   public CompletableFuture<Integer> writeRows(int[] devices) {
-    return writeRows(devices, reserveTimes(devices.length));
+    return writeRows(driver, devices);
+  }
+
+  /** Writes one new row for each device, through another client of the same table. */
+  public CompletableFuture<Integer> writeRows(TableDriver writer, int[] devices) {
+    return writeRows(writer, devices, reserveTimes(devices.length));
   }
 
   /** Writes rows at consecutive times that the caller has reserved. */
   public CompletableFuture<Integer> writeRows(int[] devices, int firstTime) {
+    return writeRows(driver, devices, firstTime);
+  }
+
+  private CompletableFuture<Integer> writeRows(TableDriver writer, int[] devices, int firstTime) {
     return writeRows(
         devices,
         firstTime,
         (keys, values) ->
             keys.length == 1
-                ? driver.writeRow(keys[0], values[0]).thenApply(response -> new BitSet())
-                : driver.writeRows(keys, values));
+                ? writer.writeRow(keys[0], values[0]).thenApply(response -> new BitSet())
+                : writer.writeRows(keys, values));
   }
 
   /** Writes rows at reserved times with {@code writer}, which returns the failed indexes. */

@@ -1,118 +1,130 @@
 package io.froe.bench.write;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.froe.bench.cluster.BenchCluster;
 import io.froe.bench.cluster.ClusterOptions;
 import io.froe.bench.cluster.CpuMeter;
+import io.froe.bench.driver.TableDriver;
 import io.froe.bench.load.DataOptions;
 import io.froe.bench.load.DeviceSampler;
 import io.froe.bench.load.LatencyLog;
 import io.froe.bench.load.LoadRunner;
-import io.froe.bench.load.LoadRunner.Plan;
 import io.froe.bench.load.Progress;
 import io.froe.bench.load.RowFormat;
 import io.froe.bench.load.WriteLedger;
-import io.froe.runtime.Setting;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Measures the rate, latency and CPU cost of writes on a fresh cluster. */
+/** Measures the rate, latency and CPU cost of write loads, one after another on a fresh cluster. */
 public final class WriteBenchmark {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
 
-  private WriteBenchmark() {}
+  private final BenchCluster cluster;
+  private final WriteLedger ledger;
+  private final Progress progress;
 
   /**
-   * The measurements of one run.
+   * The measurements of one load.
    *
    * @param cpuSecondsPerMillion of all of the cluster's processes, without the client
    */
-  public record Result(
-      String system,
-      long seed,
-      int batchSize,
-      LatencyLog.Summary writes,
-      double cpuSecondsPerMillion,
-      WriteLedger.Verification verification) {
-    public String formatText() {
+  public record LoadResult(String load, LatencyLog.Summary writes, double cpuSecondsPerMillion) {
+    String formatText() {
       return String.format(
           Locale.ROOT,
-          "%s: %d writes/s in batches of %d, p50 %.2f ms, p99 %.2f ms, %.1f CPU s per million,"
-              + " %d failed%n%s",
-          system,
+          "%s: %d writes/s, p50 %.2f ms, p99 %.2f ms, %.1f CPU s per million, %d failed",
+          load,
           writes.rowsPerSecond(),
-          batchSize,
           writes.p50Millis(),
           writes.p99Millis(),
           cpuSecondsPerMillion,
-          writes.failedRows(),
-          verification.describeOutcome());
+          writes.failedRows());
     }
+  }
+
+  /** The measurements of one run. */
+  public record Result(
+      String system, long seed, List<LoadResult> loads, WriteLedger.Verification verification) {
+    public String formatText() {
+      return loads.stream()
+              .map(load -> system + ", " + load.formatText() + System.lineSeparator())
+              .collect(Collectors.joining())
+          + verification.describeOutcome();
+    }
+  }
+
+  private WriteBenchmark(BenchCluster cluster, RowFormat format, Progress progress) {
+    this.cluster = cluster;
+    this.progress = progress;
+    ledger = new WriteLedger(cluster.getDriver(), format);
   }
 
   public static Result run(
       ClusterOptions clusterOptions,
       DataOptions dataOptions,
-      WriteOptions options,
+      List<WriteOptions> loads,
       Progress progress)
       throws IOException {
-    checkArgument(
-        options.batchSize > 0
-            && options.concurrency > 0
-            && options.threadCount > 0
-            && options.rate >= 0,
-        "--batch-size, --concurrency and --threads must be positive, and --rate not negative");
-    Duration warmUp = Setting.parseDuration(options.warmUp);
-    Duration duration = Setting.parseDuration(options.duration);
+    loads.forEach(WriteOptions::checkValues);
     RowFormat format = dataOptions.createRowFormat();
-    int groupCount = options.isSingleRange ? clusterOptions.getRangeCount() : 1;
-    List<DeviceSampler> samplers =
-        IntStream.range(0, dataOptions.deviceCount)
-            .boxed()
-            .collect(Collectors.groupingBy(device -> format.getRangeIndex(device, groupCount)))
-            .values()
-            .stream()
-            .map(devices -> devices.stream().mapToInt(Integer::intValue).toArray())
-            .map(devices -> new DeviceSampler(devices, options.skew))
-            .toList();
-    Plan plan =
-        options.rate > 0
-            ? Plan.createOpenLoop(options.batchSize, options.rate, options.threadCount)
-            : new Plan(
-                options.batchSize, 0, options.concurrency, options.threadCount, Long.MAX_VALUE);
-
     try (BenchCluster cluster = clusterOptions.startCluster(progress)) {
-      WriteLedger ledger = new WriteLedger(cluster.getDriver(), format);
-      CpuMeter cpuMeter = new CpuMeter(cluster.getProcessIds());
-      LoadRunner load =
-          LoadRunner.start(
-              plan,
-              index -> {
-                int group = ThreadLocalRandom.current().nextInt(samplers.size());
-                return ledger.writeRows(samplers.get(group).drawDevices(options.batchSize));
-              });
-      progress.followLoad("Warm-up", load, PROGRESS_INTERVAL, warmUp);
-      double cpuAtStart = cpuMeter.readCpuSeconds();
-      long startNanos = System.nanoTime();
-      progress.followLoad("Writes", load, PROGRESS_INTERVAL, duration);
-      long endNanos = System.nanoTime();
-      double cpuSeconds = cpuMeter.readCpuSeconds() - cpuAtStart;
-      load.stop();
-      LatencyLog.Summary writes = load.getLatencies().summarizeInterval(startNanos, endNanos);
+      WriteBenchmark benchmark = new WriteBenchmark(cluster, format, progress);
+      List<LoadResult> results = new ArrayList<>();
+      for (WriteOptions load : loads) {
+        int groupCount = load.isSingleRange ? clusterOptions.getRangeCount() : 1;
+        results.add(
+            benchmark.measureLoad(
+                load, createSamplers(format, dataOptions.deviceCount, groupCount, load.skew)));
+      }
+      WriteLedger ledger = benchmark.ledger;
       progress.printStep("Verifying %,d acknowledged writes", ledger.getAcknowledgedCount());
       return new Result(
-          clusterOptions.getSystemName(),
-          format.seed(),
-          options.batchSize,
-          writes,
-          Math.round(1e7 * cpuSeconds / Math.max(1, writes.rows())) / 10.0,
-          ledger.verifyTable());
+          clusterOptions.getSystemName(), format.seed(), results, ledger.verifyTable());
     }
+  }
+
+  /** Returns one sampler for each of {@code groupCount} equal parts of the key space. */
+  private static List<DeviceSampler> createSamplers(
+      RowFormat format, int deviceCount, int groupCount, DeviceSampler.Skew skew) {
+    return IntStream.range(0, deviceCount)
+        .boxed()
+        .collect(Collectors.groupingBy(device -> format.getRangeIndex(device, groupCount)))
+        .values()
+        .stream()
+        .map(devices -> devices.stream().mapToInt(Integer::intValue).toArray())
+        .map(devices -> new DeviceSampler(devices, skew))
+        .toList();
+  }
+
+  private LoadResult measureLoad(WriteOptions options, List<DeviceSampler> samplers)
+      throws IOException {
+    TableDriver driver =
+        options.usesGoogleClient ? cluster.getGoogleClientDriver() : cluster.getDriver();
+    CpuMeter cpuMeter = new CpuMeter(cluster.getProcessIds());
+    progress.printStep("Load: %s", options.describeLoad());
+    LoadRunner load =
+        LoadRunner.start(
+            options.createPlan(),
+            index -> {
+              int group = ThreadLocalRandom.current().nextInt(samplers.size());
+              return ledger.writeRows(driver, samplers.get(group).drawDevices(options.batchSize));
+            });
+    progress.followLoad("Warm-up", load, PROGRESS_INTERVAL, options.getWarmUp());
+    double cpuAtStart = cpuMeter.readCpuSeconds();
+    long startNanos = System.nanoTime();
+    progress.followLoad("Writes", load, PROGRESS_INTERVAL, options.getDuration());
+    long endNanos = System.nanoTime();
+    double cpuSeconds = cpuMeter.readCpuSeconds() - cpuAtStart;
+    load.stop();
+    LatencyLog.Summary writes = load.getLatencies().summarizeInterval(startNanos, endNanos);
+    return new LoadResult(
+        options.describeLoad(),
+        writes,
+        Math.round(1e7 * cpuSeconds / Math.max(1, writes.rows())) / 10.0);
   }
 }
