@@ -45,7 +45,8 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMo
     Publisher publisher = new Publisher(log, sessions);
     LoadTracker loads = new LoadTracker(environment, settings, catalog);
     ServerPool pool = new ServerPool(environment, settings, catalog, sessions);
-    RangeOperations operations = new RangeOperations(environment, log, sessions, publisher, loads);
+    RangeOperations operations =
+        new RangeOperations(environment, settings, log, sessions, publisher, loads);
     Assigner assigner =
         new Assigner(environment, settings, log, pool, loads, operations::hasOperation);
     Balancer balancer = new Balancer(environment, settings, log, pool, loads, operations);
@@ -88,7 +89,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMo
             collector,
             tables)
         .forEach(catalog::addListener);
-    List.of(publisher, loads, pool, tables, liveness).forEach(sessions::addListener);
+    List.of(publisher, loads, pool, operations, tables, liveness).forEach(sessions::addListener);
     loads.addReportListener(timelines::examineRange);
     loads.addReportListener(resizer::examineRange);
     log.addBatchListener(operations::completeOperations);

@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.froe.coordinator.catalog.RequestErrors.createError;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogListener;
@@ -12,13 +14,18 @@ import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.catalog.RangeChanges;
 import io.froe.coordinator.session.Publisher;
 import io.froe.coordinator.session.Publisher.Directive;
+import io.froe.coordinator.session.ServerSession;
+import io.froe.coordinator.session.SessionListener;
 import io.froe.coordinator.session.SessionManager;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.protocol.CatalogRecord;
+import io.froe.protocol.Heartbeat;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeSplit;
 import io.froe.protocol.RangesMerged;
 import io.froe.runtime.Environment;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.HashMap;
@@ -39,9 +46,11 @@ import java.util.function.LongUnaryOperator;
  *
  * <p>Confined to the event loop, where its futures complete.
  */
-public final class RangeOperations implements CatalogListener {
+public final class RangeOperations implements CatalogListener, SessionListener {
   /** Bounds how long a closed range waits for its neighbor. */
-  private static final Duration MERGE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration MERGE_TIMEOUT = Duration.ofMillis(500);
+
+  private static final int MISSED_HEARTBEAT_COUNT = 3;
 
   /** Applies an operation to its closed ranges, or returns false if it no longer can. */
   private interface Effect {
@@ -65,12 +74,16 @@ public final class RangeOperations implements CatalogListener {
   private final SessionManager sessions;
   private final Publisher publisher;
   private final LoadTracker loads;
+  private final Duration destinationTimeout;
+  private final SetMultimap<Long, Operation> waitingMovesByDestination =
+      LinkedHashMultimap.create();
   private final Map<Long, Operation> operationsByRangeId = new HashMap<>();
   private final Multiset<Long> operationCountsByOwner = HashMultiset.create();
   private final Set<Operation> changedOperations = new LinkedHashSet<>();
 
   public RangeOperations(
       Environment environment,
+      Settings settings,
       CatalogLog log,
       SessionManager sessions,
       Publisher publisher,
@@ -81,6 +94,8 @@ public final class RangeOperations implements CatalogListener {
     this.publisher = publisher;
     this.loads = loads;
     catalog = log.getCatalog();
+    destinationTimeout =
+        settings.get(RuntimeSettings.HEARTBEAT_INTERVAL).multipliedBy(MISSED_HEARTBEAT_COUNT);
   }
 
   public boolean hasOperation(long rangeId) {
@@ -96,14 +111,30 @@ public final class RangeOperations implements CatalogListener {
     return operationCountsByOwner.count(owner);
   }
 
-  /** Moves {@code range} to {@code destination}; with 0, to the assigner's choice. */
+  /**
+   * Moves {@code range} to {@code destination}; with 0, to the assigner's choice. The close waits
+   * for the destination's next heartbeat, because a server that has just hung still has a session.
+   */
   public CompletableFuture<Void> moveRange(RangeDescriptor range, long destination) {
-    return startOperation(
-        List.of(range),
+    Effect effect =
         closedRanges -> {
           environment.reachProbe("assignment.range-moved");
           return destination == 0 || assignIfAvailable(range.getId(), destination);
-        });
+        };
+    if (destination == 0) {
+      return startOperation(List.of(range), effect);
+    }
+    Operation operation = reserveRanges(List.of(range), effect);
+    waitingMovesByDestination.put(destination, operation);
+    log.getLoop()
+        .schedule(
+            destinationTimeout,
+            () -> {
+              if (waitingMovesByDestination.remove(destination, operation)) {
+                abandonOperation(operation, "its destination sends no heartbeats");
+              }
+            });
+    return operation.result;
   }
 
   /** Splits {@code range} at {@code key}, and leaves both children on its server. */
@@ -161,6 +192,16 @@ public final class RangeOperations implements CatalogListener {
   }
 
   @Override
+  public void onHeartbeat(ServerSession session, Heartbeat heartbeat) {
+    for (Operation move : waitingMovesByDestination.removeAll(session.getIncarnation())) {
+      // A move whose range has changed since is abandoned at the end of this batch.
+      if (!move.result.isDone() && !changedOperations.contains(move)) {
+        requestCloses(move);
+      }
+    }
+  }
+
+  @Override
   public void onRangeReleased(RangeDescriptor range) {
     markChanged(range);
   }
@@ -183,15 +224,24 @@ public final class RangeOperations implements CatalogListener {
   }
 
   private CompletableFuture<Void> startOperation(List<RangeDescriptor> ranges, Effect effect) {
+    Operation operation = reserveRanges(ranges, effect);
+    requestCloses(operation);
+    return operation.result;
+  }
+
+  private Operation reserveRanges(List<RangeDescriptor> ranges, Effect effect) {
     Operation operation = new Operation(ranges, effect);
     for (RangeDescriptor range : ranges) {
       checkState(canStartOperation(range), "range=%s cannot start an operation", range.getId());
       operationsByRangeId.put(range.getId(), operation);
       operationCountsByOwner.add(range.getOwner());
-      publisher.setDirective(range, Directive.CLOSE);
     }
+    return operation;
+  }
+
+  private void requestCloses(Operation operation) {
+    operation.ranges.forEach(range -> publisher.setDirective(range, Directive.CLOSE));
     environment.reachProbe("assignment.close-requested");
-    return operation.result;
   }
 
   private void advanceOperation(Operation operation) {

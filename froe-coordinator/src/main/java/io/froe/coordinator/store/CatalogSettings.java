@@ -1,6 +1,11 @@
 package io.froe.coordinator.store;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Comparators;
 import io.froe.runtime.Setting;
+import io.froe.runtime.Settings;
+import io.froe.storage.wal.LogSettings;
 import java.time.Duration;
 
 /** Settings of the catalog's log and snapshots. */
@@ -17,5 +22,41 @@ public final class CatalogSettings {
           "1s",
           "Interval at which a standby coordinator reads the new records of the catalog log.");
 
+  public static final Setting<Duration> DIRECTORY_CHECK_VALIDITY =
+      Setting.defineDuration(
+          "catalog.directory-check-validity",
+          "2s",
+          "Upper limit on log.directory-check-validity for the catalog's log. A takeover waits this"
+              + " long for a file that HDFS cannot close.");
+
+  private static final int MIN_CHECKS_PER_VALIDITY = 4;
+
   private CatalogSettings() {}
+
+  /**
+   * Returns the settings for writing and sealing the catalog's log. A server's validity outlasts a
+   * NameNode failover so that requests continue. No request waits for the catalog, and what does
+   * wait for it needs the NameNode too, so its validity is short, and so is a takeover.
+   */
+  static Settings createLogSettings(Settings settings) {
+    Duration validity =
+        Comparators.min(
+            settings.get(DIRECTORY_CHECK_VALIDITY),
+            settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY));
+    Duration interval =
+        Comparators.min(
+            settings.get(LogSettings.DIRECTORY_CHECK_INTERVAL),
+            validity.dividedBy(MIN_CHECKS_PER_VALIDITY));
+    checkArgument(
+        interval.toMillis() > 0,
+        "invalid setting %s=%s or %s=%s: expected at least %sms and 1ms",
+        DIRECTORY_CHECK_VALIDITY.key(),
+        validity,
+        LogSettings.DIRECTORY_CHECK_INTERVAL.key(),
+        interval,
+        MIN_CHECKS_PER_VALIDITY);
+    return settings
+        .withValue(LogSettings.DIRECTORY_CHECK_VALIDITY, validity.toMillis() + "ms")
+        .withValue(LogSettings.DIRECTORY_CHECK_INTERVAL, interval.toMillis() + "ms");
+  }
 }

@@ -54,16 +54,18 @@ public final class CatalogStore {
   private final Settings settings;
   private final FileStore fileStore;
   private final LogSealer sealer;
+  private final LogSealer serverLogSealer;
   private final Executor executor;
   private @Nullable StandbyCatalog standby;
   private boolean hasLoadFailed;
 
   public CatalogStore(
-      Environment environment, Settings settings, FileStore fileStore, LogSealer sealer) {
+      Environment environment, Settings settings, FileStore fileStore, LogSealer serverLogSealer) {
     this.environment = environment;
-    this.settings = settings;
+    this.settings = CatalogSettings.createLogSettings(settings);
     this.fileStore = fileStore;
-    this.sealer = sealer;
+    this.serverLogSealer = serverLogSealer;
+    sealer = new LogSealer(environment, fileStore, this.settings);
     executor = environment.createExecutor("catalog-files", 4);
   }
 
@@ -151,7 +153,7 @@ public final class CatalogStore {
     try {
       for (FileEntry entry : fileStore.listDirectory(StorePaths.LOG_ROOT)) {
         if (entry.name().endsWith(StorePaths.SEALED_SUFFIX)) {
-          sealer.noteRenamed(StorePaths.LOG_ROOT + "/" + entry.name());
+          serverLogSealer.noteRenamed(StorePaths.LOG_ROOT + "/" + entry.name());
         }
       }
     } catch (IOException e) {

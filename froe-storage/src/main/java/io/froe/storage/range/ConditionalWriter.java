@@ -154,7 +154,7 @@ final class ConditionalWriter {
         throws InvalidRequestException, RangeUnavailableException {
       boolean hasHistory = token == null || core.isStopped() || tokens.prepareHistory(token);
       core.checkServing();
-      if (!hasHistory) {
+      if (!hasHistory || !core.writeSuspension.isDone()) {
         throw new RangeUnavailableException(core, WriteOutcome.NOT_READY);
       }
       ByteString result = token == null ? null : tokens.findResult(token);

@@ -23,6 +23,7 @@ import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.TokenTable;
 import io.froe.storage.token.WriteToken;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -104,11 +105,13 @@ public final class Range {
 
   /**
    * Returns a future that completes when a request that got {@link WriteOutcome#NOT_READY} should
-   * be tried again: the replay has ended, or the range was dropped. It never fails.
+   * be tried again: the replay or the suspension of writes has ended, or the range was dropped. It
+   * never fails.
    */
   public CompletableFuture<Void> awaitReady() {
     List<CompletableFuture<Void>> obstacles = new ArrayList<>(List.of(recoveryEnd));
     synchronized (core) {
+      obstacles.add(core.writeSuspension);
       obstacles.addAll(writer.reservedRows.values());
       CompletableFuture<Void> tokenLoad = tokens.getActiveLoad();
       if (tokenLoad != null) {
@@ -251,6 +254,12 @@ public final class Range {
     if (!core.isStopped()) {
       core.context.environment.await(recoveryEnd);
       flusher.flush();
+      Duration timeout = core.context.settings.get(RangeSettings.WRITE_SUSPENSION_TIMEOUT);
+      while (!tryFlushAndStop(timeout)) {
+        core.context.environment.reachProbe("range.writes-resumed");
+        flusher.flush();
+        timeout = timeout.multipliedBy(2).plusMillis(1);
+      }
     }
     RangeClosed.Builder commit =
         RangeClosed.newBuilder().setRangeId(core.descriptor.getId()).setEpoch(core.epoch);
@@ -258,11 +267,11 @@ public final class Range {
       if (core.isReleased()) {
         return;
       }
-      core.state = RangeState.CLOSING;
       commit.setLastCounter(core.lastCounter);
     }
     recoveryEnd.complete(null);
     core.context.environment.reachProbe("range.stopped-serving");
+    // Edits of key intervals are not suspended.
     flusher.flush();
     core.context.environment.reachProbe("range.before-close-commit");
     if (!core.isReleased()
@@ -324,6 +333,30 @@ public final class Range {
   @Override
   public String toString() {
     return core.toString();
+  }
+
+  /**
+   * Flushes while writes are suspended and reads continue, then stops serving. Returns false if
+   * writes resumed first, after {@code timeout}: a flush can stall on a failed DataNode or
+   * coordinator, and only a close that has been sent is irrevocable.
+   */
+  private boolean tryFlushAndStop(Duration timeout) throws IOException {
+    CompletableFuture<Void> suspension = core.context.environment.createDelay(timeout);
+    synchronized (core) {
+      core.writeSuspension = suspension;
+    }
+    try {
+      core.context.environment.reachProbe("range.writes-suspended");
+      flusher.flush();
+      synchronized (core) {
+        if (!suspension.isDone() && !core.isStopped()) {
+          core.state = RangeState.CLOSING;
+        }
+        return core.isStopped();
+      }
+    } finally {
+      suspension.complete(null);
+    }
   }
 
   private void endRecovery() {

@@ -7,6 +7,7 @@ import io.froe.storage.edit.MutationTranslator;
 import io.froe.storage.row.RowResolver;
 import io.froe.storage.row.TableSchema;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -42,6 +43,9 @@ final class RangeCore {
   long lastCounter;
   long lastLogPosition;
   long maxServerTimestamp;
+
+  /** Writes are refused with {@link WriteOutcome#NOT_READY} until this is done. */
+  CompletableFuture<Void> writeSuspension = CompletableFuture.completedFuture(null);
 
   RangeCore(RangeContext context, RangeDescriptor descriptor, TableSchema schema) {
     this.context = context;

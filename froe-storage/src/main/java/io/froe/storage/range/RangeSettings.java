@@ -16,6 +16,13 @@ public final class RangeSettings {
           0.03,
           "Part of server.memory for the log records of early writes; at most log.file-size is"
               + " used. Further writes wait for the replay.");
+  public static final Setting<Duration> WRITE_SUSPENSION_TIMEOUT =
+      Setting.defineDuration(
+          "range.write-suspension-timeout",
+          "400ms",
+          "Time for which a move, split or merge holds writes during its last flush. After it the"
+              + " range accepts writes again, and later retries with twice the time.");
+
   public static final Setting<Integer> METADATA_THREADS =
       Setting.defineInteger(
           "range.metadata-threads", 8, 1, "Threads that read tokens and sizes from data files.");

@@ -66,6 +66,9 @@ final class RangeWriter {
       if (core.isStopped()) {
         return WriteOutcome.NOT_OWNED;
       }
+      if (!core.writeSuspension.isDone()) {
+        return WriteOutcome.NOT_READY;
+      }
       if (token != null) {
         if (!tokens.prepareHistory(token)) {
           return WriteOutcome.NOT_READY;

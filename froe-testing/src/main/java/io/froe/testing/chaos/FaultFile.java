@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 
 /** Parses the list of the faults that another tool has injected. */
 final class FaultFile {
-  static final String FORMAT = "START END tolerated|disruptive|untolerated NODE,...|- NAME";
+  static final String FORMAT = "START END tolerated|disruptive|untolerated SERVER,...|- NAME";
 
   private static final Pattern LINE =
       Pattern.compile(
@@ -42,7 +42,6 @@ final class FaultFile {
               parseTime(fields.group(2), originMicros),
               !fields.group(3).equals("untolerated"),
               fields.group(3).equals("tolerated"),
-              fields.group(4).contains("coordinator"),
               ImmutableSet.copyOf(Splitter.on(',').split(fields.group(4)))));
     }
     return faults;

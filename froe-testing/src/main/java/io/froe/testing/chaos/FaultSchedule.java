@@ -126,7 +126,6 @@ final class FaultSchedule {
                 endNanos,
                 injection.isTolerated(),
                 injection.sparesOtherServers(),
-                injection.hitsCoordinator(),
                 injection.getAffectedServers()));
     awaitStableCluster(injection);
   }

@@ -199,10 +199,6 @@ final class Injection {
     return sparesOtherServers;
   }
 
-  boolean hitsCoordinator() {
-    return countFailed(Role.COORDINATOR) > 0;
-  }
-
   Set<String> getAffectedServers() {
     return affectedServers;
   }

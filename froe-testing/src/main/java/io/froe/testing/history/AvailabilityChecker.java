@@ -91,10 +91,8 @@ final class AvailabilityChecker {
     return outage.startNanos() <= fault.endNanos() && outage.endNanos() >= fault.startNanos();
   }
 
-  /** A range that its server has closed for a handover waits for an active coordinator. */
   private static boolean isHealthy(Outage outage, FaultInterval fault) {
     return fault.sparesOtherServers()
-        && !(outage.wasHandedOver() && fault.hitsCoordinator())
         && !outage.owners().isEmpty()
         && Collections.disjoint(outage.owners(), fault.servers());
   }

@@ -32,7 +32,6 @@ final class AvailabilityProbe {
   private final RowSlot slot;
   private final Set<String> owners = new LinkedHashSet<>();
   private String lastOwner = "";
-  private @Nullable RangeRoute firstRoute;
   private long roundStartNanos;
   private long lastServedStartNanos = -1;
   private boolean isInRound;
@@ -63,7 +62,6 @@ final class AvailabilityProbe {
       }
       isInRound = true;
       roundStartNanos = recorder.getNowNanos();
-      firstRoute = findRoute();
     }
     addCurrentOwner();
     sendWrite();
@@ -147,21 +145,8 @@ final class AvailabilityProbe {
     if (isRoundSlow()) {
       long now = recorder.getNowNanos();
       history.addOutage(
-          new Outage(
-              recorder.getRowKey(slot),
-              roundStartNanos,
-              now,
-              ImmutableSet.copyOf(owners),
-              wasHandedOver()));
+          new Outage(recorder.getRowKey(slot), roundStartNanos, now, ImmutableSet.copyOf(owners)));
     }
-  }
-
-  private boolean wasHandedOver() {
-    RangeRoute route = findRoute();
-    return firstRoute != null
-        && route != null
-        && route.getEpoch() != firstRoute.getEpoch()
-        && access.client().getRoutingTable().findServer(firstRoute.getOwner()) != null;
   }
 
   private @Nullable RangeRoute findRoute() {

@@ -3,11 +3,15 @@ package io.froe.testing.history;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import com.google.common.math.Quantiles;
+import com.google.common.primitives.Doubles;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * The result of all checks on one history.
@@ -87,32 +91,45 @@ public record CheckReport(
         .toString();
   }
 
-  /** Returns one line for each kind of fault, with its worst effects. */
+  /** Returns one line for each kind of fault, with its effects in seconds. */
   public String formatFaultTable() {
     StringBuilder text = new StringBuilder();
     text.append(
         String.format(
-            "%-36s %6s %18s %20s%n", "fault", "count", "longest outage", "on healthy ranges"));
+            "%-32s %5s %15s   %s%n",
+            "fault", "count", "longest outage", "healthy ranges: median, p90, longest, over 1 s"));
     faultResults.stream()
         .collect(groupingBy(result -> result.fault.name(), TreeMap::new, toList()))
         .forEach(
-            (name, results) -> {
-              long outageMillis = 0;
-              long pauseMillis = 0;
-              for (FaultResult result : results) {
-                outageMillis = Math.max(outageMillis, result.longestOutage.toMillis());
-                pauseMillis = Math.max(pauseMillis, result.longestHealthyPause.toMillis());
-              }
-              String pause =
-                  results.get(0).fault.sparesOtherServers()
-                      ? String.format("%.2f s", pauseMillis / 1e3)
-                      : "-";
-              text.append(
-                  String.format(
-                      "%-36s %6d %16.2f s %20s%n",
-                      name, results.size(), outageMillis / 1e3, pause));
-            });
+            (name, results) ->
+                text.append(
+                    String.format(
+                        "%-32s %5d %13.2f s   %s%n",
+                        name,
+                        results.size(),
+                        Doubles.max(convertToSeconds(results, FaultResult::longestOutage)),
+                        formatHealthyPauses(results))));
     return text.toString();
+  }
+
+  private static String formatHealthyPauses(List<FaultResult> results) {
+    double[] seconds =
+        convertToSeconds(
+            results.stream().filter(result -> result.fault.sparesOtherServers()).toList(),
+            FaultResult::longestHealthyPause);
+    return seconds.length == 0
+        ? "-"
+        : String.format(
+            "%20.2f s %5.2f s %5.2f s %5d",
+            Quantiles.median().compute(seconds),
+            Quantiles.percentiles().index(90).compute(seconds),
+            Doubles.max(seconds),
+            Arrays.stream(seconds).filter(value -> value > 1).count());
+  }
+
+  private static double[] convertToSeconds(
+      List<FaultResult> results, Function<FaultResult, Duration> effect) {
+    return results.stream().mapToDouble(result -> effect.apply(result).toMillis() / 1e3).toArray();
   }
 
   private static long countOperations(List<Operation> operations, boolean isRead, Outcome outcome) {

@@ -18,5 +18,4 @@ public record FaultInterval(
     long endNanos,
     boolean isTolerated,
     boolean sparesOtherServers,
-    boolean hitsCoordinator,
     Set<String> servers) {}

@@ -7,11 +7,8 @@ import java.util.Set;
  * The time that one probe needed to write and then read its row, with retries.
  *
  * @param owners the names of the servers that the row was routed to meanwhile, earliest first
- * @param wasHandedOver the range was moved, split or merged meanwhile: it got a new epoch, and its
- *     first owner was not declared dead
  */
-public record Outage(
-    String row, long startNanos, long endNanos, Set<String> owners, boolean wasHandedOver) {
+public record Outage(String row, long startNanos, long endNanos, Set<String> owners) {
   public Duration getDuration() {
     return Duration.ofNanos(endNanos - startNanos);
   }

@@ -215,7 +215,7 @@ public final class RandomRun {
         .getHistory()
         .addFault(
             new FaultInterval(
-                "overlapping", startNanos, endNanos, endNanos, false, false, true, Set.of()));
+                "overlapping", startNanos, endNanos, endNanos, false, false, Set.of()));
   }
 
   private void setBackgroundFaults(boolean isEnabled) {

@@ -57,8 +57,7 @@ final class ToleratedFaults {
         repairs.add(actions.failDataNode(node));
       }
     }
-    boolean hitsCoordinator = random.nextInt(3) == 0 && cluster.getCoordinatorNames().size() > 1;
-    if (hitsCoordinator) {
+    if (random.nextInt(3) == 0 && cluster.getCoordinatorNames().size() > 1) {
       waitAtRandom();
       repairs.add(actions.failNode(actions.drawCoordinator()));
     }
@@ -82,7 +81,6 @@ final class ToleratedFaults {
                 workload.getNowNanos(),
                 true,
                 true,
-                hitsCoordinator,
                 servers));
   }
 

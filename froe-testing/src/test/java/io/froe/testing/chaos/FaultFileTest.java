@@ -23,7 +23,7 @@ class FaultFileTest {
     assertThat(FaultFile.readFaults(file, 100_000_000))
         .containsExactly(
             new FaultInterval(
-                "cut power", SECOND, SECOND, 7 * SECOND / 2, true, false, false, Set.of("a", "b")));
+                "cut power", SECOND, SECOND, 7 * SECOND / 2, true, false, Set.of("a", "b")));
   }
 
   @Test

@@ -171,7 +171,7 @@ final class TakeoverTest {
     getProcess(cluster.getServer(1)).pause();
     cluster.waitUntil(() -> cluster.getServer(2).getRanges().size() == 6);
 
-    assertThat(cluster.getNowSeconds() - start).isBetween(44.0, 53.0);
+    assertThat(cluster.getNowSeconds() - start).isBetween(30.0, 40.0);
   }
 
   /** F38. */

@@ -14,8 +14,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class CheckReportTest {
   private static final long SECOND = 1_000_000_000;
@@ -69,16 +67,6 @@ class CheckReportTest {
     assertThat(findViolationKinds()).containsExactly(HEALTHY_RANGE_PAUSED);
   }
 
-  @ParameterizedTest
-  @CsvSource({"true,true,11,0", "true,false,11,1", "false,true,11,1", "true,true,61,1"})
-  void onlyAHandoverMayWaitForACoordinator(
-      boolean wasHandedOver, boolean hitsCoordinator, long seconds, int expectedViolationCount) {
-    history.addFault(
-        new FaultInterval("fault", 0, 0, 100 * SECOND, true, true, hitsCoordinator, Set.of()));
-    history.addOutage(new Outage("row", 0, seconds * SECOND, Set.of("server-1"), wasHandedOver));
-    assertThat(findViolationKinds()).hasSize(expectedViolationCount);
-  }
-
   @Test
   void rejectsAHalfAppliedPut() {
     RowCodec codec = new RowCodec("table", 10);
@@ -106,18 +94,11 @@ class CheckReportTest {
   private void addFault(long endSeconds, boolean isTolerated) {
     history.addFault(
         new FaultInterval(
-            "fault",
-            0,
-            0,
-            endSeconds * SECOND,
-            isTolerated,
-            isTolerated,
-            false,
-            Set.of("server-0")));
+            "fault", 0, 0, endSeconds * SECOND, isTolerated, isTolerated, Set.of("server-0")));
   }
 
   private void addOutage(long endSeconds, String owner) {
-    history.addOutage(new Outage("row", 0, endSeconds * SECOND, Set.of(owner), false));
+    history.addOutage(new Outage("row", 0, endSeconds * SECOND, Set.of(owner)));
   }
 
   private void addAcknowledgedPut(long id, long start, long end) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
+import io.froe.simulation.SimulatedProcess;
+import io.froe.testing.history.CheckReport;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -22,6 +24,28 @@ class SlowTakeoverTest {
 
       assertThat(cluster.getSimulation().getProbeCount("hdfs.fault.FAIL_THEN_APPLY")).isOne();
       assertThat(cluster.getSimulation().getProbeCount("coordinator.takeover-failed")).isZero();
+    }
+  }
+
+  @Test
+  void healsWithinTheLimitWhenTwoTakeoversAndOneRecoveryCannotCloseTheirLogs() throws IOException {
+    try (SimulatedCluster cluster =
+        SimulatedCluster.createBuilder(24).setCoordinatorCount(3).startCluster()) {
+      SimulatedTable table = cluster.createTable();
+      table.putRows("row", 10);
+      cluster.getHdfs().setStuckRecoveryProbability(1);
+      cluster.getProcess(table.findOwner("row")).pause();
+      cluster.awaitActiveCoordinator().pause();
+      cluster.getSimulation().triggerOnProbe("catalog.takeover-adopted", SimulatedProcess::pause);
+      long startNanos = cluster.getSimulation().getNowNanos();
+
+      table.putRow("row-after", "value");
+      table.verifyRows();
+
+      assertThat(Duration.ofNanos(cluster.getSimulation().getNowNanos() - startNanos))
+          .isLessThan(CheckReport.HEAL_LIMIT);
+      assertThat(cluster.getSimulation().getProbeCount("wal.seal-finished")).isGreaterThan(2);
+      assertThat(cluster.getSimulation().getProbeCount("wal.seal-timed-fallback")).isGreaterThan(2);
     }
   }
 
