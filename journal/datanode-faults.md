@@ -33,6 +33,22 @@ Three details matter:
 
 The same chaos seed, and one more, then passed.
 
+## The replica that answers alone
+
+The 6 s wait left a loss case: a truncated replica, or an image from the counter's last interval, won whenever its peers stayed away for longer. Reading the code again showed a second one: a corrupt replica whose DataNode never restarted was not verified at all, and HDFS prefers it to two restarted, intact ones.
+
+From its disk alone, an intact replica cannot be told from a slightly older image. P4 needs the first to recover alone, and P1 needs the second to wait.
+
+| Option | Verdict |
+|---|---|
+| Always wait for a second replica | Safe, but breaks P4 for a plain restart after two disks were destroyed |
+| Compare inodes and change times | A heuristic: misses an overwrite in place just after the stop |
+| Note each synced length off the disk, in shared memory | Chosen. Exact for every fault short of a reboot, for one small write to tmpfs per sync |
+
+A reboot loses the notes, and then the two cases really are alike. Safety wins there: the replica waits for a second one. This is the one exception to P4, and `docs/guarantees.md` states it. Two rebooted replicas go ahead after 6 s; to lose a write then, both disks must have dropped synced data from the counter's last interval.
+
+The hook is a proxy of the replica, and nearly cost durability: HDFS fsyncs the block's directory only if the replica is an instance of `LocalReplica`. The recording stream now does that itself. `LoneReplicaIT` has the five cases.
+
 ## Abandoned log files stayed at two replicas
 
 A chaos run found a log file with two replicas a minute after its DataNode was back. The writer closes an abandoned file within a second of the kill, before the NameNode calls the node stale, so the NameNode may choose the dead node as the target of the new copy. It then waits 5 minutes for that copy: `PendingReconstructionBlocks` stayed at 2. Froe now ships a timeout of 10 s.

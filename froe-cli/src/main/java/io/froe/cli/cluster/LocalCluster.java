@@ -224,6 +224,11 @@ public final class LocalCluster implements AutoCloseable {
     getProcess(name).sendSignal("CONT");
   }
 
+  /** Returns the directory whose content a reboot of the DataNodes' machines would invalidate. */
+  public Path getSyncedLengthDirectory() {
+    return spec.directory().resolve("synced-lengths");
+  }
+
   /** Kills the node and deletes its data directory, as the loss of its disk would. */
   public void destroyNode(String name) throws IOException {
     killNode(name);
@@ -293,7 +298,8 @@ public final class LocalCluster implements AutoCloseable {
       Settings settings =
           topology
               .getNodeSettings(process.getNode())
-              .withValue(DaemonSettings.LOGGING_FILE, process.getLogFile().toString());
+              .withValue(DaemonSettings.LOGGING_FILE, process.getLogFile().toString())
+              .withValue(DaemonSettings.SYNCED_LENGTH_DIRECTORY, getSyncedLengthDirectory().toString());
       ConfigFiles.writeProperties(process.getConfigFile(), settings.getExplicitValues());
       Files.createDirectories(process.getNode().dataDirectory());
     }

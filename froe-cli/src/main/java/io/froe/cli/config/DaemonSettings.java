@@ -47,6 +47,19 @@ public final class DaemonSettings {
   public static final Setting<String> DATANODE_HOST_NAME =
       Setting.defineString(
           "datanode.host-name", "", "Name of this DataNode in namenode.racks. Empty: node.host.");
+  public static final Setting<String> SYNCED_LENGTH_DIRECTORY =
+      Setting.defineString(
+          "datanode.synced-length-directory",
+          "/dev/shm",
+          "Where a DataNode notes the synced length of each open replica. It must not be restored"
+              + " together with the DataNode's disks. A local cluster uses its own directory.");
+  public static final Setting<Boolean> TRUST_UNVERIFIED_REPLICAS =
+      Setting.defineBoolean(
+          "datanode.trust-unverified-replicas",
+          false,
+          "Whether lease recovery may use a replica that no peer and no synced length confirms."
+              + " It can lose writes, so turn it on only while the other replicas are gone for"
+              + " good.");
   public static final Setting<Long> COORDINATOR_MEMORY =
       Setting.defineSize("coordinator.memory", "1GB", "Heap of a coordinator.");
   public static final Setting<Long> NAMENODE_MEMORY =

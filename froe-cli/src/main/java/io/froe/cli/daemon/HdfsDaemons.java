@@ -169,6 +169,12 @@ final class HdfsDaemons {
         hostName.isEmpty() ? settings.get(RuntimeSettings.NODE_HOST) : hostName);
     setDefault("dfs.datanode.data.dir", directory.resolve("blocks").toUri().toString());
     setDefault("dfs.datanode.fsdataset.factory", GuardedDatasetFactory.class.getName());
+    setDefault(
+        GuardedDatasetFactory.SYNCED_LENGTH_DIRECTORY,
+        settings.get(DaemonSettings.SYNCED_LENGTH_DIRECTORY));
+    setDefault(
+        GuardedDatasetFactory.TRUSTS_UNVERIFIED_REPLICAS,
+        settings.get(DaemonSettings.TRUST_UNVERIFIED_REPLICAS).toString());
     // A recovery call may hold its handler while it asks the other DataNodes.
     setDefault("dfs.datanode.handler.count", "32");
     setDefault("dfs.datanode.address", formatAddress(0));

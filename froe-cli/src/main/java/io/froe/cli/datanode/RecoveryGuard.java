@@ -3,80 +3,73 @@ package io.froe.cli.datanode;
 import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.froe.runtime.filestore.FileStore;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.hdfs.DFSUtilClient;
-import org.apache.hadoop.hdfs.protocol.ClientDatanodeProtocol;
-import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.server.datanode.BlockMetadataHeader;
-import org.apache.hadoop.hdfs.server.datanode.DataNode;
-import org.apache.hadoop.hdfs.server.datanode.ReplicaNotFoundException;
 import org.apache.hadoop.hdfs.server.datanode.fsdataset.FsDatasetSpi;
 import org.apache.hadoop.hdfs.server.protocol.BlockRecoveryCommand.RecoveringBlock;
-import org.apache.hadoop.ipc.RPC;
-import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.util.DataChecksum;
 
 /**
- * Makes lease recovery keep the longest intact replica of a block whose DataNodes have restarted.
+ * Keeps a short or corrupt replica from displacing a better one in lease recovery.
  *
- * <p>HDFS cuts a block to the shortest such replica, and deletes it if the nodes that answer have
- * none, so one old, truncated or emptied disk removes synced data. Here a replica that is missing,
- * or shorter than a peer's, fails its part of the recovery. HDFS then proceeds without it, or, with
- * no participant left, changes nothing. Every replica is a prefix of what the writer sent, so the
- * longest one is always a valid choice.
+ * <p>HDFS cuts a block to its shortest participant, and invalidates the replicas that stay out. Here
+ * a replica fails its part of the recovery if a peer has a better one, or if a silent peer may have.
+ * HDFS then proceeds without it, or, with no participant left, changes nothing. Every replica is a
+ * prefix of what the writer sent, so the longest one is always a valid choice.
  *
  * <p>HDFS reports the visible length of a restarted replica as -1. This class reports {@code -1 -
- * validLength}, which clients still read as "not readable", and peers decode. Thread-safe.
+ * validLength} for such a replica and for a corrupt one, which clients read as "not readable", and
+ * peers decode. Thread-safe.
  */
 final class RecoveryGuard {
-  /** Below the socket timeout of the DataNode that leads the recovery. */
-  private static final int PEER_TIMEOUT_MILLIS = 1000;
+  static final long NO_REPLICA = -1;
 
-  /** From the first attempt, each silent peer gets this long to answer with a longer replica. */
-  private static final Duration GRACE_PER_SILENT_PEER = Duration.ofSeconds(6);
+  private static final int PEER_COUNT = FileStore.REPLICA_COUNT - 1;
 
-  private static final long NO_REPLICA = -1;
+  /** Longer waits for a peer cost more than the verification of a replica. */
+  private static final int HEALTHY_PEER_TIMEOUT_MILLIS = 100;
+
+  /** Two unverified replicas wait this long for the third, from the first attempt. */
+  private static final Duration SILENT_PEER_GRACE = Duration.ofSeconds(6);
+
   private static final int MAX_CACHED_BLOCK_COUNT = 10_000;
-  private static final int PEER_THREAD_COUNT = 32;
   private static final int READ_BUFFER_LENGTH = 64 << 10;
 
-  private final DataNode dataNode;
   private final FsDatasetSpi<?> dataset;
-  private final Configuration configuration;
+  private final SyncedLengths syncedLengths;
+  private final ReplicaPeers peers;
+  private final boolean trustsUnverifiedReplicas;
   private final Cache<String, Stopwatch> recoveryTimesByBlock =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_BLOCK_COUNT).build();
+
+  /** Holds the restarted and the corrupt replicas. */
   private final Cache<String, Long> validLengthsByBlock =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_BLOCK_COUNT).build();
-  private final Executor peerExecutor =
-      Executors.newFixedThreadPool(
-          PEER_THREAD_COUNT,
-          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("froe-peer-%d").build());
 
-  RecoveryGuard(DataNode dataNode, FsDatasetSpi<?> dataset, Configuration configuration) {
-    this.dataNode = dataNode;
+  RecoveryGuard(
+      FsDatasetSpi<?> dataset,
+      SyncedLengths syncedLengths,
+      ReplicaPeers peers,
+      boolean trustsUnverifiedReplicas) {
     this.dataset = dataset;
-    this.configuration = configuration;
+    this.syncedLengths = syncedLengths;
+    this.peers = peers;
+    this.trustsUnverifiedReplicas = trustsUnverifiedReplicas;
   }
 
-  /** Returns the visible length, or the encoded valid length of a restarted replica. */
+  /** Returns the visible length, or the encoded valid length of a restarted or corrupt replica. */
   long getReportedLength(ExtendedBlock block) throws IOException {
     long visibleLength = dataset.getReplicaVisibleLength(block);
-    if (visibleLength >= 0) {
+    if (visibleLength >= 0 && validLengthsByBlock.getIfPresent(block.toString()) == null) {
       return visibleLength;
     }
     try {
@@ -93,59 +86,70 @@ final class RecoveryGuard {
     if (block.getNumBytes() == 0 || recovery.isStriped()) {
       return;
     }
-    long ownReport = getReportedLength(block);
-    if (ownReport >= 0) {
+    long visibleLength = getReportedLength(block);
+    if (visibleLength >= 0
+        && (arePeersRunning(recovery) || verifyRunningReplica(block, visibleLength))) {
       return;
     }
+    long ownReport = getReportedLength(block);
     if (ownReport == NO_REPLICA) {
       throw createRefusal(block, "it has no valid byte");
     }
-    List<Long> peerReports = askPeers(recovery);
-    for (long peerReport : peerReports) {
-      if (peerReport >= 0 || peerReport < ownReport) {
-        throw createRefusal(
-            block, "it has validLength=" + (-1 - ownReport) + ", and a peer has a better replica");
-      }
+    List<Long> peerReports = peers.collectReports(recovery, ReplicaPeers.PEER_TIMEOUT_MILLIS);
+    long validLength = -1 - ownReport;
+    if (peerReports.stream().anyMatch(report -> report >= 0 || report < ownReport)) {
+      throw createRefusal(
+          block, "it has validLength=" + validLength + ", and a peer has a better replica");
     }
-    int silentCount = FileStore.REPLICA_COUNT - 1 - peerReports.size();
+    if (peerReports.size() < PEER_COUNT && !trustsUnverifiedReplicas) {
+      checkComplete(block, validLength, peerReports);
+    }
+  }
+
+  /** Then all three replicas take part, and a corrupt one displaces no other. */
+  private boolean arePeersRunning(RecoveringBlock recovery) {
+    return peers.collectReports(recovery, HEALTHY_PEER_TIMEOUT_MILLIS).stream()
+            .filter(report -> report >= 0)
+            .count()
+        >= PEER_COUNT;
+  }
+
+  /** Returns whether all synced bytes are valid. If not, the replica is reported as corrupt. */
+  private boolean verifyRunningReplica(ExtendedBlock block, long visibleLength) throws IOException {
+    long expectedLength = findSyncedLength(block).orElse(visibleLength);
+    long validLength = computeValidLength(block);
+    if (validLength < expectedLength) {
+      validLengthsByBlock.put(block.toString(), validLength);
+    }
+    return validLength >= expectedLength;
+  }
+
+  /** Throws if a silent peer may hold synced bytes that this replica lacks. */
+  private void checkComplete(ExtendedBlock block, long validLength, List<Long> peerReports)
+      throws IOException {
+    OptionalLong syncedLength = findSyncedLength(block);
+    if (syncedLength.isPresent()) {
+      if (validLength < syncedLength.getAsLong()) {
+        throw createRefusal(
+            block,
+            "it has validLength=" + validLength + " of syncedLength=" + syncedLength.getAsLong());
+      }
+      return;
+    }
+    if (peerReports.stream().allMatch(report -> report == NO_REPLICA)) {
+      throw createRefusal(block, "its machine has rebooted, and no second replica confirms it");
+    }
     Stopwatch recoveryTime =
         recoveryTimesByBlock
             .asMap()
             .computeIfAbsent(block.toString(), unused -> Stopwatch.createStarted());
-    if (recoveryTime.elapsed().compareTo(GRACE_PER_SILENT_PEER.multipliedBy(silentCount)) < 0) {
-      throw createRefusal(block, "silentPeerCount=" + silentCount + " may hold a longer replica");
+    if (recoveryTime.elapsed().compareTo(SILENT_PEER_GRACE) < 0) {
+      throw createRefusal(block, "a silent peer may hold a longer replica");
     }
   }
 
-  /** Returns the reports of the peers that answer in time. */
-  private List<Long> askPeers(RecoveringBlock recovery) {
-    List<CompletableFuture<OptionalLong>> replies =
-        Arrays.stream(recovery.getLocations())
-            .filter(node -> !node.getDatanodeUuid().equals(dataNode.getDatanodeUuid()))
-            .map(node -> CompletableFuture.supplyAsync(() -> askPeer(node, recovery), peerExecutor))
-            .toList();
-    return replies.stream().flatMap(reply -> reply.join().stream().boxed()).toList();
-  }
-
-  private OptionalLong askPeer(DatanodeInfo node, RecoveringBlock recovery) {
-    try {
-      ClientDatanodeProtocol proxy =
-          DFSUtilClient.createClientDatanodeProtocolProxy(
-              node,
-              configuration,
-              PEER_TIMEOUT_MILLIS,
-              dataNode.getDnConf().getConnectToDnViaHostname());
-      try {
-        return OptionalLong.of(proxy.getReplicaVisibleLength(recovery.getBlock()));
-      } finally {
-        RPC.stopProxy(proxy);
-      }
-    } catch (IOException e) {
-      boolean lacksReplica =
-          e instanceof RemoteException remote
-              && remote.getClassName().equals(ReplicaNotFoundException.class.getName());
-      return lacksReplica ? OptionalLong.of(NO_REPLICA) : OptionalLong.empty();
-    }
+  private OptionalLong findSyncedLength(ExtendedBlock block) throws IOException {
+    return syncedLengths.findLength(block.getBlockPoolId(), block.getBlockId());
   }
 
   /** Stops at the first checksum mismatch, so that a corrupt replica displaces no intact one. */

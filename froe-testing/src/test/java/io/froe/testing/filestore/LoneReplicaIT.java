@@ -1,0 +1,130 @@
+package io.froe.testing.filestore;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.froe.cli.cluster.Node;
+import io.froe.cli.config.DaemonSettings;
+import io.froe.testing.filestore.HdfsFixture.CountingLog;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Lease recovery of a log file while only some of its replicas answer. */
+@Tag("full")
+class LoneReplicaIT {
+  private HdfsFixture hdfs;
+  private CountingLog log;
+  private String path;
+  private List<Node> nodes;
+  private long oldLength;
+
+  @BeforeEach
+  void writeLog(@TempDir Path directory) throws IOException {
+    hdfs = new HdfsFixture(directory, 4, /* isHighlyAvailable= */ false);
+    log = hdfs.startLog("/log");
+    log.writeRecords(100);
+    path = log.getCurrentPath();
+    nodes = hdfs.findReplicaNodes(path);
+    oldLength = Files.size(hdfs.findBlockFile(nodes.get(0), path));
+    log.writeRecords(10_000);
+    log.stopWriterTasks();
+  }
+
+  @AfterEach
+  void stopHdfs() throws IOException {
+    hdfs.close();
+  }
+
+  @Test
+  void waitsForTheIntactReplicaWhileTwoTruncatedOnesAnswer() throws IOException {
+    hdfs.killNodes(nodes);
+    truncateReplica(nodes.get(0));
+    truncateReplica(nodes.get(1));
+    hdfs.startNodes(nodes.subList(0, 2));
+
+    assertFileStaysOpen();
+    hdfs.startNodes(nodes);
+    log.assertRecovered(log.startSeal());
+  }
+
+  @Test
+  void waitsForTheIntactReplicasWhileARunningCorruptOneAnswers() throws IOException {
+    hdfs.killNodes(nodes.subList(1, 3));
+    try (FileChannel block = FileChannel.open(hdfs.findBlockFile(nodes.get(0), path), WRITE)) {
+      block.write(ByteBuffer.allocate(100), oldLength);
+    }
+
+    assertFileStaysOpen();
+    hdfs.startNodes(nodes);
+    log.assertRecovered(log.startSeal());
+  }
+
+  @Test
+  void waitsForASecondReplicaAfterAReboot() throws IOException {
+    rebootDataNodes();
+    truncateReplica(nodes.get(0));
+    hdfs.startNodes(nodes.subList(0, 1));
+
+    assertFileStaysOpen();
+    hdfs.startNodes(nodes.subList(0, 2));
+    log.assertRecovered(log.startSeal());
+  }
+
+  @Test
+  void sealsFromOneRestartedReplicaThatHasItsSyncedLength() throws IOException {
+    hdfs.killNodes(nodes);
+    hdfs.cluster.destroyNode(nodes.get(1).name());
+    hdfs.cluster.destroyNode(nodes.get(2).name());
+    hdfs.startNodes(nodes.subList(0, 2));
+
+    log.assertRecovered(log.startSeal());
+  }
+
+  @Test
+  void sealsFromOneRebootedReplicaThatTheOperatorTrusts() throws IOException {
+    rebootDataNodes();
+    hdfs.cluster.destroyNode(nodes.get(1).name());
+    hdfs.cluster.destroyNode(nodes.get(2).name());
+    hdfs.cluster.startNode(
+        nodes.get(0).name(), Map.of(DaemonSettings.TRUST_UNVERIFIED_REPLICAS.key(), "true"));
+    hdfs.startNodes(nodes.subList(0, 2));
+
+    log.assertRecovered(log.startSeal());
+  }
+
+  private void rebootDataNodes() throws IOException {
+    hdfs.killNodes(nodes);
+    try (Stream<Path> files = Files.walk(hdfs.cluster.getSyncedLengthDirectory())) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  private void truncateReplica(Node node) throws IOException {
+    try (FileChannel block = FileChannel.open(hdfs.findBlockFile(node, path), WRITE)) {
+      block.truncate(oldLength);
+    }
+  }
+
+  /** Requests recoveries for longer than any replica waits for a silent peer. */
+  private void assertFileStaysOpen() throws IOException {
+    for (int attemptCount = 0; attemptCount < 6; attemptCount++) {
+      hdfs.forceLeaseRecovery(path);
+      hdfs.environment.sleep(Duration.ofSeconds(3));
+      assertThat(hdfs.store.isFileClosed(path)).isFalse();
+    }
+  }
+}
