@@ -299,7 +299,8 @@ public final class LocalCluster implements AutoCloseable {
           topology
               .getNodeSettings(process.getNode())
               .withValue(DaemonSettings.LOGGING_FILE, process.getLogFile().toString())
-              .withValue(DaemonSettings.SYNCED_LENGTH_DIRECTORY, getSyncedLengthDirectory().toString());
+              .withValue(
+                  DaemonSettings.SYNCED_LENGTH_DIRECTORY, getSyncedLengthDirectory().toString());
       ConfigFiles.writeProperties(process.getConfigFile(), settings.getExplicitValues());
       Files.createDirectories(process.getNode().dataDirectory());
     }

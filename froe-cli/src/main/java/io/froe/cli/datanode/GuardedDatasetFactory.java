@@ -21,7 +21,9 @@ import org.apache.hadoop.hdfs.server.datanode.fsdataset.impl.FsDatasetFactory;
 import org.apache.hadoop.hdfs.server.protocol.BlockRecoveryCommand.RecoveringBlock;
 import org.jspecify.annotations.Nullable;
 
-/** Creates HDFS's own dataset, connected to a {@link RecoveryGuard} and its {@link SyncedLengths}. */
+/**
+ * Creates HDFS's own dataset, connected to a {@link RecoveryGuard} and its {@link SyncedLengths}.
+ */
 public final class GuardedDatasetFactory extends FsDatasetSpi.Factory<FsDatasetSpi<?>> {
   /** The Hadoop property that names the parent directory of {@link SyncedLengths}. */
   public static final String SYNCED_LENGTH_DIRECTORY = "froe.synced-length-directory";

@@ -21,10 +21,10 @@ import org.apache.hadoop.util.DataChecksum;
 /**
  * Keeps a short or corrupt replica from displacing a better one in lease recovery.
  *
- * <p>HDFS cuts a block to its shortest participant, and invalidates the replicas that stay out. Here
- * a replica fails its part of the recovery if a peer has a better one, or if a silent peer may have.
- * HDFS then proceeds without it, or, with no participant left, changes nothing. Every replica is a
- * prefix of what the writer sent, so the longest one is always a valid choice.
+ * <p>HDFS cuts a block to its shortest participant, and invalidates the replicas that stay out.
+ * Here a replica fails its part of the recovery if a peer has a better one, or if a silent peer may
+ * have. HDFS then proceeds without it, or, with no participant left, changes nothing. Every replica
+ * is a prefix of what the writer sent, so the longest one is always a valid choice.
  *
  * <p>HDFS reports the visible length of a restarted replica as -1. This class reports {@code -1 -
  * validLength} for such a replica and for a corrupt one, which clients read as "not readable", and

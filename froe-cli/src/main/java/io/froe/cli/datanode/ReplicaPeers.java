@@ -45,7 +45,8 @@ final class ReplicaPeers {
         Arrays.stream(recovery.getLocations())
             .filter(node -> !node.getDatanodeUuid().equals(dataNode.getDatanodeUuid()))
             .map(node -> CompletableFuture.supplyAsync(() -> askPeer(node, recovery), executor))
-            .map(reply -> reply.completeOnTimeout(OptionalLong.empty(), timeoutMillis, MILLISECONDS))
+            .map(
+                reply -> reply.completeOnTimeout(OptionalLong.empty(), timeoutMillis, MILLISECONDS))
             .toList();
     return replies.stream().flatMap(reply -> reply.join().stream().boxed()).toList();
   }

@@ -26,8 +26,6 @@ final class RangeCompactor {
   /** Covers a time-range delete that has read the clock but does not hold the range lock yet. */
   private static final long CLOCK_MARGIN_MICROS = 1_000_000;
 
-  private static final int MAX_RETENTION_CLOCK_RATE = 2;
-
   private final RangeCore core;
   private final RangeContext context;
   private final RangeFlusher flusher;
@@ -36,8 +34,6 @@ final class RangeCompactor {
   // Guarded by the range lock.
   private long observedCounter;
   private long observedNanos;
-  private long retentionClockMicros;
-  private long retentionClockNanos;
 
   RangeCompactor(RangeCore core, RangeFlusher flusher) {
     this.core = core;
@@ -45,8 +41,6 @@ final class RangeCompactor {
     context = core.context;
     mutex = new TaskMutex(context.environment);
     observedNanos = context.environment.getMonotonicNanos();
-    retentionClockNanos = observedNanos;
-    retentionClockMicros = context.environment.getWallMicros();
   }
 
   boolean needsCompaction() {
@@ -107,26 +101,11 @@ final class RangeCompactor {
 
   /** Returns a time that precedes every time-range delete that is not in the committed files. */
   private long getCompactionTime() {
-    long timeMicros = advanceRetentionClock() - CLOCK_MARGIN_MICROS;
+    long timeMicros = core.retentionClock.getMicros() - CLOCK_MARGIN_MICROS;
     for (WriteBuffer buffer : core.layers.getUnflushedBuffers()) {
       timeMicros = Math.min(timeMicros, buffer.earliestDeleteMicros);
     }
     return timeMicros;
-  }
-
-  /**
-   * Returns the wall time, but follows a forward jump only gradually: a compaction deletes expired
-   * cells for good, and the jump may be a fault.
-   */
-  private long advanceRetentionClock() {
-    long nowNanos = context.environment.getMonotonicNanos();
-    long maxAdvanceMicros = MAX_RETENTION_CLOCK_RATE * (nowNanos - retentionClockNanos) / 1000;
-    long wallMicros = context.environment.getWallMicros();
-    // A backward jump is not followed, so that its correction is not taken for a forward one.
-    retentionClockMicros +=
-        Math.max(0, Math.min(wallMicros - retentionClockMicros, maxAdvanceMicros));
-    retentionClockNanos = nowNanos;
-    return Math.min(wallMicros, retentionClockMicros);
   }
 
   private void compactSelectedFiles(boolean isFull) throws IOException {
@@ -163,7 +142,7 @@ final class RangeCompactor {
             .map(file -> file.getDescriptor().getLastSequence())
             .max(RangeFlusher.SEQUENCE_ORDER)
             .orElseThrow();
-    TokenTable tokens = RangeTokens.readTokens(context, inputs);
+    TokenTable tokens = RangeTokens.readTokens(core, inputs);
     TableSchema schema = core.getSchema();
     // The files hold every edit of earlier epochs, so the GC rule changes of those are in force.
     Sequence readPoint =

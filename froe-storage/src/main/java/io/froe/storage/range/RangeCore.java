@@ -32,6 +32,7 @@ final class RangeCore {
   final long epoch;
   final KeyBounds bounds;
   final RangeLayers layers;
+  final RetentionClock retentionClock;
   final KeySampler keySampler = new KeySampler();
   private final AtomicLong visibleCounter = new AtomicLong();
 
@@ -53,6 +54,7 @@ final class RangeCore {
     epoch = descriptor.getEpoch();
     bounds = new KeyBounds(descriptor.getStartKey(), descriptor.getEndKey());
     layers = new RangeLayers(context, descriptor.getFilesList());
+    retentionClock = new RetentionClock(context.environment);
     state = descriptor.getPendingLogsCount() == 0 ? RangeState.SERVING : RangeState.RECOVERING;
     translator = new MutationTranslator(context.environment, schema);
     maxServerTimestamp = descriptor.getMaxServerTimestamp();

@@ -144,7 +144,7 @@ final class RangeTokens {
   }
 
   /** Reads and merges the tokens of {@code files}, and drops the expired ones. Blocks. */
-  static TokenTable readTokens(RangeContext context, List<FileReference> files) throws IOException {
+  static TokenTable readTokens(RangeCore core, List<FileReference> files) throws IOException {
     TokenTable tokens = new TokenTable();
     for (FileReference file : files) {
       if (file.getDescriptor().getStatistics().getLastTokenSeconds() > 0) {
@@ -152,19 +152,19 @@ final class RangeTokens {
             TokenTable.parseFrom(UnsafeByteOperations.unsafeWrap(file.readMetadata())));
       }
     }
-    tokens.expireTokens(getCutoffSeconds(context));
+    tokens.expireTokens(getCutoffSeconds(core));
     return tokens;
   }
 
-  private static long getCutoffSeconds(RangeContext context) {
-    return (context.environment.getWallMicros() - context.tokenWindowMicros) / MICROS_PER_SECOND;
+  private static long getCutoffSeconds(RangeCore core) {
+    return (core.retentionClock.getMicros() - core.context.tokenWindowMicros) / MICROS_PER_SECOND;
   }
 
   private void loadHistory(CompletableFuture<Void> load) {
     try (RangeView view = core.layers.acquireView()) {
       if (view != null) {
         context.environment.reachProbe("token.load-history");
-        TokenTable tokens = readTokens(context, view.getCommittedFiles());
+        TokenTable tokens = readTokens(core, view.getCommittedFiles());
         synchronized (core) {
           if (!core.isReleased()) {
             addTokens(tokens);
@@ -199,7 +199,7 @@ final class RangeTokens {
   private void expireTokens() {
     synchronized (core) {
       isExpiryScheduled = false;
-      table.expireTokens(getCutoffSeconds(context));
+      table.expireTokens(getCutoffSeconds(core));
       updateAccounting();
     }
   }

@@ -136,6 +136,22 @@ class RangeTokenTest extends RangeTestBase {
   }
 
   @Test
+  void keepsTokensThroughAForwardClockJumpOfTheOwner() throws Exception {
+    Range range = fixture.createRange();
+    WriteToken appliedToken = fixture.createToken(1, 1);
+    WriteToken unsentToken =
+        WriteToken.fromExternal(toBytes("12345678"), toBytes("b"), simulation.getWallMicros());
+    fixture.writeRow(range, "a", appliedToken, addToSum(1));
+    fixture.getOwner(range).process.setClockOffset(Duration.ofHours(1));
+    range.compact(true);
+    fixture.getOwner(range).process.setClockOffset(Duration.ZERO);
+    range = fixture.moveRange(range);
+
+    retryWrite(range, "a", appliedToken, addToSum(1));
+    retryWrite(range, "b", unsentToken, addToSum(1));
+  }
+
+  @Test
   void readsNoFileForTokenOfCurrentEpoch() throws Exception {
     Range range = fixture.createRange();
     fixture.writeRow(range, "a", fixture.createToken(1, 1), setCell(1000, "1"));

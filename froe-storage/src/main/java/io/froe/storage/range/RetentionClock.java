@@ -1,0 +1,31 @@
+package io.froe.storage.range;
+
+import io.froe.runtime.Environment;
+
+/**
+ * The time by which a range discards cells and tokens. It is the wall time, but follows a forward
+ * jump only gradually: discarding is final, and the jump may be a fault. Thread-safe.
+ */
+final class RetentionClock {
+  private static final int MAX_RATE = 2;
+
+  private final Environment environment;
+  private long clockMicros;
+  private long updateNanos;
+
+  RetentionClock(Environment environment) {
+    this.environment = environment;
+    updateNanos = environment.getMonotonicNanos();
+    clockMicros = environment.getWallMicros();
+  }
+
+  synchronized long getMicros() {
+    long nowNanos = environment.getMonotonicNanos();
+    long maxAdvanceMicros = MAX_RATE * (nowNanos - updateNanos) / 1000;
+    long wallMicros = environment.getWallMicros();
+    // A backward jump is not followed, so that its correction is not taken for a forward one.
+    clockMicros += Math.max(0, Math.min(wallMicros - clockMicros, maxAdvanceMicros));
+    updateNanos = nowNanos;
+    return Math.min(wallMicros, clockMicros);
+  }
+}
