@@ -27,7 +27,6 @@ import io.froe.client.dispatch.Dispatcher;
 import io.froe.client.routing.RoutingPoller;
 import io.froe.client.routing.RoutingTable;
 import io.froe.client.scan.KeyIntervals;
-import io.froe.client.scan.PageScanner;
 import io.froe.client.status.EntryListener;
 import io.froe.client.status.FroeException;
 import io.froe.protocol.RangeRequest;
@@ -209,7 +208,7 @@ public final class FroeClient implements AutoCloseable {
     return executeRequest(tableName, RangeRequest.newBuilder().setScan(scan))
         .thenApply(
             response -> {
-              List<Row> rows = PageScanner.parseRows(response.getPage());
+              List<Row> rows = RowAssembler.parseRows(response.getPage());
               return rows.isEmpty() ? Optional.empty() : Optional.of(rows.get(0));
             });
   }

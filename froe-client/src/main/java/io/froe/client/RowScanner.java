@@ -6,7 +6,6 @@ import io.froe.client.dispatch.Dispatcher;
 import io.froe.client.scan.PageScanner;
 import io.froe.client.status.FroeException;
 import io.froe.protocol.ScanPage;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,12 +48,8 @@ public final class RowScanner {
   public CompletableFuture<Void> visitRemainingCells(CellVisitor visitor) {
     return consumePages(
         page -> {
-          try {
-            new PageDecoder(page.getRows(), visitor).visitRows();
-            return true;
-          } catch (IOException e) {
-            throw PageScanner.createMalformedPageException(e);
-          }
+          ChunkDecoder.visitPage(page, visitor, /* isAliasing= */ true);
+          return true;
         });
   }
 
@@ -62,7 +57,7 @@ public final class RowScanner {
     List<Row> rows = new ArrayList<>();
     return consumePages(
             page -> {
-              rows.addAll(PageScanner.parseRows(page));
+              rows.addAll(RowAssembler.parseRows(page));
               return readsToEnd || rows.isEmpty();
             })
         .thenApply(unused -> rows);

@@ -133,7 +133,7 @@ final class ReadConnections {
     private final RangeRequest request;
     private final int load;
     private volatile @Nullable ReadStream stream;
-    private volatile @Nullable CompletableFuture<RangeResponse> unaryCall;
+    private volatile @Nullable CompletableFuture<RangeResponse> pageCall;
 
     Read(Connection connection, RangeRequest request, int load) {
       this.connection = connection;
@@ -146,7 +146,7 @@ final class ReadConnections {
       ReadStream candidate = isSmall ? connection.findStream() : null;
       CompletableFuture<NumberedPage> page = candidate == null ? null : candidate.trySend(request);
       if (page == null) {
-        startUnaryCall(connection.index);
+        startPageCall(connection.index);
         return;
       }
       stream = candidate;
@@ -154,21 +154,22 @@ final class ReadConnections {
           (message, failure) -> {
             stream = null;
             if (failure == null && !message.hasResponse()) {
-              // Sending and parsing a large row occupies both threads of a connection for long.
-              startUnaryCall(connections.length);
+              // The bytes of a large row would delay the responses behind them.
+              startPageCall(connections.length);
             } else {
               settle(failure == null ? message.getResponse() : null, failure);
             }
           });
     }
 
-    private void startUnaryCall(int connectionIndex) {
+    private void startPageCall(int connectionIndex) {
       CompletableFuture<RangeResponse> call =
           RemoteConnection.startCall(
               () -> transport.getChannel(endpoint, connectionIndex),
               DirectServiceGrpc.getReadPageMethod(),
-              request);
-      unaryCall = call;
+              request,
+              new PageAssembler()::addMessage);
+      pageCall = call;
       call.whenComplete(this::settle);
     }
 
@@ -187,7 +188,7 @@ final class ReadConnections {
     public boolean completeExceptionally(Throwable failure) {
       boolean isAbandoned = super.completeExceptionally(failure);
       ReadStream currentStream = stream;
-      CompletableFuture<RangeResponse> currentCall = unaryCall;
+      CompletableFuture<RangeResponse> currentCall = pageCall;
       if (currentStream != null) {
         currentStream.cancelStream(failure);
       } else if (currentCall != null) {

@@ -20,7 +20,9 @@ import java.net.ConnectException;
 import java.net.NoRouteToHostException;
 import java.net.UnknownHostException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls another process. Calls have no gRPC deadline, which would cost a timer on both sides of
@@ -77,19 +79,26 @@ public final class RemoteConnection implements OwnerConnection {
   }
 
   private <Q, R> CompletableFuture<R> startCall(MethodDescriptor<Q, R> method, Q request) {
-    return startCall(() -> transport.getChannel(endpoint), method, request);
+    return startCall(() -> transport.getChannel(endpoint), method, request, response -> response);
   }
 
-  /** Starts a unary call, which failing the returned future cancels. */
+  /**
+   * Starts a call with one request, which failing the returned future cancels.
+   *
+   * @param assembler takes each message, and returns the response once that is complete
+   */
   static <Q, R> CompletableFuture<R> startCall(
-      Supplier<Channel> channel, MethodDescriptor<Q, R> method, Q request) {
+      Supplier<Channel> channel,
+      MethodDescriptor<Q, R> method,
+      Q request,
+      Function<R, @Nullable R> assembler) {
     // A batch holds the entries of many callers, so it must not inherit the cancellation of one.
     Context callerContext = Context.ROOT.attach();
     try {
       ClientCall<Q, R> call = channel.get().newCall(method, CallOptions.DEFAULT);
       ResponseFuture<R> future = new ResponseFuture<>(call);
-      call.start(future.createListener(), new Metadata());
-      call.request(1);
+      call.start(future.createListener(assembler), new Metadata());
+      call.request(method.getType().serverSendsOneMessage() ? 1 : Integer.MAX_VALUE);
       call.sendMessage(request);
       call.halfClose();
       return future;
@@ -117,11 +126,14 @@ public final class RemoteConnection implements OwnerConnection {
       return isAbandoned;
     }
 
-    ClientCall.Listener<R> createListener() {
+    ClientCall.Listener<R> createListener(Function<R, @Nullable R> assembler) {
       return new ClientCall.Listener<>() {
         @Override
-        public void onMessage(R response) {
-          complete(response);
+        public void onMessage(R message) {
+          R response = assembler.apply(message);
+          if (response != null) {
+            complete(response);
+          }
         }
 
         @Override

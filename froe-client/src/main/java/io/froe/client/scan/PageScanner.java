@@ -3,10 +3,8 @@ package io.froe.client.scan;
 import static io.froe.client.scan.KeyIntervals.clipRemainder;
 
 import com.google.bigtable.v2.ReadRowsRequest;
-import com.google.bigtable.v2.Row;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.rpc.Code;
 import io.froe.client.dispatch.Dispatcher;
 import io.froe.client.routing.TableRoutes;
@@ -15,18 +13,15 @@ import io.froe.protocol.KeyInterval;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.RangeRoute;
-import io.froe.protocol.RowList;
 import io.froe.protocol.ScanPage;
 import io.froe.protocol.ScanRequest;
 import io.froe.runtime.Failures;
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -86,19 +81,6 @@ public final class PageScanner {
     } else {
       maxSegmentCount = MAX_MULTI_ROW_SEGMENTS_AHEAD;
     }
-  }
-
-  public static List<Row> parseRows(ScanPage page) {
-    try {
-      return RowList.parseFrom(page.getRows()).getRowsList();
-    } catch (InvalidProtocolBufferException e) {
-      throw createMalformedPageException(e);
-    }
-  }
-
-  public static CompletionException createMalformedPageException(IOException e) {
-    return new CompletionException(
-        new FroeException(Code.DATA_LOSS, "a server sent a malformed page: " + e.getMessage()));
   }
 
   /** Returns the number of pages that are requested and not yet consumed. */

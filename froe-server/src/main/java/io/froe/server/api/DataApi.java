@@ -15,6 +15,7 @@ import io.froe.server.api.direct.ApiSettings;
 import io.froe.server.api.direct.DirectService;
 import io.froe.server.api.direct.LocalOwner;
 import io.froe.server.api.direct.RoutingService;
+import io.froe.server.api.stream.StalledScans;
 import io.froe.server.hosting.RangeHost;
 import io.froe.transport.Transport;
 import io.grpc.ServerServiceDefinition;
@@ -42,7 +43,10 @@ public final class DataApi {
       Transport transport,
       RoutingTable routingTable,
       RangeHost host) {
-    LocalOwner owner = new LocalOwner(environment, settings, host);
+    StalledScans stalledScans =
+        new StalledScans(
+            environment, ApiSettings.getBytes(settings, ApiSettings.SCAN_MEMORY_FRACTION));
+    LocalOwner owner = new LocalOwner(environment, settings, host, stalledScans);
     Dispatcher dispatcher =
         new Dispatcher(
             environment,
@@ -59,23 +63,19 @@ public final class DataApi {
                     : new ForwardingConnection(connection, host.getRangeContext().getLog()));
     CallDeadlines deadlines = new CallDeadlines(environment, settings.get(ClientSettings.TIMEOUT));
     BigtableService bigtableService =
-        new BigtableService(
-            environment,
-            dispatcher,
-            deadlines,
-            ApiSettings.getBytes(settings, ApiSettings.SCAN_MEMORY_FRACTION));
+        new BigtableService(environment, dispatcher, deadlines, stalledScans);
     RoutingService routingService = new RoutingService(environment, routingTable);
     routingService.start();
     registerGauge(environment, "froe.api.forwarded.bytes", dispatcher::getBufferedBytes);
     registerGauge(environment, "froe.api.held.bytes", dispatcher::getHeldBytes);
-    registerGauge(environment, "froe.api.stalled.scan.bytes", bigtableService::getStalledScanBytes);
+    registerGauge(environment, "froe.api.stalled.scan.bytes", stalledScans::getTotalBytes);
     return new DataApi(
         new RowDropper(dispatcher, deadlines),
         List.of(
-            UnsupportedCalls.bindService(bigtableService),
+            bigtableService.createDefinition(),
             UnsupportedCalls.bindService(
                 new BigtableInstanceAdminGrpc.BigtableInstanceAdminImplBase() {}),
-            new DirectService(owner).bindService(),
+            new DirectService(owner, stalledScans).bindService(),
             routingService.bindService(),
             createHealthService(routingTable),
             ProtoReflectionServiceV1.newInstance().bindService()));

@@ -51,6 +51,11 @@ public final class CompiledFilter {
     return hints;
   }
 
+  /** Returns whether {@link #apply} changes nothing in a row that was read with the hints. */
+  public boolean isAppliedByHints() {
+    return root == null;
+  }
+
   /**
    * Returns the output cells, which are empty if the row does not match.
    *

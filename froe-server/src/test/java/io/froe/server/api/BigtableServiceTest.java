@@ -322,7 +322,8 @@ final class BigtableServiceTest {
 
   private int countCells() {
     return executeCall(BigtableGrpc.getReadRowsMethod(), FULL_SCAN).getValues().stream()
-        .mapToInt(ReadRowsResponse::getChunksCount)
+        .flatMap(response -> response.getChunksList().stream())
+        .mapToInt(chunk -> chunk.getValueSize() == 0 ? 1 : 0)
         .sum();
   }
 

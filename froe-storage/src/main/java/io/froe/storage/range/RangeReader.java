@@ -2,6 +2,7 @@ package io.froe.storage.range;
 
 import com.google.protobuf.ByteString;
 import io.froe.storage.cell.ReadMode;
+import io.froe.storage.row.CellSink;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.Row;
 import io.froe.storage.row.RowCursor;
@@ -82,8 +83,8 @@ final class RangeReader {
     }
 
     @Override
-    public @Nullable Row nextRow() throws IOException {
-      return rows.nextRow();
+    public @Nullable ByteString visitNextRow(CellSink sink) throws IOException {
+      return rows.visitNextRow(sink);
     }
 
     @Override

@@ -76,6 +76,11 @@ final class CellResolver {
     return requireNonNull(family);
   }
 
+  /** Returns whether the cell returned last is the first of its column that was returned. */
+  boolean isFirstOfColumn() {
+    return columnResolver.getReturnedCount() == 1;
+  }
+
   /** Returns the row's next visible cell, valid until the next call, or null at the row's end. */
   @Nullable Entry nextCell() throws IOException {
     for (Entry entry = findEntryOfRow(); entry != null; entry = findEntryOfRow()) {

@@ -88,6 +88,10 @@ final class ColumnResolver {
     return history;
   }
 
+  int getReturnedCount() {
+    return returnedCount;
+  }
+
   /** Returns whether {@code entry} belongs to the current column. */
   boolean isInColumn(Entry entry) {
     return entry.hasSameColumn(column);

@@ -1,12 +1,11 @@
 package io.froe.storage.row;
 
+import com.google.protobuf.ByteString;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.SeekKeys;
 import io.froe.storage.cell.WouldBlockException;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles the visible cells of a key interval into rows, in either order. Not thread-safe. */
@@ -51,7 +50,7 @@ final class RowScanner implements RowCursor {
   }
 
   @Override
-  public @Nullable Row nextRow() throws IOException {
+  public @Nullable ByteString visitNextRow(CellSink sink) throws IOException {
     walker.resetStepCount();
     while (!hasEnded) {
       Entry first = isReversed ? moveToPreviousRow() : moveToNextRow();
@@ -60,9 +59,8 @@ final class RowScanner implements RowCursor {
         hasEnded = true;
       } else {
         resolver.startRow(first);
-        Row row = collectCells();
-        if (row != null) {
-          return row;
+        if (visitCells(sink)) {
+          return resolver.getRow().getRow();
         }
       }
     }
@@ -89,45 +87,22 @@ final class RowScanner implements RowCursor {
     return walker.getCurrent();
   }
 
-  private @Nullable Row collectCells() throws IOException {
-    Entry entry = resolver.nextCell();
-    if (entry == null) {
-      return null;
-    }
-    List<Cell> cells = List.of();
+  /** Returns whether the row has a visible cell. */
+  private boolean visitCells(CellSink sink) throws IOException {
+    int cellCount = 0;
     long rowBytes = 0;
-    while (entry != null) {
-      Cell cell =
-          new Cell(
-              resolver.getFamily().name(),
-              entry.getQualifier(),
-              entry.getTimestamp(),
-              entry.getValue());
-      cells = appendCell(cells, cell);
-      rowBytes += CELL_OVERHEAD_BYTES + entry.getQualifierLength() + cell.value().size();
+    for (Entry cell; cellCount < maxCells && (cell = resolver.nextCell()) != null; cellCount++) {
+      int valueLength = cell.getOffset() + cell.getLength() - cell.getValueOffset();
+      rowBytes += CELL_OVERHEAD_BYTES + cell.getQualifierLength() + valueLength;
       if (rowBytes > MAX_CACHED_ONLY_ROW_BYTES && exceedsModeLimit(rowBytes)) {
         throw new WouldBlockException();
       }
       if (rowBytes > MAX_ROW_BYTES) {
-        throw new RowTooLargeException(entry.copyRow(), MAX_ROW_BYTES);
+        throw new RowTooLargeException(cell.copyRow(), MAX_ROW_BYTES);
       }
-      entry = cells.size() < maxCells ? resolver.nextCell() : null;
+      sink.addCell(resolver.getFamily(), cell, resolver.isFirstOfColumn());
     }
-    return new Row(resolver.getRow().getRow(), cells);
-  }
-
-  /** Most rows have one cell, whose list is then one small object. */
-  private static List<Cell> appendCell(List<Cell> cells, Cell cell) {
-    if (cells.isEmpty()) {
-      return List.of(cell);
-    }
-    List<Cell> grown = cells;
-    if (cells.size() == 1) {
-      grown = new ArrayList<>();
-      grown.add(cells.get(0));
-    }
-    grown.add(cell);
-    return grown;
+    return cellCount > 0;
   }
 
   private boolean exceedsModeLimit(long rowBytes) {

@@ -14,9 +14,9 @@ import com.google.bigtable.v2.PingAndWarmResponse;
 import com.google.bigtable.v2.ReadModifyWriteRowRequest;
 import com.google.bigtable.v2.ReadModifyWriteRowResponse;
 import com.google.bigtable.v2.ReadRowsRequest;
-import com.google.bigtable.v2.ReadRowsResponse;
 import com.google.bigtable.v2.SampleRowKeysRequest;
 import com.google.bigtable.v2.SampleRowKeysResponse;
+import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import io.froe.client.dispatch.Dispatcher;
 import io.froe.client.routing.TableRoutes;
@@ -25,6 +25,9 @@ import io.froe.client.status.FroeException;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.runtime.Environment;
+import io.froe.server.api.stream.PacedStream;
+import io.froe.server.api.stream.StalledScans;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
@@ -49,15 +52,17 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
       Environment environment,
       Dispatcher dispatcher,
       CallDeadlines deadlines,
-      long stalledScanBytes) {
+      StalledScans stalledScans) {
     this.environment = environment;
     this.dispatcher = dispatcher;
     this.deadlines = deadlines;
-    stalledScans = new StalledScans(environment, stalledScanBytes);
+    this.stalledScans = stalledScans;
   }
 
-  public long getStalledScanBytes() {
-    return stalledScans.getTotalBytes();
+  /** Returns all methods; {@link #bindService} lacks ReadRows. */
+  public ServerServiceDefinition createDefinition() {
+    return SerializedReadRows.replaceMethod(
+        UnsupportedCalls.bindService(this), this::readSerializedRows);
   }
 
   @Override
@@ -132,20 +137,17 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
     }
   }
 
-  @Override
-  public void readRows(ReadRowsRequest request, StreamObserver<ReadRowsResponse> observer) {
+  private void readSerializedRows(ReadRowsRequest request, StreamObserver<ByteString> observer) {
     String viewName = request.getAuthorizedViewName() + request.getMaterializedViewName();
     if (!checkTarget(request.getTableName(), viewName, observer)) {
       return;
     }
     try {
       PageScanner scanner = new PageScanner(dispatcher, request, deadlines.createSupplier());
-      new ReadRowsStream(
-              environment,
-              scanner,
-              (ServerCallStreamObserver<ReadRowsResponse>) observer,
-              stalledScans)
-          .start();
+      PacedStream.start(
+          new ReadRowsSource(scanner),
+          (ServerCallStreamObserver<ByteString>) observer,
+          stalledScans);
     } catch (FroeException e) {
       sendFailure(e, observer);
     }

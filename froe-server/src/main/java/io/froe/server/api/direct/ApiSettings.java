@@ -21,8 +21,9 @@ public final class ApiSettings {
       Setting.defineDouble(
           "api.scan-memory-fraction",
           0.02,
-          "Fraction of server.memory for rows that ReadRows clients are slow to accept. Beyond it,"
-              + " streams that have stalled for a second end with UNAVAILABLE.");
+          "Fraction of server.memory for rows that clients are slow to accept. Beyond it,"
+              + " streams that have stalled for a second end with UNAVAILABLE, and reads of rows"
+              + " over 8 MB wait.");
   public static final Setting<Double> BACK_PRESSURE_MEMORY_FRACTION =
       Setting.defineDouble(
           "api.back-pressure-memory-fraction",

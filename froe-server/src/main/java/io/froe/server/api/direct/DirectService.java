@@ -12,6 +12,8 @@ import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.WriteRowsRequest;
 import io.froe.protocol.WriteRowsResponse;
+import io.froe.server.api.stream.PacedStream;
+import io.froe.server.api.stream.StalledScans;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -20,8 +22,10 @@ import io.grpc.stub.StreamObserver;
 /** Exposes a {@link LocalOwner} to Froe's client and to other servers. */
 public final class DirectService extends DirectServiceGrpc.DirectServiceImplBase {
   private final LocalOwner owner;
+  private final StalledScans stalledScans;
 
-  public DirectService(LocalOwner owner) {
+  public DirectService(LocalOwner owner, StalledScans stalledScans) {
+    this.stalledScans = stalledScans;
     this.owner = owner;
   }
 
@@ -32,7 +36,12 @@ public final class DirectService extends DirectServiceGrpc.DirectServiceImplBase
 
   @Override
   public void readPage(RangeRequest request, StreamObserver<RangeResponse> observer) {
-    executeRequest(request, DirectServiceGrpc.getReadPageMethod(), observer);
+    if (checkMethod(request, DirectServiceGrpc.getReadPageMethod(), observer)) {
+      PacedStream.start(
+          new PageSource(owner.executeRequest(request)),
+          (ServerCallStreamObserver<RangeResponse>) observer,
+          stalledScans);
+    }
   }
 
   @Override
@@ -57,14 +66,21 @@ public final class DirectService extends DirectServiceGrpc.DirectServiceImplBase
 
   private void executeRequest(
       RangeRequest request, MethodDescriptor<?, ?> method, StreamObserver<RangeResponse> observer) {
-    // Access is granted by method.
-    if (RemoteConnection.findMethod(request).equals(method)) {
+    if (checkMethod(request, method, observer)) {
       sendResponse(owner.executeRequest(request), observer);
-    } else {
-      observer.onError(
-          Status.INVALID_ARGUMENT
-              .withDescription("request=" + request.getRequestCase() + " does not match the method")
-              .asException());
     }
+  }
+
+  /** Returns false after it has failed a call of the wrong method. Access is granted by method. */
+  private static boolean checkMethod(
+      RangeRequest request, MethodDescriptor<?, ?> method, StreamObserver<?> observer) {
+    if (RemoteConnection.findMethod(request).equals(method)) {
+      return true;
+    }
+    observer.onError(
+        Status.INVALID_ARGUMENT
+            .withDescription("request=" + request.getRequestCase() + " does not match the method")
+            .asException());
+    return false;
   }
 }

@@ -21,6 +21,7 @@ import io.froe.protocol.WriteRowsResponse;
 import io.froe.protocol.keys.RowKeys;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
+import io.froe.server.api.stream.StalledScans;
 import io.froe.server.filter.CompiledFilter;
 import io.froe.server.hosting.RangeHost;
 import io.froe.storage.cell.ReadMode;
@@ -54,11 +55,12 @@ public final class LocalOwner implements OwnerConnection {
 
   private final Environment environment;
   private final RangeHost host;
+  private final StalledScans stalledScans;
   private final PageReader.Limits pageLimits;
   // Separate pools, so that scans cannot occupy every thread.
   private final ReadPool rowPool;
   private final ReadPool scanPool;
-  // Few threads, because each may hold two copies of a 256 MB row.
+  // Few threads, because each may hold a 256 MB row.
   private final ReadPool largeRowPool;
   private final BackPressure backPressure;
   private final long maxLeaseWaitBytes;
@@ -73,7 +75,9 @@ public final class LocalOwner implements OwnerConnection {
         throws InvalidRequestException, RangeUnavailableException, IOException;
   }
 
-  public LocalOwner(Environment environment, Settings settings, RangeHost host) {
+  public LocalOwner(
+      Environment environment, Settings settings, RangeHost host, StalledScans stalledScans) {
+    this.stalledScans = stalledScans;
     this.environment = environment;
     this.host = host;
     pageLimits =
@@ -177,10 +181,15 @@ public final class LocalOwner implements OwnerConnection {
       return reject(Rejections.convertException(e, /* isWrite= */ false));
     }
     return runAttempt(
-        mode ->
-            mode == ReadMode.BLOCKING && !readsLargeRows
-                ? completedFuture(RangeResponse.getDefaultInstance())
-                : checkReadLease(RangeResponse.newBuilder().setPage(reader.readPage(mode)).build()),
+        mode -> {
+          if (mode == ReadMode.BLOCKING) {
+            if (!readsLargeRows) {
+              return completedFuture(RangeResponse.getDefaultInstance());
+            }
+            stalledScans.awaitCapacity();
+          }
+          return checkReadLease(RangeResponse.newBuilder().setPage(reader.readPage(mode)).build());
+        },
         ReadMode.CACHED_ONLY,
         first.getIsSingleRow() && scan.getIntervalsCount() == 1 ? rowPool : scanPool,
         /* isWrite= */ false);

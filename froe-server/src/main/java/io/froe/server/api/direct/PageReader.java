@@ -8,6 +8,7 @@ import com.google.rpc.Code;
 import io.froe.client.scan.KeyIntervals;
 import io.froe.protocol.KeyInterval;
 import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.RowList;
 import io.froe.protocol.ScanPage;
 import io.froe.protocol.ScanRequest;
 import io.froe.protocol.keys.RowKeys;
@@ -48,7 +49,7 @@ final class PageReader {
   private final Range range;
   private final ScanRequest request;
   private final CompiledFilter filter;
-  private final RowListWriter writer = new RowListWriter();
+  private final ChunkWriter writer;
 
   private int intervalIndex;
   private @Nullable ByteString lastKey;
@@ -64,11 +65,17 @@ final class PageReader {
     this.request = request;
     filter =
         CompiledFilter.compile(request.getFilter(), range.getSchema(), environment::nextRandomLong);
+    long expectedRowCount =
+        request.getIntervals(0).getIsSingleRow()
+            ? request.getIntervalsCount()
+            : request.getRowLimit();
+    writer = new ChunkWriter(expectedRowCount);
   }
 
   /** Reads the page. The caller must check the read lease afterwards. */
   ScanPage readPage(ReadMode mode)
       throws RangeUnavailableException, InvalidRequestException, IOException {
+    writer.abortRow(); // The previous attempt may have given up within a row.
     nextClockCheckBytes = examinedBytes + CLOCK_CHECK_BYTES;
     deadlineNanos = environment.getMonotonicNanos() + limits.pageNanos;
     RangeDescriptor bounds = range.getDescriptor();
@@ -103,42 +110,78 @@ final class PageReader {
             request.getIsReversed(),
             filter.getHints(),
             mode)) {
-      while (!isPageFull(mode)) {
-        Row row = cursor.nextRow();
-        if (row == null) {
-          examinedBytes += ROW_OVERHEAD_BYTES;
-          return true;
-        }
-        if (!addRow(row)) {
-          return false;
-        }
-      }
-      return false;
+      boolean isExhausted =
+          filter.isAppliedByHints() ? copyRows(cursor, mode) : filterRows(cursor, mode);
+      examinedBytes += ROW_OVERHEAD_BYTES;
+      return isExhausted;
     }
+  }
+
+  /** Serializes rows straight from their entries. Returns false if the page became full. */
+  private boolean copyRows(RowCursor cursor, ReadMode mode)
+      throws InvalidRequestException, IOException {
+    while (!isPageFull(mode)) {
+      long startBytes = writer.getTotalBytes();
+      ByteString key = cursor.visitNextRow(writer);
+      if (key == null) {
+        return true;
+      }
+      if (!finishRow(key, /* isRemoved= */ false, writer.getTotalBytes() - startBytes)) {
+        return false;
+      }
+    }
+    return false;
+  }
+
+  /** Returns false if the page became full. */
+  private boolean filterRows(RowCursor cursor, ReadMode mode)
+      throws InvalidRequestException, IOException {
+    while (!isPageFull(mode)) {
+      Row row = cursor.nextRow();
+      if (row == null) {
+        return true;
+      }
+      if (!addRow(row)) {
+        return false;
+      }
+    }
+    return false;
   }
 
   /** Returns false if the row must start the next page. */
   private boolean addRow(Row row) throws InvalidRequestException {
     List<Cell> cells = row.cells().isEmpty() ? row.cells() : filter.apply(row);
-    if (!cells.isEmpty() && !writer.addRow(row.key(), cells, MAX_PAGE_BYTES)) {
-      if (writer.getRowCount() > 0) {
-        return false;
-      }
-      throw new InvalidRequestException(
-          Code.FAILED_PRECONDITION,
-          "row rowKeyHex="
-              + BaseEncoding.base16().lowerCase().encode(row.key().toByteArray())
-              + " exceeds the readable limit of maxRowBytes="
-              + MAX_PAGE_BYTES
-              + "; select fewer cells with a filter");
-    }
-    lastKey = row.key();
-    isLastRowRemoved = cells.isEmpty();
-    examinedBytes += ROW_OVERHEAD_BYTES + row.key().size();
+    writer.addCells(row.key(), cells, MAX_PAGE_BYTES);
+    long rowBytes = row.key().size();
     for (int i = 0; i < row.cells().size(); i++) {
       Cell cell = row.cells().get(i);
-      examinedBytes += cell.qualifier().size() + cell.value().size() + Long.BYTES;
+      rowBytes += cell.qualifier().size() + cell.value().size() + Long.BYTES;
     }
+    return finishRow(row.key(), cells.isEmpty(), rowBytes);
+  }
+
+  /** Commits the row that was written, or removes it and returns false if it is too large. */
+  private boolean finishRow(ByteString key, boolean isRemoved, long rowBytes)
+      throws InvalidRequestException {
+    if (!isRemoved) {
+      if (writer.getTotalBytes() > MAX_PAGE_BYTES) {
+        writer.abortRow();
+        if (writer.getRowCount() > 0) {
+          return false;
+        }
+        throw new InvalidRequestException(
+            Code.FAILED_PRECONDITION,
+            "row rowKeyHex="
+                + BaseEncoding.base16().lowerCase().encode(key.toByteArray())
+                + " exceeds the readable limit of maxRowBytes="
+                + MAX_PAGE_BYTES
+                + "; select fewer cells with a filter");
+      }
+      writer.commitRow();
+    }
+    lastKey = key;
+    isLastRowRemoved = isRemoved;
+    examinedBytes += ROW_OVERHEAD_BYTES + rowBytes;
     return true;
   }
 
@@ -180,7 +223,7 @@ final class PageReader {
   private ScanPage createPage(ByteString resumeKey) {
     ScanPage.Builder page =
         ScanPage.newBuilder()
-            .setRows(writer.serializeRows())
+            .setRows(RowList.newBuilder().addAllParts(writer.finishParts()))
             .setRowCount(writer.getRowCount())
             .setResumeKey(resumeKey);
     if (!resumeKey.isEmpty() && isLastRowRemoved && lastKey != null) {

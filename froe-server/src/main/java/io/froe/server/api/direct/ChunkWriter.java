@@ -1,0 +1,330 @@
+package io.froe.server.api.direct;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
+import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
+import static io.froe.storage.cell.Bytes.getVarintLength;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.bigtable.v2.ReadRowsResponse;
+import com.google.bigtable.v2.ReadRowsResponse.CellChunk;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import io.froe.storage.cell.Bytes;
+import io.froe.storage.cell.Entry;
+import io.froe.storage.row.Cell;
+import io.froe.storage.row.CellSink;
+import io.froe.storage.row.Family;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serializes the rows of a page as the chunks of {@link ReadRowsResponse} messages, the page's
+ * parts. No part or buffer is large, whatever the size of a row: a row may span parts, and a large
+ * value is split and shares the bytes of its block. Every tag takes one byte.
+ *
+ * <p>The cells of a row are followed by {@link #commitRow} or {@link #abortRow}. Not thread-safe.
+ */
+final class ChunkWriter implements CellSink {
+  /** Far below half of the smallest G1 region, from which an array is a humongous object. */
+  private static final int MAX_BUFFER_BYTES = 64 << 10;
+
+  private static final int MAX_COPIED_VALUE_BYTES = 32 << 10;
+  private static final int SLICE_BYTES = 128 << 10;
+  private static final int COMMIT_BYTES = 2;
+  private static final int ABSENT = -1;
+  private static final byte[] EMPTY = {};
+
+  private final long expectedRowCount;
+  private final List<ByteString> parts = new ArrayList<>(1);
+  private long partsBytes;
+  private int rowCount;
+
+  // The open part is buffer[partStart, position).
+  private byte[] buffer = EMPTY;
+  private int partStart;
+  private int position;
+
+  private boolean isInRow;
+
+  /** The size of the committed rows. */
+  private long committedBytes;
+
+  // The family of the previous cell.
+  private String familyName = "";
+  private byte[] familyNameBytes = EMPTY;
+
+  // The last chunk, and where the caller of startChunk copies its fields to.
+  private int chunkLengthOffset;
+  private int chunkLength;
+  private int keyOffset;
+  private int qualifierOffset;
+
+  /** {@code expectedRowCount} only sizes the buffer. */
+  ChunkWriter(long expectedRowCount) {
+    this.expectedRowCount = expectedRowCount;
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the size of all chunks, with those of an uncommitted row. */
+  long getTotalBytes() {
+    return partsBytes + position - partStart;
+  }
+
+  @Override
+  public void addCell(Family family, Entry cell, boolean startsColumn) {
+    byte[] source = cell.getBuffer();
+    int valueOffset = cell.getValueOffset();
+    int valueLength = cell.getOffset() + cell.getLength() - valueOffset;
+    if (valueLength > MAX_COPIED_VALUE_BYTES) {
+      addCell(
+          cell.getRow(),
+          new Cell(family.name(), cell.getQualifier(), cell.getTimestamp(), cell.getValue()),
+          startsColumn);
+      return;
+    }
+    int keyLength = isInRow ? ABSENT : cell.getRowLength();
+    int qualifierLength = startsColumn ? cell.getQualifierLength() : ABSENT;
+    startChunk(keyLength, family.name(), qualifierLength, cell.getTimestamp(), null, valueLength);
+    if (keyLength > 0) {
+      System.arraycopy(source, cell.getRowOffset(), buffer, keyOffset, keyLength);
+    }
+    if (qualifierLength > 0) {
+      System.arraycopy(source, cell.getQualifierOffset(), buffer, qualifierOffset, qualifierLength);
+    }
+    System.arraycopy(source, valueOffset, buffer, position, valueLength);
+    position += valueLength;
+  }
+
+  /**
+   * Adds the output of a filter for one row, or stops when the total exceeds {@code limitBytes}.
+   */
+  void addCells(ByteString key, List<Cell> cells, long limitBytes) {
+    Cell previous = null;
+    for (int index = 0; index < cells.size() && getTotalBytes() <= limitBytes; index++) {
+      Cell cell = cells.get(index);
+      addCell(
+          key,
+          cell,
+          previous == null
+              || !cell.family().equals(previous.family())
+              || !cell.qualifier().equals(previous.qualifier()));
+      previous = cell;
+    }
+  }
+
+  /** Ends a row that has at least one cell. */
+  void commitRow() {
+    buffer[position++] = CellChunk.COMMIT_ROW_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
+    buffer[position++] = 1;
+    Bytes.putVarint(buffer, chunkLengthOffset, chunkLength + COMMIT_BYTES);
+    committedBytes = getTotalBytes();
+    isInRow = false;
+    rowCount++;
+  }
+
+  /** Removes the cells that were added after the last commit, if any. */
+  void abortRow() {
+    isInRow = false;
+    if (partsBytes <= committedBytes) {
+      position = partStart + (int) (committedBytes - partsBytes);
+      return;
+    }
+    position = partStart;
+    while (partsBytes > committedBytes) {
+      ByteString last = parts.remove(parts.size() - 1);
+      partsBytes -= last.size();
+      if (partsBytes < committedBytes) {
+        parts.add(last.substring(0, (int) (committedBytes - partsBytes)));
+        partsBytes = committedBytes;
+      }
+    }
+  }
+
+  /** Returns the parts. No row may be open. */
+  List<ByteString> finishParts() {
+    closePart(ByteString.EMPTY);
+    return parts;
+  }
+
+  private void addCell(ByteString key, Cell cell, boolean startsColumn) {
+    ByteString value = cell.value();
+    if (value.size() <= MAX_COPIED_VALUE_BYTES) {
+      startChunk(key, cell, startsColumn, /* valueSize= */ 0, value.size());
+      copyValue(value);
+      return;
+    }
+    // The last byte is copied, so that the chunk which may commit the row is in the buffer.
+    int sharedLength = value.size() - 1;
+    for (int start = 0; start < sharedLength; start += SLICE_BYTES) {
+      ByteString slice = value.substring(start, Math.min(start + SLICE_BYTES, sharedLength));
+      if (start == 0) {
+        startChunk(key, cell, startsColumn, value.size(), slice.size());
+      } else {
+        startChunk(
+            ABSENT, familyName, ABSENT, 0, encodeRareFields(List.of(), value.size()), slice.size());
+      }
+      closePart(slice);
+    }
+    startChunk(ABSENT, familyName, ABSENT, 0, null, 1);
+    copyValue(value.substring(sharedLength));
+  }
+
+  private void copyValue(ByteString value) {
+    value.copyTo(buffer, position);
+    position += value.size();
+  }
+
+  private void startChunk(
+      ByteString key, Cell cell, boolean startsColumn, int valueSize, int valueLength) {
+    boolean startsRow = !isInRow;
+    startChunk(
+        startsRow ? key.size() : ABSENT,
+        cell.family(),
+        startsColumn ? cell.qualifier().size() : ABSENT,
+        cell.timestampMicros(),
+        encodeRareFields(cell.labels(), valueSize),
+        valueLength);
+    if (startsRow) {
+      key.copyTo(buffer, keyOffset);
+    }
+    if (startsColumn) {
+      cell.qualifier().copyTo(buffer, qualifierOffset);
+    }
+  }
+
+  private static byte @Nullable [] encodeRareFields(List<String> labels, int valueSize) {
+    return labels.isEmpty() && valueSize == 0
+        ? null
+        : CellChunk.newBuilder().addAllLabels(labels).setValueSize(valueSize).build().toByteArray();
+  }
+
+  /**
+   * Writes a chunk up to its value, except for the bytes of the key and the qualifier. The buffer
+   * then has room for the value and a commit, unless the value is a slice of a large one.
+   */
+  private void startChunk(
+      int keyLength,
+      String family,
+      int qualifierLength,
+      long timestampMicros,
+      byte @Nullable [] rareFields,
+      int valueLength) {
+    boolean startsFamily = qualifierLength != ABSENT && (selectFamily(family) || !isInRow);
+    isInRow = true;
+    int headerLength =
+        (keyLength == ABSENT ? 0 : getFieldLength(keyLength))
+            + (startsFamily ? getFieldLength(getFieldLength(familyNameBytes.length)) : 0)
+            + (qualifierLength == ABSENT ? 0 : getFieldLength(getFieldLength(qualifierLength)))
+            + (timestampMicros == 0 ? 0 : 1 + getVarintLength(timestampMicros))
+            + (rareFields == null ? 0 : rareFields.length)
+            + 1
+            + getVarintLength(valueLength);
+    chunkLength = headerLength + valueLength;
+    // The length has the width that it needs with a commit, which is rarely one byte too many.
+    int lengthWidth = getVarintLength(chunkLength + COMMIT_BYTES);
+    int requiredBytes =
+        1
+            + lengthWidth
+            + headerLength
+            + Math.min(valueLength, MAX_COPIED_VALUE_BYTES)
+            + COMMIT_BYTES;
+    if (requiredBytes > buffer.length - position) {
+      growBuffer(requiredBytes);
+    }
+
+    byte[] output = buffer;
+    output[position] = ReadRowsResponse.CHUNKS_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
+    chunkLengthOffset = position + 1;
+    int offset = Bytes.putVarint(output, chunkLengthOffset, chunkLength);
+    if (offset < chunkLengthOffset + lengthWidth) {
+      output[offset - 1] |= (byte) 0x80;
+      output[offset++] = 0;
+    }
+    if (keyLength != ABSENT) {
+      keyOffset = putLength(output, offset, CellChunk.ROW_KEY_FIELD_NUMBER, keyLength);
+      offset = keyOffset + keyLength;
+    }
+    if (startsFamily) {
+      int length = familyNameBytes.length;
+      offset = putWrapper(output, offset, CellChunk.FAMILY_NAME_FIELD_NUMBER, length);
+      System.arraycopy(familyNameBytes, 0, output, offset, length);
+      offset += length;
+    }
+    if (qualifierLength != ABSENT) {
+      qualifierOffset =
+          putWrapper(output, offset, CellChunk.QUALIFIER_FIELD_NUMBER, qualifierLength);
+      offset = qualifierOffset + qualifierLength;
+    }
+    if (timestampMicros != 0) {
+      output[offset] = CellChunk.TIMESTAMP_MICROS_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
+      offset = Bytes.putVarint(output, offset + 1, timestampMicros);
+    }
+    if (rareFields != null) {
+      System.arraycopy(rareFields, 0, output, offset, rareFields.length);
+      offset += rareFields.length;
+    }
+    position = putLength(output, offset, CellChunk.VALUE_FIELD_NUMBER, valueLength);
+  }
+
+  /** Returns whether {@code family} differs from that of the previous cell. */
+  private boolean selectFamily(String family) {
+    if (family.equals(familyName)) {
+      return false;
+    }
+    familyName = family;
+    familyNameBytes = family.getBytes(UTF_8);
+    return true;
+  }
+
+  private void growBuffer(int requiredBytes) {
+    long totalBytes = getTotalBytes();
+    int openBytes = position - partStart;
+    if (openBytes + requiredBytes > MAX_BUFFER_BYTES) {
+      closePart(ByteString.EMPTY);
+      openBytes = 0;
+    }
+    // The first buffer fits one cell, and the next the expected rows at the size of the first.
+    long plannedBytes = 4 * totalBytes;
+    if (rowCount > 0 && expectedRowCount > rowCount) {
+      long rowBytes = committedBytes / rowCount + 1;
+      plannedBytes = Math.min(expectedRowCount, MAX_BUFFER_BYTES) * rowBytes * 17 / 16;
+    }
+    byte[] grown =
+        new byte
+            [(int) Math.max(openBytes + requiredBytes, Math.min(plannedBytes, MAX_BUFFER_BYTES))];
+    System.arraycopy(buffer, partStart, grown, 0, openBytes);
+    buffer = grown;
+    partStart = 0;
+    position = openBytes;
+  }
+
+  private void closePart(ByteString suffix) {
+    if (position > partStart) {
+      ByteString part = unsafeWrap(buffer, partStart, position - partStart).concat(suffix);
+      parts.add(part);
+      partsBytes += part.size();
+      partStart = position;
+    }
+  }
+
+  private static int getFieldLength(int contentLength) {
+    return 1 + getVarintLength(contentLength) + contentLength;
+  }
+
+  /** Starts a StringValue or BytesValue field, and returns the offset of its content. */
+  private static int putWrapper(byte[] output, int offset, int fieldNumber, int length) {
+    int innerOffset = putLength(output, offset, fieldNumber, getFieldLength(length));
+    return putLength(output, innerOffset, BytesValue.VALUE_FIELD_NUMBER, length);
+  }
+
+  /** Starts a length-delimited field, and returns the offset of its content. */
+  private static int putLength(byte[] output, int offset, int fieldNumber, int length) {
+    output[offset] = (byte) (fieldNumber << 3 | WIRETYPE_LENGTH_DELIMITED);
+    return Bytes.putVarint(output, offset + 1, length);
+  }
+}

@@ -1,0 +1,111 @@
+package io.froe.server.api.stream;
+
+import io.froe.runtime.Environment;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Bounds the memory of responses that wait for their clients, by evicting those that have waited
+ * longest, so that slow clients cannot block fast ones.
+ *
+ * <p>Even a fast client makes its stream wait for a moment after each response. Such a stream is
+ * evicted only at a multiple of the limit. Thread-safe.
+ */
+public final class StalledScans {
+  private static final Duration MIN_STALL = Duration.ofSeconds(1);
+  private static final Duration CAPACITY_POLL_INTERVAL = Duration.ofMillis(5);
+  private static final int HARD_LIMIT_FACTOR = 3;
+
+  private final Environment environment;
+  private final long limitBytes;
+
+  // Guarded by this.
+  private final Map<PacedStream<?>, Stall> stallsByStream = new LinkedHashMap<>();
+  private long totalBytes;
+  private boolean isCheckScheduled;
+
+  private record Stall(long bytes, long startNanos) {}
+
+  public StalledScans(Environment environment, long limitBytes) {
+    this.environment = environment;
+    this.limitBytes = limitBytes;
+  }
+
+  /**
+   * Blocks while the limit is exceeded, so that large rows are read no faster than they are sent.
+   * The wait ends after a time in which a stalled stream becomes evictable.
+   */
+  public void awaitCapacity() {
+    long deadlineNanos = environment.getMonotonicNanos() + MIN_STALL.toNanos();
+    while (getTotalBytes() > limitBytes && environment.getMonotonicNanos() - deadlineNanos < 0) {
+      environment.reachProbe("api.await-scan-memory");
+      environment.sleep(CAPACITY_POLL_INTERVAL);
+    }
+  }
+
+  /** Starts a stall of {@code stream}, which replaces its previous one. */
+  void recordStall(PacedStream<?> stream, long bytes) {
+    synchronized (this) {
+      removeStream(stream);
+      stallsByStream.put(stream, new Stall(bytes, environment.getMonotonicNanos()));
+      totalBytes += bytes;
+    }
+    evictStreams();
+  }
+
+  synchronized void removeStream(PacedStream<?> stream) {
+    Stall stall = stallsByStream.remove(stream);
+    totalBytes -= stall == null ? 0 : stall.bytes;
+  }
+
+  public synchronized long getTotalBytes() {
+    return totalBytes;
+  }
+
+  private void evictStreams() {
+    for (PacedStream<?> stream : takeEvictedStreams()) {
+      environment.reachProbe("api.evict-stalled-scan");
+      stream.failStream(
+          Status.UNAVAILABLE.withDescription(
+              "this scan waited longest for its client when unsent rows exceeded limitBytes="
+                  + limitBytes
+                  + "; resume after the last complete row"));
+    }
+  }
+
+  private synchronized List<PacedStream<?>> takeEvictedStreams() {
+    List<PacedStream<?>> streams = new ArrayList<>(0);
+    Iterator<Map.Entry<PacedStream<?>, Stall>> oldestFirst = stallsByStream.entrySet().iterator();
+    while (totalBytes > limitBytes && stallsByStream.size() > 1) {
+      Map.Entry<PacedStream<?>, Stall> oldest = oldestFirst.next();
+      long stallNanos = environment.getMonotonicNanos() - oldest.getValue().startNanos;
+      if (stallNanos < MIN_STALL.toNanos() && totalBytes <= HARD_LIMIT_FACTOR * limitBytes) {
+        scheduleCheck();
+        break;
+      }
+      streams.add(oldest.getKey());
+      totalBytes -= oldest.getValue().bytes;
+      oldestFirst.remove();
+    }
+    return streams;
+  }
+
+  private void scheduleCheck() {
+    if (!isCheckScheduled) {
+      isCheckScheduled = true;
+      environment.schedule(
+          MIN_STALL,
+          () -> {
+            synchronized (this) {
+              isCheckScheduled = false;
+            }
+            evictStreams();
+          });
+    }
+  }
+}

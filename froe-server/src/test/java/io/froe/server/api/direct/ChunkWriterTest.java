@@ -1,0 +1,125 @@
+package io.froe.server.api.direct;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.bigtable.v2.ReadRowsResponse;
+import com.google.bigtable.v2.ReadRowsResponse.CellChunk;
+import com.google.protobuf.ByteString;
+import io.froe.storage.row.Cell;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Parses the writer's output with protobuf's generated code. */
+final class ChunkWriterTest {
+  private static final int[] MAX_VALUE_LENGTHS = {1, 140, 140, 140, 17_000, 40_000, 300_000};
+
+  private final Random random = new Random(1);
+
+  @Test
+  void writesCommittedRowsOnlyAndInSmallParts() throws IOException {
+    for (int round = 0; round < 200; round++) {
+      ChunkWriter writer = new ChunkWriter(random.nextInt(3) * 10);
+      List<Object> expected = new ArrayList<>();
+      for (int rowIndex = random.nextInt(12); rowIndex > 0; rowIndex--) {
+        ByteString key = drawBytes(1 + random.nextInt(200));
+        List<Cell> cells = drawCells();
+        writer.addCells(key, cells, Long.MAX_VALUE);
+        if (random.nextInt(4) == 0) {
+          writer.abortRow();
+        } else {
+          writer.commitRow();
+          expected.add(key);
+          expected.addAll(cells);
+          expected.add("commit");
+        }
+      }
+
+      List<ByteString> parts = writer.finishParts();
+
+      assertThat(parts).allMatch(part -> !part.isEmpty() && part.size() <= 256 << 10);
+      assertThat(parseParts(parts).equals(expected)).as("round=%s", round).isTrue();
+    }
+  }
+
+  @Test
+  void commitsChunksAtEveryWidthOfTheirLength() throws IOException {
+    ByteString key = drawBytes(1);
+    for (int limit : new int[] {1 << 7, 1 << 14, 1 << 15}) {
+      for (int length = limit - 30; length < limit + 3; length++) {
+        List<Cell> cells =
+            List.of(
+                new Cell("f", key, 1, drawBytes(length)), new Cell("f", key, 0, drawBytes(length)));
+        ChunkWriter writer = new ChunkWriter(1);
+        writer.addCells(key, cells, Long.MAX_VALUE);
+        writer.commitRow();
+
+        assertThat(parseParts(writer.finishParts()))
+            .containsExactly(key, cells.get(0), cells.get(1), "commit");
+      }
+    }
+  }
+
+  private List<Cell> drawCells() {
+    List<Cell> cells = new ArrayList<>();
+    for (int count = 1 + random.nextInt(5); count > 0; count--) {
+      int maxLength = MAX_VALUE_LENGTHS[random.nextInt(MAX_VALUE_LENGTHS.length)];
+      cells.add(
+          new Cell(
+              random.nextBoolean() ? "f" : "other",
+              ByteString.copyFromUtf8("q".repeat(random.nextInt(2) * 130)),
+              random.nextInt(3) * 1_000_000_000_000L,
+              drawBytes(random.nextInt(maxLength)),
+              random.nextInt(5) == 0 ? List.of("label") : List.of()));
+    }
+    return cells;
+  }
+
+  private ByteString drawBytes(int length) {
+    byte[] bytes = new byte[length];
+    random.nextBytes(bytes);
+    return ByteString.copyFrom(bytes);
+  }
+
+  /** Returns the key, the cells and "commit" for each row. */
+  private static List<Object> parseParts(List<ByteString> parts) throws IOException {
+    List<Object> events = new ArrayList<>();
+    String family = null;
+    ByteString qualifier = null;
+    CellChunk first = null;
+    ByteString value = ByteString.EMPTY;
+    for (ByteString part : parts) {
+      for (CellChunk chunk : ReadRowsResponse.parseFrom(part).getChunksList()) {
+        if (!chunk.getRowKey().isEmpty()) {
+          events.add(chunk.getRowKey());
+          family = null;
+        }
+        if (chunk.hasFamilyName()) {
+          family = chunk.getFamilyName().getValue();
+          qualifier = null;
+        }
+        qualifier = chunk.hasQualifier() ? chunk.getQualifier().getValue() : qualifier;
+        first = first == null ? chunk : first;
+        value = value.concat(chunk.getValue());
+        if (chunk.getValueSize() == 0) {
+          assertThat(first.getValueSize()).isIn(0, value.size());
+          events.add(
+              new Cell(
+                  family,
+                  qualifier,
+                  first.getTimestampMicros(),
+                  value,
+                  List.copyOf(first.getLabelsList())));
+          first = null;
+          value = ByteString.EMPTY;
+        }
+        if (chunk.getCommitRow()) {
+          events.add("commit");
+        }
+      }
+    }
+    return events;
+  }
+}
