@@ -64,7 +64,7 @@
       </exclusions>
     </dependency>
     <dependency>
-      <!-- Only for "bench write" with Google's client, whose user adds it to the class path. -->
+      <!-- Only for benchmarks with Google's client, whose user adds it to the class path. -->
       <groupId>com.google.cloud</groupId>
       <artifactId>google-cloud-bigtable</artifactId>
       <scope>provided</scope>

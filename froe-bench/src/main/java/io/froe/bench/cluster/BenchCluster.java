@@ -11,9 +11,14 @@ import java.util.Optional;
 public interface BenchCluster extends AutoCloseable {
   TableDriver getDriver();
 
-  /** Returns a driver that writes with Google's Java client, through one server. */
+  /** Returns a driver that writes and reads with Google's Java client, through one server. */
   default TableDriver getGoogleClientDriver() throws IOException {
     throw new IOException("--google-client needs a Froe cluster that the benchmark starts");
+  }
+
+  /** Returns the endpoints of the servers, for further clients of the driver's table. */
+  default List<String> getEndpoints() throws IOException {
+    throw new IOException("a further client needs a Froe cluster that the benchmark has started");
   }
 
   /** Returns the process ids of every role, including HDFS and ZooKeeper. */

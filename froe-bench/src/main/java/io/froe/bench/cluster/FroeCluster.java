@@ -83,6 +83,11 @@ final class FroeCluster implements BenchCluster {
   }
 
   @Override
+  public List<String> getEndpoints() {
+    return cluster.getServerEndpoints();
+  }
+
+  @Override
   public List<Long> getProcessIds() {
     return cluster.getNodes().stream()
         .flatMap(node -> cluster.findProcess(node.name()).stream())

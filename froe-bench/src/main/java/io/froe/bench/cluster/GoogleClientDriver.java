@@ -7,11 +7,15 @@ import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import com.google.api.core.ApiFuture;
 import com.google.api.gax.grpc.ChannelPoolSettings;
 import com.google.api.gax.grpc.InstantiatingGrpcChannelProvider;
+import com.google.api.gax.rpc.ResponseObserver;
+import com.google.api.gax.rpc.StreamController;
 import com.google.cloud.bigtable.data.v2.BigtableDataClient;
 import com.google.cloud.bigtable.data.v2.BigtableDataSettings;
 import com.google.cloud.bigtable.data.v2.models.BulkMutation;
 import com.google.cloud.bigtable.data.v2.models.MutateRowsException;
 import com.google.cloud.bigtable.data.v2.models.Mutation;
+import com.google.cloud.bigtable.data.v2.models.Query;
+import com.google.cloud.bigtable.data.v2.models.Row;
 import com.google.cloud.bigtable.data.v2.models.RowMutation;
 import com.google.cloud.bigtable.data.v2.models.TableId;
 import com.google.common.net.HostAndPort;
@@ -23,8 +27,11 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BiConsumer;
 
-/** Sends the measured writes with Google's Java client, and all else with Froe's. */
+/**
+ * Sends the measured writes, reads and scans with Google's Java client, and all else with Froe's.
+ */
 final class GoogleClientDriver extends FroeDriver {
   /** Emulator mode would use one connection; this is the client's initial count otherwise. */
   private static final int CONNECTION_COUNT = 10;
@@ -91,6 +98,41 @@ final class GoogleClientDriver extends FroeDriver {
   }
 
   @Override
+  public CompletableFuture<byte[]> readRow(byte[] key) {
+    return convertFuture(googleClient.readRowAsync(TABLE, unsafeWrap(key)))
+        .thenApply(row -> row == null ? new byte[0] : getValue(row));
+  }
+
+  @Override
+  public CompletableFuture<?> scanRows(
+      byte[] startKey, byte[] endKey, int rowLimit, BiConsumer<byte[], byte[]> consumer) {
+    Query query = Query.create(TABLE).range(unsafeWrap(startKey), unsafeWrap(endKey));
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    googleClient.readRowsAsync(
+        rowLimit > 0 ? query.limit(rowLimit) : query,
+        new ResponseObserver<>() {
+          @Override
+          public void onStart(StreamController controller) {}
+
+          @Override
+          public void onResponse(Row row) {
+            consumer.accept(row.getKey().toByteArray(), getValue(row));
+          }
+
+          @Override
+          public void onError(Throwable failure) {
+            completion.completeExceptionally(failure);
+          }
+
+          @Override
+          public void onComplete() {
+            completion.complete(null);
+          }
+        });
+    return completion;
+  }
+
+  @Override
   public void close() {
     googleClient.close();
     super.close();
@@ -100,8 +142,12 @@ final class GoogleClientDriver extends FroeDriver {
     return Mutation.create().setCell(FAMILY, QUALIFIER_BYTES, timestampMicros, unsafeWrap(value));
   }
 
-  private static CompletableFuture<Void> convertFuture(ApiFuture<Void> source) {
-    CompletableFuture<Void> result = new CompletableFuture<>();
+  private static byte[] getValue(Row row) {
+    return row.getCells().get(0).getValue().toByteArray();
+  }
+
+  private static <T> CompletableFuture<T> convertFuture(ApiFuture<T> source) {
+    CompletableFuture<T> result = new CompletableFuture<>();
     source.addListener(
         () -> {
           try {

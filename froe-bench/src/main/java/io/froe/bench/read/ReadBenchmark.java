@@ -28,7 +28,6 @@ import java.util.stream.IntStream;
 /** Loads a {@link SampleTable} into a fresh cluster, and measures reads of it. Not thread-safe. */
 final class ReadBenchmark implements AutoCloseable {
   private static final int FULL_SCAN_INTERVAL_COUNT = 256;
-  private static final int LARGE_ROW_READER_COUNT = 4;
 
   private final String systemName;
   private final ReadOptions options;
@@ -38,6 +37,8 @@ final class ReadBenchmark implements AutoCloseable {
   private final SampleTable table;
   private final CpuMeter cpuMeter;
   private final List<Phase> phases = new ArrayList<>();
+  private String phasePrefix = "";
+  private boolean isClientWarm;
 
   ReadBenchmark(
       ClusterOptions clusterOptions,
@@ -68,6 +69,19 @@ final class ReadBenchmark implements AutoCloseable {
     progress.printStep("Loaded");
   }
 
+  /** Runs {@code measurePhases} with each client that the options select. */
+  void runWithEachClient(Runnable measurePhases) throws IOException {
+    measurePhases.run();
+    if (options.repeatsWithGoogleClient) {
+      table.setDriver(cluster.getGoogleClientDriver());
+      phasePrefix = "google client ";
+      isClientWarm = false;
+      measurePhases.run();
+      table.setDriver(cluster.getDriver());
+      phasePrefix = "";
+    }
+  }
+
   /** Measures reads of one random sample of a device. */
   void measureReads() {
     measureReads("read");
@@ -76,24 +90,25 @@ final class ReadBenchmark implements AutoCloseable {
   /** Measures the same while others keep reading a flushed row of 1 MB cells. */
   void measureReadsBesideLargeRow(int cellCount) throws IOException {
     TableDriver driver = cluster.getDriver();
-    byte[] key = {(byte) 0x80};
+    byte[] key = InterferingClient.LARGE_ROW_KEY;
     for (int index = 0; index < cellCount; index++) {
       byte[] value = new byte[1 << 20];
       ThreadLocalRandom.current().nextBytes(value);
       joinFuture(driver.writeRecord(new FieldRow(key, Map.of("cell" + index, value))));
     }
     driver.flushTable();
-    LoadRunner largeReads =
-        LoadRunner.start(
-            new Plan(1, 0, LARGE_ROW_READER_COUNT, 1, Long.MAX_VALUE),
-            index ->
-                driver.readRecord(key).thenApply(row -> row.fields().size() == cellCount ? 1 : 0));
-    long startNanos = System.nanoTime();
-    measureReads("read beside a large row,");
-    largeReads.stop();
-    progress.printStep(
-        "Reads of the large row: %s",
-        largeReads.getLatencies().summarizeInterval(startNanos, System.nanoTime()));
+    measureReadsBeside("a large row", InterferingClient.Load.LARGE_ROW, /* scanCount= */ 0);
+  }
+
+  void measureReadsBesideSlowScans(int scanCount) throws IOException {
+    measureReadsBeside("slow scans", InterferingClient.Load.SLOW_SCANS, scanCount);
+  }
+
+  private void measureReadsBeside(String name, InterferingClient.Load load, int scanCount)
+      throws IOException {
+    Process process = InterferingClient.startProcess(load, scanCount, cluster.getEndpoints());
+    measureReads("read beside " + name + ",");
+    progress.printStep("The other client received %s", InterferingClient.stopProcess(process));
   }
 
   private void measureReads(String name) {
@@ -149,9 +164,11 @@ final class ReadBenchmark implements AutoCloseable {
   }
 
   private void measurePhase(String name, String unit, LoadRunner load) {
-    Duration warmUp = phases.isEmpty() ? options.warmUp : options.warmUp.dividedBy(3);
+    Duration warmUp = isClientWarm ? options.warmUp.dividedBy(3) : options.warmUp;
+    isClientWarm = true;
     Phase phase =
-        Phase.measureLoad(name, unit, load, cpuMeter::readCpuSeconds, warmUp, options.duration);
+        Phase.measureLoad(
+            phasePrefix + name, unit, load, cpuMeter::readCpuSeconds, warmUp, options.duration);
     progress.printStep("%s", phase.formatText());
     phases.add(phase);
   }

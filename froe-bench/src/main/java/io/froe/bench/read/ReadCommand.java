@@ -24,8 +24,13 @@ public final class ReadCommand implements Callable<Integer> {
 
   @Option(
       names = "--large-row-mb",
-      description = "Repeat the phases while 4 clients read one row of this many megabytes.")
+      description = "Repeat the phases while another process reads a row of this many megabytes.")
   int largeRowMegabytes;
+
+  @Option(
+      names = "--slow-scans",
+      description = "Repeat the phases while another process slowly reads this many table scans.")
+  int slowScanCount;
 
   @Override
   public Integer call() throws IOException {
@@ -33,7 +38,10 @@ public final class ReadCommand implements Callable<Integer> {
     try (ReadBenchmark benchmark =
         new ReadBenchmark(clusterOptions, dataOptions, options, output.createProgress())) {
       benchmark.loadTable();
-      benchmark.measureReads();
+      benchmark.runWithEachClient(benchmark::measureReads);
+      if (slowScanCount > 0) {
+        benchmark.measureReadsBesideSlowScans(slowScanCount);
+      }
       if (largeRowMegabytes > 0) {
         benchmark.measureReadsBesideLargeRow(largeRowMegabytes);
       }

@@ -49,6 +49,12 @@ final class ReadOptions {
   @Option(names = "--duration", description = "Duration of each measurement.")
   Duration duration = Duration.ofSeconds(15);
 
+  @Option(
+      names = "--google-client",
+      description =
+          "Repeat the phases with Google's Java client through one server; see docs/clients.md.")
+  boolean repeatsWithGoogleClient;
+
   ReadOptions(int defaultSampleCount) {
     sampleCount = defaultSampleCount;
   }

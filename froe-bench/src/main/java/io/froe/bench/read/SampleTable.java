@@ -19,7 +19,7 @@ final class SampleTable {
   private static final int CONCURRENT_BATCH_COUNT = 32;
   private static final int LOAD_THREAD_COUNT = 4;
 
-  private final TableDriver driver;
+  private volatile TableDriver driver;
   private final RowFormat format;
   private final int deviceCount;
   private final int sampleCount;
@@ -30,6 +30,11 @@ final class SampleTable {
     this.format = format;
     this.deviceCount = deviceCount;
     this.sampleCount = sampleCount;
+  }
+
+  /** Sends later requests through another client of the same table. */
+  void setDriver(TableDriver driver) {
+    this.driver = driver;
   }
 
   long getRowCount() {

@@ -49,11 +49,14 @@ public final class ScanCommand implements Callable<Integer> {
     try (ReadBenchmark benchmark =
         new ReadBenchmark(clusterOptions, dataOptions, options, output.createProgress())) {
       benchmark.loadTable();
-      if (measuresReads) {
-        benchmark.measureReads();
-      }
-      benchmark.measureDeviceScans(rowLimit);
-      fullScanCounts.forEach(benchmark::measureFullScans);
+      benchmark.runWithEachClient(
+          () -> {
+            if (measuresReads) {
+              benchmark.measureReads();
+            }
+            benchmark.measureDeviceScans(rowLimit);
+            fullScanCounts.forEach(benchmark::measureFullScans);
+          });
       Phase.Report report = benchmark.createReport();
       output.printResult(report, report.formatText());
       return report.isCorrect() ? 0 : 1;

@@ -21,7 +21,7 @@ final class ChunkWriterTest {
   @Test
   void writesCommittedRowsOnlyAndInSmallParts() throws IOException {
     for (int round = 0; round < 200; round++) {
-      ChunkWriter writer = new ChunkWriter(random.nextInt(3) * 10);
+      ChunkWriter writer = new ChunkWriter(random.nextInt(3) * 10L);
       List<Object> expected = new ArrayList<>();
       for (int rowIndex = random.nextInt(12); rowIndex > 0; rowIndex--) {
         ByteString key = drawBytes(1 + random.nextInt(200));
