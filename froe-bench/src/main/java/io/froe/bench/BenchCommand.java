@@ -1,5 +1,6 @@
 package io.froe.bench;
 
+import io.froe.bench.balance.BalanceCommand;
 import io.froe.bench.log.LogCommand;
 import io.froe.bench.read.ReadCommand;
 import io.froe.bench.read.ScanCommand;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Spec;
     name = "bench",
     description = "Measures Froe or HBase on a fresh local cluster.",
     subcommands = {
+      BalanceCommand.class,
       LogCommand.class,
       RecoveryCommand.class,
       RackCommand.class,

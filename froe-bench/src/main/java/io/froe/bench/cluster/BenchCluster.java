@@ -1,6 +1,7 @@
 package io.froe.bench.cluster;
 
 import io.froe.bench.driver.TableDriver;
+import io.froe.cli.cluster.LocalCluster;
 import io.froe.protocol.RecoveryStatus;
 import java.io.IOException;
 import java.util.List;
@@ -36,6 +37,11 @@ public interface BenchCluster extends AutoCloseable {
   /** Returns a server's Prometheus metrics by name and labels; none if it reports none. */
   default Map<String, Double> readServerMetrics(int serverIndex) {
     return Map.of();
+  }
+
+  /** Returns the processes of a Froe cluster that this run has started. */
+  default LocalCluster getLocalCluster() throws IOException {
+    throw new IOException("this benchmark needs a Froe cluster of its own");
   }
 
   @Override

@@ -88,6 +88,11 @@ final class FroeCluster implements BenchCluster {
   }
 
   @Override
+  public LocalCluster getLocalCluster() {
+    return cluster;
+  }
+
+  @Override
   public List<Long> getProcessIds() {
     return cluster.getNodes().stream()
         .flatMap(node -> cluster.findProcess(node.name()).stream())

@@ -1,0 +1,55 @@
+package io.froe.bench.balance;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import io.froe.bench.driver.TableDriver;
+import io.froe.bench.load.LoadRunner;
+import io.froe.bench.load.RowFormat;
+import io.froe.bench.load.WriteLedger;
+import io.froe.cli.cluster.LocalCluster;
+import io.froe.protocol.MoveRangeRequest;
+import io.froe.protocol.SplitRangeRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+
+/** Moves and splits random ranges, and times writes to each of them meanwhile. */
+record PauseProbe(LocalCluster cluster, WriteLedger ledger, RowFormat format, int deviceCount) {
+  private static final int OPERATION_COUNT = 10;
+  private static final int PROBES_PER_SECOND = 200;
+  private static final Duration SETTLE_TIME = Duration.ofMillis(300);
+
+  BalanceResult.Pauses measurePauses() {
+    return new BalanceResult.Pauses(
+        repeatOperation(
+            key -> {
+              var request = MoveRangeRequest.newBuilder().setTable(TableDriver.TABLE_ID).setRowKey(key);
+              cluster.getAdminClient().callAdmin(stub -> stub.moveRange(request.build()));
+            }),
+        repeatOperation(
+            key -> {
+              var request = SplitRangeRequest.newBuilder().setTable(TableDriver.TABLE_ID).setSplitKey(key);
+              cluster.getAdminClient().callAdmin(stub -> stub.splitRange(request.build()));
+            }));
+  }
+
+  private List<Double> repeatOperation(Consumer<ByteString> operation) {
+    List<Double> pauseMillis = new ArrayList<>();
+    for (int index = 0; index < OPERATION_COUNT; index++) {
+      int device = ThreadLocalRandom.current().nextInt(deviceCount);
+      long startNanos = System.nanoTime();
+      LoadRunner probes =
+          LoadRunner.start(
+              LoadRunner.Plan.createOpenLoop(1, PROBES_PER_SECOND, 1),
+              unused -> ledger.writeRows(new int[] {device}));
+      operation.accept(ByteString.copyFrom(format.createKey(device, 0)));
+      Uninterruptibles.sleepUninterruptibly(SETTLE_TIME);
+      probes.stop();
+      pauseMillis.add(
+          probes.getLatencies().summarizeInterval(startNanos, System.nanoTime()).maxMillis());
+    }
+    return pauseMillis.stream().sorted().toList();
+  }
+}
