@@ -23,7 +23,10 @@ record BalanceResult(
 
   /** A table without split keys against a pre-split one, in a closed loop. */
   record Spread(
-      LatencyLog.Summary presplit, LatencyLog.Summary unsplit, double secondsToTarget, int rangeCount) {}
+      LatencyLog.Summary presplit,
+      LatencyLog.Summary unsplit,
+      double secondsToTarget,
+      int rangeCount) {}
 
   boolean isCorrect() {
     return verifications.stream().allMatch(WriteLedger.Verification::isCorrect);

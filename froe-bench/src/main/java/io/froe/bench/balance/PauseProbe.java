@@ -25,12 +25,14 @@ record PauseProbe(LocalCluster cluster, WriteLedger ledger, RowFormat format, in
     return new BalanceResult.Pauses(
         repeatOperation(
             key -> {
-              var request = MoveRangeRequest.newBuilder().setTable(TableDriver.TABLE_ID).setRowKey(key);
+              var request =
+                  MoveRangeRequest.newBuilder().setTable(TableDriver.TABLE_ID).setRowKey(key);
               cluster.getAdminClient().callAdmin(stub -> stub.moveRange(request.build()));
             }),
         repeatOperation(
             key -> {
-              var request = SplitRangeRequest.newBuilder().setTable(TableDriver.TABLE_ID).setSplitKey(key);
+              var request =
+                  SplitRangeRequest.newBuilder().setTable(TableDriver.TABLE_ID).setSplitKey(key);
               cluster.getAdminClient().callAdmin(stub -> stub.splitRange(request.build()));
             }));
   }
