@@ -63,6 +63,7 @@ final class LogFileChain {
   private @Nullable LogFile standby;
   private @Nullable Sync outstandingSync;
   private @Nullable Sync finishedSync;
+  private @Nullable Sync abandonedSync;
   private FileLink lastSynced = FileLink.NO_PREDECESSOR;
   private long currentFileNumber;
   private long syncedPosition;
@@ -247,6 +248,12 @@ final class LogFileChain {
   private void finishSync(Sync sync, boolean isSynced) {
     outstandingSync = null;
     if (isSynced) {
+      boolean hasOvertaken =
+          abandonedSync != null
+              && (!abandonedSync.result().isDone()
+                  || abandonedSync.result().isCompletedExceptionally());
+      syncTimeout.recordSuccess(sync.startNanos(), environment.getMonotonicNanos(), hasOvertaken);
+      abandonedSync = null;
       finishedSync = sync;
       syncedPosition = sync.endPosition();
       lastSynced = new FileLink(sync.file().getNumber(), sync.file().getWrittenPrefix());
@@ -273,6 +280,7 @@ final class LogFileChain {
         sync.file().getOutput().getPipelineNodes(),
         Duration.ofNanos(nowNanos - sync.startNanos()).toMillis());
     syncTimeout.recordSwitch(nowNanos);
+    abandonedSync = sync;
     supplier.retireFileAfterSync(sync.file(), sync.result());
     outstandingSync = null;
     current = null;

@@ -4,7 +4,8 @@ import java.time.Duration;
 
 /**
  * Decides how long a sync may take before the writer switches files. The timeout doubles while
- * switches repeat, because switching cannot help when every DataNode is slow. Not thread-safe.
+ * switches do not help, as when every DataNode is slow. It returns to its base value as soon as one
+ * helps or syncs are fast again, so that no fault prolongs the stall of the next. Not thread-safe.
  */
 final class SyncTimeout {
   /** A large sync is allowed the time to transfer its bytes at 25 MB/s. */
@@ -18,7 +19,7 @@ final class SyncTimeout {
 
   private final long baseNanos;
   private int recentSwitchCount;
-  private long lastSwitchNanos;
+  private long lastSlowSyncNanos;
 
   SyncTimeout(Duration base) {
     baseNanos = base.toNanos();
@@ -29,7 +30,7 @@ final class SyncTimeout {
   }
 
   long computeDeadline(long nowNanos, long recordBytes) {
-    if (nowNanos - lastSwitchNanos > RESET_PERIOD_IN_TIMEOUTS * getTimeoutNanos()) {
+    if (nowNanos - lastSlowSyncNanos > RESET_PERIOD_IN_TIMEOUTS * baseNanos) {
       recentSwitchCount = 0;
     }
     return nowNanos + getTimeoutNanos() + recordBytes * NANOS_PER_BYTE;
@@ -37,7 +38,16 @@ final class SyncTimeout {
 
   void recordSwitch(long nowNanos) {
     recentSwitchCount++;
-    lastSwitchNanos = nowNanos;
+    lastSlowSyncNanos = nowNanos;
+  }
+
+  /** {@code hasOvertaken}: the sync that was last abandoned has not succeeded before this one. */
+  void recordSuccess(long startNanos, long nowNanos, boolean hasOvertaken) {
+    if (nowNanos - startNanos > baseNanos) {
+      lastSlowSyncNanos = nowNanos;
+    } else if (hasOvertaken) {
+      recentSwitchCount = 0;
+    }
   }
 
   private long getTimeoutNanos() {

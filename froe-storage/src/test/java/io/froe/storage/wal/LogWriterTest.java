@@ -1,5 +1,6 @@
 package io.froe.storage.wal;
 
+import java.time.Duration;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -172,6 +173,49 @@ class LogWriterTest {
         other.assertRecovered(other.crashAndSeal());
       }
     }
+  }
+
+  @Test
+  void stallsUnderOneSecondForEachOfManyPausesInARow() throws IOException {
+    log.startWriter();
+    for (int pauseCount = 0; pauseCount < 12; pauseCount++) {
+      log.writeRecords(1, 100);
+      StorageNode node = log.getCurrentFileNodes().get(pauseCount % 3);
+      node.pause();
+      assertThat(log.measureWrite()).isLessThan(ofSeconds(1));
+      log.simulation.runFor(ofSeconds(1));
+      node.restart();
+      log.simulation.runFor(ofSeconds(1));
+    }
+    log.assertRecovered(log.crashAndSeal());
+  }
+
+  @Test
+  void switchesPromptlyEachTimeARollReturnsToASlowDisk() throws IOException {
+    log.setValue(LogSettings.FILE_SIZE, "2KB");
+    log.startWriter();
+    log.writeRecords(1, 100);
+    log.getCurrentFileNodes().get(0).setDiskDelay(ofMillis(550));
+    for (int index = 0; index < 300; index++) {
+      assertThat(log.measureWrite()).isLessThan(ofMillis(500));
+      log.simulation.runFor(ofMillis(200));
+    }
+    assertThat(log.simulation.getProbeCount("wal.switch-after-slow-sync")).isGreaterThan(5);
+  }
+
+  @Test
+  void returnsToTheBaseTimeoutSoonAfterEveryDataNodeWasSlow() throws IOException {
+    log.startWriter();
+    log.hdfs.getNodes().forEach(node -> node.setDiskDelay(ofSeconds(2)));
+    for (int index = 0; index < 10; index++) {
+      log.writeRecords(1, 100);
+    }
+    log.hdfs.getNodes().forEach(node -> node.setDiskDelay(Duration.ZERO));
+    log.simulation.runFor(ofSeconds(4));
+
+    log.getCurrentFileNodes().get(0).pause();
+
+    assertThat(log.measureWrite()).isLessThan(ofSeconds(1));
   }
 
   @Test
