@@ -1,5 +1,7 @@
 package io.froe.client.dispatch;
 
+import io.froe.protocol.RangeRequest;
+import java.util.concurrent.TimeoutException;
 import com.google.common.base.Throwables;
 import com.google.rpc.Code;
 import io.froe.protocol.AwaitRangeRequest;
@@ -33,18 +35,21 @@ final class Destination {
 
   private static final int SMALL_BATCH_BYTES = 8 << 10;
 
+  private static final int MAX_TIMEOUT_DOUBLINGS = 10;
+
   private final Dispatcher dispatcher;
   private final Environment environment;
   private final DispatchOptions options;
   private final ServerAddress server;
   private final OwnerConnection connection;
+  private final long attemptTimeoutNanos;
   // A local call cannot lose its response, so it needs no token, timeout or coalescing.
   private final boolean isLocal;
   private final @Nullable TokenSession tokenSession;
 
   // Guarded by this.
   private final Map<String, Deque<WriteCall.Entry>> queuesByTable = new LinkedHashMap<>();
-  private final Map<CompletableFuture<?>, Long> startNanosByRpc = new LinkedHashMap<>();
+  private final Map<CompletableFuture<?>, Long> expiryNanosByRpc = new LinkedHashMap<>();
   private long queuedPayloadBytes;
   private long memoryBytes;
   private int batchCount;
@@ -63,6 +68,7 @@ final class Destination {
     this.options = options;
     this.server = server;
     this.connection = connection;
+    attemptTimeoutNanos = options.attemptTimeout().toNanos();
     isLocal = connection.isLocal();
     tokenSession = options.usesTokens() && !isLocal ? new TokenSession(environment) : null;
   }
@@ -106,7 +112,13 @@ final class Destination {
     if (tokenSession != null && request.acceptsToken()) {
       WriteBatches.assignTokens(operations, tokenSession);
     }
-    trackRpc(connection.executeRequest(request.createMessage()))
+    RangeRequest message = request.createMessage();
+    int doublingCount = Math.min(request.readTimeoutCount, MAX_TIMEOUT_DOUBLINGS);
+    trackRpc(
+            doublingCount == 0
+                ? connection.executeRequest(message)
+                : connection.executeSlowRead(message),
+            attemptTimeoutNanos << doublingCount)
         .whenComplete(
             (response, failure) -> {
               releaseMemory(request.getMemoryBytes());
@@ -115,7 +127,7 @@ final class Destination {
   }
 
   CompletableFuture<?> awaitRange(AwaitRangeRequest request) {
-    return trackRpc(connection.awaitRange(request));
+    return trackRpc(connection.awaitRange(request), attemptTimeoutNanos);
   }
 
   /** Abandons all RPCs, and returns the queued entries for routing. */
@@ -123,7 +135,7 @@ final class Destination {
     List<CompletableFuture<?>> rpcs;
     synchronized (this) {
       isClosed = true;
-      rpcs = new ArrayList<>(startNanosByRpc.keySet());
+      rpcs = new ArrayList<>(expiryNanosByRpc.keySet());
     }
     if (!rpcs.isEmpty()) {
       environment.reachProbe("client.abandon-calls-to-removed-server");
@@ -250,7 +262,7 @@ final class Destination {
     if (tokenSession != null) {
       WriteBatches.assignTokens(entries, tokenSession);
     }
-    return trackRpc(connection.writeRows(WriteBatches.createRequest(entries)));
+    return trackRpc(connection.writeRows(WriteBatches.createRequest(entries)), attemptTimeoutNanos);
   }
 
   private void completeBatch(
@@ -279,6 +291,10 @@ final class Destination {
   private void completeRequest(
       RangeCall.Request request, RangeResponse response, @Nullable Throwable failure) {
     if (failure != null) {
+      // A read keeps no progress between attempts, so one that is merely long needs more time.
+      if (!request.isWrite() && Throwables.getRootCause(failure) instanceof TimeoutException) {
+        request.readTimeoutCount++;
+      }
       dispatcher.handleRejection(List.of(request), createRejection(failure));
     } else if (response.hasRejection()) {
       dispatcher.handleRejection(List.of(request), response.getRejection());
@@ -309,14 +325,14 @@ final class Destination {
         .build();
   }
 
-  private <R> CompletableFuture<R> trackRpc(CompletableFuture<R> rpc) {
+  private <R> CompletableFuture<R> trackRpc(CompletableFuture<R> rpc, long timeoutNanos) {
     if (isLocal || rpc.isDone()) {
       return rpc;
     }
     boolean isAbandoned;
     synchronized (this) {
       isAbandoned = isClosed;
-      startNanosByRpc.put(rpc, environment.getMonotonicNanos());
+      expiryNanosByRpc.put(rpc, environment.getMonotonicNanos() + timeoutNanos);
       scheduleTimeoutCheck();
     }
     if (isAbandoned) {
@@ -327,11 +343,11 @@ final class Destination {
 
   @SuppressWarnings("CollectionUndefinedEquality") // Futures are compared by identity.
   private synchronized void removeRpc(CompletableFuture<?> rpc) {
-    startNanosByRpc.remove(rpc);
+    expiryNanosByRpc.remove(rpc);
   }
 
   private void scheduleTimeoutCheck() {
-    if (!isTimeoutCheckScheduled && !startNanosByRpc.isEmpty()) {
+    if (!isTimeoutCheckScheduled && !expiryNanosByRpc.isEmpty()) {
       isTimeoutCheckScheduled = true;
       environment.schedule(options.attemptTimeout().dividedBy(4), this::abandonExpiredRpcs);
     }
@@ -340,10 +356,10 @@ final class Destination {
   private void abandonExpiredRpcs() {
     List<CompletableFuture<?>> expiredRpcs;
     synchronized (this) {
-      long limitNanos = environment.getMonotonicNanos() - options.attemptTimeout().toNanos();
+      long nowNanos = environment.getMonotonicNanos();
       expiredRpcs =
-          startNanosByRpc.entrySet().stream()
-              .takeWhile(entry -> entry.getValue() - limitNanos <= 0)
+          expiryNanosByRpc.entrySet().stream()
+              .filter(entry -> entry.getValue() - nowNanos <= 0)
               .<CompletableFuture<?>>map(Map.Entry::getKey)
               .toList();
       isTimeoutCheckScheduled = false;
@@ -352,7 +368,7 @@ final class Destination {
     for (CompletableFuture<?> rpc : expiredRpcs) {
       environment.reachProbe("client.attempt-timeout");
       rpc.completeExceptionally(
-          new IOException("no response within attemptTimeout=" + options.attemptTimeout()));
+          new TimeoutException("no response within attemptTimeout=" + options.attemptTimeout()));
     }
   }
 }

@@ -17,6 +17,11 @@ public interface OwnerConnection {
 
   CompletableFuture<RangeResponse> executeRequest(RangeRequest request);
 
+  /** Reads in a call of its own, which the abandonment of another read does not end. */
+  default CompletableFuture<RangeResponse> executeSlowRead(RangeRequest request) {
+    return executeRequest(request);
+  }
+
   CompletableFuture<AwaitRangeResponse> awaitRange(AwaitRangeRequest request);
 
   /** Returns whether calls stay in this process, so that no response can be lost. */

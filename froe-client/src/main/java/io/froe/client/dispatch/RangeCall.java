@@ -31,6 +31,9 @@ final class RangeCall extends Call {
   final class Request extends Operation {
     private final RangeRequest message;
 
+    /** The attempts of a read that were abandoned for taking too long. */
+    int readTimeoutCount;
+
     private Request(RangeRequest message) {
       super(message.getSerializedSize(), /* operationCount= */ 1);
       this.message = message;

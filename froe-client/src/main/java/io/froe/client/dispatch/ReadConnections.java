@@ -47,13 +47,13 @@ final class ReadConnections {
   }
 
   /** Reads one page. The caller abandons the read by failing the future. */
-  CompletableFuture<RangeResponse> readPage(RangeRequest request) {
+  CompletableFuture<RangeResponse> readPage(RangeRequest request, boolean mayShareStream) {
     long maxRowCount = getMaxRowCount(request.getScan());
     int load = (int) Math.min(BUSY_LOAD, 1 + maxRowCount / ROWS_PER_LOAD_UNIT);
     Read read = new Read(load < BUSY_LOAD ? chooseConnection() : rotateConnection(), request, load);
     try {
       read.start(
-          maxRowCount <= MAX_STREAMED_ROWS
+          mayShareStream && maxRowCount <= MAX_STREAMED_ROWS
               && request.getSerializedSize() <= MAX_STREAMED_REQUEST_BYTES);
     } catch (RuntimeException e) {
       read.settle(null, e);

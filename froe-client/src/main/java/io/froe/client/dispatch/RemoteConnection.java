@@ -65,7 +65,12 @@ public final class RemoteConnection implements OwnerConnection {
 
   @Override
   public CompletableFuture<RangeResponse> executeRequest(RangeRequest request) {
-    return request.hasScan() ? reads.readPage(request) : startCall(findMethod(request), request);
+    return request.hasScan() ? reads.readPage(request, /* mayShareStream= */ true) : startCall(findMethod(request), request);
+  }
+
+  @Override
+  public CompletableFuture<RangeResponse> executeSlowRead(RangeRequest request) {
+    return reads.readPage(request, /* mayShareStream= */ false);
   }
 
   @Override
