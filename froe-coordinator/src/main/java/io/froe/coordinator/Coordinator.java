@@ -67,6 +67,7 @@ public final class Coordinator {
   // From the start of a takeover to the end of its term.
   private volatile boolean hasTerm;
   private volatile Optional<ActiveTerm> activeTerm = Optional.empty();
+  private volatile Optional<String> takeoverFailure = Optional.empty();
 
   private Coordinator(ProcessResources process, LockService lockService) {
     this.process = process;
@@ -114,7 +115,8 @@ public final class Coordinator {
             new AdminService(
                     environment,
                     RuntimeSettings.getNodeName(settings),
-                    () -> activeTerm.map(ActiveTerm::admin))
+                    () -> activeTerm.map(ActiveTerm::admin),
+ () -> takeoverFailure.filter(unused -> isElected))
                 .bindService(),
             process.splitQueue().getService()));
     gauges.registerGauges(environment.getMeterRegistry());
@@ -212,18 +214,30 @@ public final class Coordinator {
       CatalogLog log =
           store.takeOver(
               loop,
-              () -> hasExited.getNow(false) ? WriterState.EXITED : WriterState.POSSIBLY_ALIVE);
+              () -> hasExited.getNow(false) ? WriterState.EXITED : WriterState.POSSIBLY_ALIVE,
+ this::reportTakeoverFailure);
       loop.execute(() -> activateTerm(log, startNanos));
     } catch (IOException e) {
       environment.reachProbe("coordinator.takeover-failed");
-      logger.warn("Cannot take over the catalog: {}", e.toString());
+      reportTakeoverFailure(e);
       loop.stopTerm();
     }
+  }
+
+  private void reportTakeoverFailure(IOException cause) {
+      String failure =
+          "No coordinator is active, so nothing recovers or flushes. The takeover of the catalog is"
+              + " retried; if it names a file, bring back its DataNodes, or see \"A lost catalog"
+              + " file\" in docs/operations.md. It failed with "
+              + cause;
+      logger.warn(failure);
+      takeoverFailure = Optional.of(failure);
   }
 
   private void activateTerm(CatalogLog log, long startNanos) {
     ActiveTerm term = ActiveTerm.startTerm(process, log, () -> lockView, () -> isElected);
     activeTerm = Optional.of(term);
+    takeoverFailure = Optional.empty();
     failedCheckCount = 0;
     gauges.followTerm(term.admin());
     yieldCount = 0;
@@ -268,7 +282,7 @@ public final class Coordinator {
     } catch (FileNotFoundException e) {
       logger.debug("The catalog is being formatted, taken over or trimmed: {}", e.toString());
     } catch (IOException e) {
-      logger.info("Cannot follow the catalog: {}", e.toString());
+      logger.warn("Cannot follow the catalog: {}", e.toString());
     }
     scheduleFollow();
   }

@@ -1,5 +1,6 @@
 package io.froe.coordinator.admin;
 
+import io.grpc.StatusRuntimeException;
 import com.google.bigtable.admin.v2.CreateTableRequest;
 import com.google.bigtable.admin.v2.DeleteTableRequest;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
@@ -48,11 +49,14 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
   private final AtomicInteger openQueryCount = new AtomicInteger();
   private final String coordinatorName;
   private final Supplier<Optional<AdminHandlers>> activeHandlers;
+  private final Supplier<Optional<String>> takeoverFailure;
 
   public AdminService(
       Environment environment,
       String coordinatorName,
-      Supplier<Optional<AdminHandlers>> activeHandlers) {
+      Supplier<Optional<AdminHandlers>> activeHandlers,
+      Supplier<Optional<String>> takeoverFailure) {
+    this.takeoverFailure = takeoverFailure;
     queryThread = environment.createExecutor("admin-query", 1);
     this.coordinatorName = coordinatorName;
     this.activeHandlers = activeHandlers;
@@ -202,7 +206,14 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
         activeHandlers
             .get()
             .map(call)
-            .orElseGet(() -> CompletableFuture.failedFuture(EventLoop.createInactiveError())),
+            .orElseGet(() -> CompletableFuture.failedFuture(createInactiveError())),
         observer);
+  }
+
+  private StatusRuntimeException createInactiveError() {
+    return takeoverFailure
+        .get()
+        .map(failure -> Status.UNAVAILABLE.withDescription(failure).asRuntimeException())
+        .orElseGet(EventLoop::createInactiveError);
   }
 }

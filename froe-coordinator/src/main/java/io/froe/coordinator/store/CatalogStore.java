@@ -1,5 +1,7 @@
 package io.froe.coordinator.store;
 
+import io.froe.storage.wal.SealListener;
+import java.util.function.Consumer;
 import static io.froe.coordinator.store.CatalogDirectory.LOG_PREFIX;
 import static io.froe.coordinator.store.CatalogDirectory.ROOT;
 import static io.froe.coordinator.store.CatalogDirectory.SNAPSHOT_PREFIX;
@@ -82,8 +84,10 @@ public final class CatalogStore {
   /**
    * Starts the next term, and returns once its first record is durable. {@code loop} is stopped
    * when a successor fences the term; if this method throws, the caller stops it.
+   *
+   * @param onUnreadableFile gets the cause while the takeover waits for a file
    */
-  public CatalogLog takeOver(EventLoop loop, Supplier<WriterState> predecessorState)
+  public CatalogLog takeOver(EventLoop loop, Supplier<WriterState> predecessorState, Consumer<IOException> onUnreadableFile)
       throws IOException {
     formatIfMissing();
     CatalogDirectory previous = CatalogDirectory.findCurrent(fileStore);
@@ -111,7 +115,7 @@ public final class CatalogStore {
     LoadedSnapshot snapshot = loadSnapshot(directory, entries);
 
     long loadedIndex = snapshot.catalog.getIndex();
-    List<LogExtent> extents = replayLogs(directory, entries, snapshot, predecessorState.get());
+    List<LogExtent> extents = replayLogs(directory, entries, snapshot, predecessorState.get(), onUnreadableFile);
     logger.info(
         "Replayed recordCount={} from extentCount={} for term={}",
         snapshot.catalog.getIndex() - loadedIndex,
@@ -251,8 +255,19 @@ public final class CatalogStore {
       CatalogDirectory directory,
       List<FileEntry> entries,
       LoadedSnapshot snapshot,
-      WriterState predecessorState)
+      WriterState predecessorState,
+      Consumer<IOException> onUnreadableFile)
       throws IOException {
+    SealListener listener =
+        new SealListener() {
+          @Override
+          public void acceptExtent(LogExtent extent) {}
+
+          @Override
+          public void reportUnreadableFile(IOException failure) {
+            onUnreadableFile.accept(failure);
+          }
+        };
     long snapshotTerm = snapshot.header.getVersion().getTerm();
     NavigableSet<Long> terms = CatalogDirectory.parseNumbers(entries, LOG_PREFIX);
     if (snapshotTerm > 0) {
@@ -263,7 +278,7 @@ public final class CatalogStore {
       long firstFileNumber = term == snapshotTerm ? snapshot.header.getFirstLogFileNumber() : 0;
       SealedLog log =
           sealer.sealRenamed(
-              directory.getLogDirectory(term), firstFileNumber, predecessorState, extent -> {});
+              directory.getLogDirectory(term), firstFileNumber, predecessorState, listener);
       List<LogExtent> ownExtents =
           log.getExtentsList().stream()
               .map(

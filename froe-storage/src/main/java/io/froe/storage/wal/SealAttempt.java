@@ -244,6 +244,7 @@ final class SealAttempt {
       throw e;
     } catch (IOException e) {
       logger.warn("logFile={} is neither closed nor readable: {}", file.getPath(), e.toString());
+      listener.reportUnreadableFile(e);
       return null;
     }
   }

@@ -1,5 +1,6 @@
 package io.froe.storage.wal;
 
+import java.io.IOException;
 import io.froe.protocol.LogExtent;
 
 /** Receives the progress of one sealing attempt, before that returns. Methods must not block. */
@@ -13,4 +14,7 @@ public interface SealListener {
    * LogSettings#READ_LEASE} from now. Called once by an attempt that succeeds.
    */
   default void markFenced() {}
+
+  /** Reports, repeatedly, why the attempt waits for a file that is neither closed nor readable. */
+  default void reportUnreadableFile(IOException failure) {}
 }
