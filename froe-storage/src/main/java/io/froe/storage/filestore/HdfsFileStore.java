@@ -1,5 +1,6 @@
 package io.froe.storage.filestore;
 
+import java.util.concurrent.ScheduledExecutorService;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -98,29 +99,24 @@ public final class HdfsFileStore implements FileStore, Closeable {
     hasSeveralNameNodes = HdfsDefaults.hasSeveralNameNodes(configuration);
     client = createClient(configuration, Map.of());
     dataClient = createClient(configuration, Map.of("dfs.client-write-packet-size", "1048576"));
-    DFSClient shortTimeoutClient =
-        createClient(
-            configuration,
-            Map.of(
-                "dfs.client.socket-timeout",
-                Long.toString(responseTimeout.toMillis()),
-                // Pooled connections keep their timeout, so this client needs its own pool.
-                "dfs.client.context",
-                "froe-timeout-" + responseTimeout.toMillis()));
     prober = new DataNodeProber(client, configuration, probeExecutor);
     placer = new ReplicaPlacer(client, prober, responseTimeout);
     localReplicas =
         settings.get(HdfsSettings.LOCAL_READS)
             ? new LocalReplicas(
                 prober,
+                responseTimeout,
                 Executors.newFixedThreadPool(LOCAL_OPEN_THREAD_COUNT, createThreadFactory("local")))
             : null;
+    HedgedReader<DatanodeInfo> hedgedReader =
+        new HedgedReader<>(responseTimeout, createPool("hedge"), prober::suspectNode);
+    ScheduledExecutorService timer =
+        Executors.newSingleThreadScheduledExecutor(createThreadFactory("timer"));
+    closer.register(timer::shutdownNow);
+    hedgedReader.startChecks(timer);
     readContext =
         new HdfsReadableFile.Context(
-            client,
-            prober,
-            new BlockFetcher(shortTimeoutClient, configuration),
-            new BlockFetcher(client, configuration));
+            client, prober, new BlockFetcher(client, configuration), hedgedReader);
   }
 
   /** Creates the HDFS clients. The first call that needs the NameNode connects to it. */

@@ -1,5 +1,8 @@
 package io.froe.storage.filestore;
 
+import com.google.common.primitives.Longs;
+import java.util.function.BiConsumer;
+import java.util.concurrent.CopyOnWriteArrayList;
 import io.froe.runtime.filestore.ReadableFile;
 import java.io.EOFException;
 import java.io.IOException;
@@ -20,9 +23,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Positional reads that choose their own replicas.
  *
- * <p>A read first tries the unsuspected replicas with a short socket timeout, on the calling
- * thread. If none succeeds, it asks the NameNode for current locations, and tries all with the long
- * timeout. Thread-safe, and holds no connection between reads.
+ * <p>A read is hedged over the replicas, with the suspected ones last. If all fail, it asks the
+ * NameNode for current locations and tries once more. Thread-safe, and holds no connection between
+ * reads.
  */
 final class HdfsReadableFile implements ReadableFile {
   private static final Logger logger = LoggerFactory.getLogger(HdfsReadableFile.class);
@@ -31,8 +34,8 @@ final class HdfsReadableFile implements ReadableFile {
   record Context(
       DFSClient client,
       DataNodeProber prober,
-      BlockFetcher shortTimeoutFetcher,
-      BlockFetcher longTimeoutFetcher) {}
+      BlockFetcher fetcher,
+      HedgedReader<DatanodeInfo> hedgedReader) {}
 
   private interface BlockRead {
     void readBlock(long position, ByteBuffer output) throws IOException;
@@ -79,7 +82,7 @@ final class HdfsReadableFile implements ReadableFile {
             throw new IOException("file=" + path + " has only replicaCount=" + nodes.length);
           }
           Arrays.sort(nodes, Comparator.comparing(DatanodeInfo::getDatanodeUuid));
-          fetchBytes(context.longTimeoutFetcher(), block, nodes[replicaIndex], start, output);
+          fetchBytes(block, nodes[replicaIndex], start, output);
         });
   }
 
@@ -116,37 +119,41 @@ final class HdfsReadableFile implements ReadableFile {
     }
     for (int doneCount = 0; doneCount < count; ) {
       long start = position + doneCount;
-      int partLength = (int) Math.min(count - doneCount, getBlockEnd(findBlock(start)) - start);
+      int partLength = (int) Longs.min(count - doneCount, getBlockEnd(findBlock(start)) - start, HedgedReader.MAX_READ_LENGTH);
       read.readBlock(start, ByteBuffer.wrap(buffer, offset + doneCount, partLength).slice());
       doneCount += partLength;
     }
   }
 
   private void readFromAnyReplica(long position, ByteBuffer output) throws IOException {
-    List<IOException> failures = new ArrayList<>();
-    List<DatanodeInfo> corruptNodes = new ArrayList<>();
+    List<IOException> failures = new CopyOnWriteArrayList<>();
+    List<DatanodeInfo> corruptNodes = new CopyOnWriteArrayList<>();
+    BiConsumer<DatanodeInfo, IOException> onFailure =
+        (node, failure) -> {
+          failures.add(failure);
+          if (failure instanceof ChecksumException) {
+            corruptNodes.add(node);
+            return;
+          }
+          if (!context.prober().isSuspect(node)) {
+            logger.warn("Cannot read file={} from node={}: {}", path, node, failure.toString());
+          }
+          context.prober().suspectNode(node);
+        };
     for (boolean isLastRound : new boolean[] {false, true}) {
       if (isLastRound) {
         locations = context.client().getLocatedBlocks(path, 0, Long.MAX_VALUE);
       }
-      BlockFetcher fetcher =
-          isLastRound ? context.longTimeoutFetcher() : context.shortTimeoutFetcher();
       LocatedBlock block = findBlock(position);
-      for (DatanodeInfo node : orderReplicas(block, /* includesSuspects= */ isLastRound)) {
-        try {
-          fetchBytes(fetcher, block, node, position, output.clear());
-          reportCorruptReplicas(block, corruptNodes);
-          return;
-        } catch (ChecksumException e) {
-          corruptNodes.add(node);
-          failures.add(e);
-        } catch (IOException e) {
-          if (!context.prober().isSuspect(node)) {
-            logger.warn("Cannot read file={} from node={}: {}", path, node, e.toString());
-          }
-          context.prober().suspectNode(node);
-          failures.add(e);
-        }
+      if (context
+          .hedgedReader()
+          .readAnyReplica(
+              orderReplicas(block, /* includesSuspects= */ isLastRound),
+              output,
+              (node, buffer) -> fetchBytes(block, node, position, buffer),
+              onFailure)) {
+        reportCorruptReplicas(block, List.copyOf(corruptNodes));
+        return;
       }
     }
     IOException failure =
@@ -161,22 +168,23 @@ final class HdfsReadableFile implements ReadableFile {
     throw failure;
   }
 
+  /** Returns none if all are suspects and not included: the locations are then likely outdated. */
   private List<DatanodeInfo> orderReplicas(LocatedBlock block, boolean includesSuspects) {
     List<DatanodeInfo> nodes = new ArrayList<>();
     List<DatanodeInfo> suspects = new ArrayList<>();
     for (DatanodeInfo node : block.getLocations()) {
       (context.prober().isSuspect(node) ? suspects : nodes).add(node);
     }
-    if (includesSuspects) {
+    if (includesSuspects || !nodes.isEmpty()) {
       nodes.addAll(suspects);
     }
     return nodes;
   }
 
   private void fetchBytes(
-      BlockFetcher fetcher, LocatedBlock block, DatanodeInfo node, long position, ByteBuffer output)
+      LocatedBlock block, DatanodeInfo node, long position, ByteBuffer output)
       throws IOException {
-    fetcher.fetchBytes(path, block, !locations.isUnderConstruction(), node, position, output);
+    context.fetcher().fetchBytes(path, block, !locations.isUnderConstruction(), node, position, output);
   }
 
   /** Has HDFS replace replicas that failed a checksum where another replica passed it. */

@@ -31,7 +31,8 @@ public final class HdfsSettings {
       Setting.defineDuration(
           "store.datanode-response-timeout",
           "150ms",
-          "Silence of a DataNode after which reads and new files use other DataNodes.");
+          "Delay after which a read is also sent to the next replica, and new files avoid a"
+ + " silent DataNode.");
   public static final Setting<Boolean> LOCAL_READS =
       Setting.defineBoolean(
           "store.local-reads",

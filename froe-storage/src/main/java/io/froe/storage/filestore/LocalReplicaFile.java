@@ -77,7 +77,8 @@ final class LocalReplicaFile implements ReadableFile {
     int length = output.remaining();
     FileChannel channel =
         blockPosition + length <= block.getBlockSize() ? findChannel(block) : null;
-    if (channel == null || !replicas.tryStartRead()) {
+    long startNanos = System.nanoTime();
+    if (channel == null || !replicas.tryStartRead(startNanos)) {
       return false;
     }
     try {
@@ -96,7 +97,7 @@ final class LocalReplicaFile implements ReadableFile {
       endLocalReading();
       return false;
     } finally {
-      replicas.finishRead();
+      replicas.finishRead(startNanos, System.nanoTime());
     }
   }
 

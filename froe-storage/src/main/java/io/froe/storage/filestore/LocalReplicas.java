@@ -1,5 +1,6 @@
 package io.froe.storage.filestore;
 
+import java.time.Duration;
 import io.froe.runtime.Environment;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -22,16 +23,25 @@ final class LocalReplicas {
 
   /**
    * A local read has no timeout, so a stalled disk may hold this many threads. Further reads go
-   * through the DataNodes, which have one.
+   * through the DataNodes, where they are hedged.
    */
   private static final int MAX_CONCURRENT_READS = 12;
 
+  /** After a stalled read, local reads stop for this many times its duration. */
+  private static final int BYPASS_FACTOR = 10;
+
+  private static final long MAX_BYPASS_NANOS = Duration.ofSeconds(30).toNanos();
+
   private final DataNodeProber prober;
+  private final long stallNanos;
   private final Executor executor;
   private final Semaphore readPermits = new Semaphore(MAX_CONCURRENT_READS);
   private final AtomicBoolean hasLoggedFailure = new AtomicBoolean();
+  private volatile long bypassEndNanos = System.nanoTime();
 
-  LocalReplicas(DataNodeProber prober, Executor executor) {
+  LocalReplicas(DataNodeProber prober, Duration responseTimeout, Executor executor) {
+    // Longer than a hedged read through the DataNodes takes when the first one is stalled.
+    stallNanos = 2 * responseTimeout.toNanos();
     this.prober = prober;
     this.executor = executor;
   }
@@ -47,11 +57,15 @@ final class LocalReplicas {
             });
   }
 
-  boolean tryStartRead() {
-    return readPermits.tryAcquire();
+  boolean tryStartRead(long nowNanos) {
+    return nowNanos - bypassEndNanos >= 0 && readPermits.tryAcquire();
   }
 
-  void finishRead() {
+  void finishRead(long startNanos, long nowNanos) {
+    long nanos = nowNanos - startNanos;
+    if (nanos > stallNanos) {
+      bypassEndNanos = nowNanos + Math.min(BYPASS_FACTOR * nanos, MAX_BYPASS_NANOS);
+    }
     readPermits.release();
   }
 
