@@ -15,7 +15,9 @@ public final class ClientSettings {
               + " forwarding: of a call that has no deadline.");
   public static final Setting<Duration> ATTEMPT_TIMEOUT =
       Setting.defineDuration(
-          "client.attempt-timeout", "10s", "Time after which an unanswered RPC is abandoned. It doubles each time that one read exceeds it.");
+          "client.attempt-timeout",
+          "10s",
+          "Time after which an unanswered RPC is abandoned. It doubles each time that one read exceeds it.");
   public static final Setting<Long> BUFFER_SIZE =
       Setting.defineSize(
           "client.buffer-size",

@@ -116,7 +116,7 @@ public final class Coordinator {
                     environment,
                     RuntimeSettings.getNodeName(settings),
                     () -> activeTerm.map(ActiveTerm::admin),
- () -> takeoverFailure.filter(unused -> isElected))
+                    () -> takeoverFailure.filter(unused -> isElected))
                 .bindService(),
             process.splitQueue().getService()));
     gauges.registerGauges(environment.getMeterRegistry());
@@ -215,7 +215,7 @@ public final class Coordinator {
           store.takeOver(
               loop,
               () -> hasExited.getNow(false) ? WriterState.EXITED : WriterState.POSSIBLY_ALIVE,
- this::reportTakeoverFailure);
+              this::reportTakeoverFailure);
       loop.execute(() -> activateTerm(log, startNanos));
     } catch (IOException e) {
       environment.reachProbe("coordinator.takeover-failed");
@@ -225,13 +225,13 @@ public final class Coordinator {
   }
 
   private void reportTakeoverFailure(IOException cause) {
-      String failure =
-          "No coordinator is active, so nothing recovers or flushes. The takeover of the catalog is"
-              + " retried; if it names a file, bring back its DataNodes, or see \"A lost catalog"
-              + " file\" in docs/operations.md. It failed with "
-              + cause;
-      logger.warn(failure);
-      takeoverFailure = Optional.of(failure);
+    String failure =
+        "No coordinator is active, so nothing recovers or flushes. The takeover of the catalog is"
+            + " retried; if it names a file, bring back its DataNodes, or see \"A lost catalog"
+            + " file\" in docs/operations.md. It failed with "
+            + cause;
+    logger.warn(failure);
+    takeoverFailure = Optional.of(failure);
   }
 
   private void activateTerm(CatalogLog log, long startNanos) {

@@ -6,6 +6,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import io.froe.runtime.Setting;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
@@ -44,6 +45,13 @@ public final class DaemonSettings {
           "",
           "Comma-separated host=rack of every DataNode. Empty: HDFS's own topology settings apply.",
           text -> LIST_SPLITTER.withKeyValueSeparator(Splitter.on('=').trimResults()).split(text));
+  public static final Setting<Duration> CORRELATED_FAILURE_TIMEOUT =
+      Setting.defineDuration(
+          "namenode.correlated-failure-timeout",
+          "3s",
+          "Silence after which DataNodes that may hold two replicas of one block count as dead, so"
+              + " that their blocks are copied. It is at least ten heartbeat intervals.");
+
   public static final Setting<String> DATANODE_HOST_NAME =
       Setting.defineString(
           "datanode.host-name", "", "Name of this DataNode in namenode.racks. Empty: node.host.");

@@ -114,6 +114,8 @@ final class HdfsDaemons {
     String initialExclusions = excludedHosts.readContent();
     NameNode nameNode = new NameNode(new Configuration(configuration));
     excludedHosts.startWatching(nameNode, initialExclusions);
+    new CorrelatedFailureMonitor(nameNode)
+        .startMonitoring(settings.get(DaemonSettings.CORRELATED_FAILURE_TIMEOUT));
     if (nameNodes.size() > 1) {
       new FailoverController(configuration, nameNode, nameNodes).startSupervisor();
       new JournalRejoiner(nameNode, journalNodes).startRejoining();

@@ -1,10 +1,9 @@
 package io.froe.client.dispatch;
 
-import io.froe.protocol.RangeRequest;
-import java.util.concurrent.TimeoutException;
 import com.google.common.base.Throwables;
 import com.google.rpc.Code;
 import io.froe.protocol.AwaitRangeRequest;
+import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.RejectedEntries;
 import io.froe.protocol.Rejection;
@@ -21,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -53,7 +53,8 @@ final class ReadConnections {
     Read read = new Read(load < BUSY_LOAD ? chooseConnection() : rotateConnection(), request, load);
     try {
       read.start(
-          mayShareStream && maxRowCount <= MAX_STREAMED_ROWS
+          mayShareStream
+              && maxRowCount <= MAX_STREAMED_ROWS
               && request.getSerializedSize() <= MAX_STREAMED_REQUEST_BYTES);
     } catch (RuntimeException e) {
       read.settle(null, e);

@@ -65,7 +65,9 @@ public final class RemoteConnection implements OwnerConnection {
 
   @Override
   public CompletableFuture<RangeResponse> executeRequest(RangeRequest request) {
-    return request.hasScan() ? reads.readPage(request, /* mayShareStream= */ true) : startCall(findMethod(request), request);
+    return request.hasScan()
+        ? reads.readPage(request, /* mayShareStream= */ true)
+        : startCall(findMethod(request), request);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.froe.coordinator.admin;
 
-import io.grpc.StatusRuntimeException;
 import com.google.bigtable.admin.v2.CreateTableRequest;
 import com.google.bigtable.admin.v2.DeleteTableRequest;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
@@ -33,6 +32,7 @@ import io.froe.protocol.TableQuery;
 import io.froe.runtime.Environment;
 import io.froe.transport.UnaryCalls;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,5 @@
 package io.froe.coordinator.store;
 
-import io.froe.storage.wal.SealListener;
-import java.util.function.Consumer;
 import static io.froe.coordinator.store.CatalogDirectory.LOG_PREFIX;
 import static io.froe.coordinator.store.CatalogDirectory.ROOT;
 import static io.froe.coordinator.store.CatalogDirectory.SNAPSHOT_PREFIX;
@@ -21,6 +19,7 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.storage.wal.LogSealer;
 import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.SealListener;
 import io.froe.storage.wal.WriterState;
 import java.io.IOException;
 import java.time.Duration;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -87,7 +87,10 @@ public final class CatalogStore {
    *
    * @param onUnreadableFile gets the cause while the takeover waits for a file
    */
-  public CatalogLog takeOver(EventLoop loop, Supplier<WriterState> predecessorState, Consumer<IOException> onUnreadableFile)
+  public CatalogLog takeOver(
+      EventLoop loop,
+      Supplier<WriterState> predecessorState,
+      Consumer<IOException> onUnreadableFile)
       throws IOException {
     formatIfMissing();
     CatalogDirectory previous = CatalogDirectory.findCurrent(fileStore);
@@ -115,7 +118,8 @@ public final class CatalogStore {
     LoadedSnapshot snapshot = loadSnapshot(directory, entries);
 
     long loadedIndex = snapshot.catalog.getIndex();
-    List<LogExtent> extents = replayLogs(directory, entries, snapshot, predecessorState.get(), onUnreadableFile);
+    List<LogExtent> extents =
+        replayLogs(directory, entries, snapshot, predecessorState.get(), onUnreadableFile);
     logger.info(
         "Replayed recordCount={} from extentCount={} for term={}",
         snapshot.catalog.getIndex() - loadedIndex,

@@ -3,6 +3,7 @@ package io.froe.storage.filestore;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.froe.runtime.Environment;
+import io.froe.runtime.filestore.FileStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,13 +102,16 @@ final class DataNodeProber {
     return result.join();
   }
 
-  /** Returns the greatest length of {@code block}, or throws unless every replica reports one. */
+  /**
+   * Returns the greatest length of {@code block}, or throws unless three replicas report one. The
+   * NameNode does not list those of DataNodes that it counts as dead, and they may be longer.
+   */
   long findLongestLength(LocatedBlock block) throws IOException {
     LongSummaryStatistics lengths = new LongSummaryStatistics();
     for (DatanodeInfo node : block.getLocations()) {
       lengths.accept(requestVisibleLength(node, block));
     }
-    if (lengths.getCount() == 0 || lengths.getMin() < 0) {
+    if (lengths.getCount() < FileStore.REPLICA_COUNT || lengths.getMin() < 0) {
       throw new IOException("a replica of block=" + block.getBlock() + " has no known length");
     }
     return lengths.getMax();

@@ -37,7 +37,7 @@ public final class HdfsDefaults {
           .put("dfs.namenode.avoid.write.stale.datanode", "true")
           .put("dfs.namenode.write.stale.datanode.ratio", "1.0")
           .put("dfs.namenode.redundancy.considerLoad", "false")
-          .put("dfs.namenode.redundancy.interval.seconds", "1s")
+          .put("dfs.namenode.redundancy.interval.seconds", "200ms")
           .put("dfs.namenode.reconstruction.pending.timeout-sec", "10")
           .put("dfs.namenode.safemode.extension", "0")
           .put("dfs.client.socket-timeout", "2000")

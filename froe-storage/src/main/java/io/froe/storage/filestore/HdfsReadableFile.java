@@ -1,8 +1,6 @@
 package io.froe.storage.filestore;
 
 import com.google.common.primitives.Longs;
-import java.util.function.BiConsumer;
-import java.util.concurrent.CopyOnWriteArrayList;
 import io.froe.runtime.filestore.ReadableFile;
 import java.io.EOFException;
 import java.io.IOException;
@@ -12,6 +10,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
 import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
@@ -119,7 +119,12 @@ final class HdfsReadableFile implements ReadableFile {
     }
     for (int doneCount = 0; doneCount < count; ) {
       long start = position + doneCount;
-      int partLength = (int) Longs.min(count - doneCount, getBlockEnd(findBlock(start)) - start, HedgedReader.MAX_READ_LENGTH);
+      int partLength =
+          (int)
+              Longs.min(
+                  count - doneCount,
+                  getBlockEnd(findBlock(start)) - start,
+                  HedgedReader.MAX_READ_LENGTH);
       read.readBlock(start, ByteBuffer.wrap(buffer, offset + doneCount, partLength).slice());
       doneCount += partLength;
     }
@@ -181,10 +186,11 @@ final class HdfsReadableFile implements ReadableFile {
     return nodes;
   }
 
-  private void fetchBytes(
-      LocatedBlock block, DatanodeInfo node, long position, ByteBuffer output)
+  private void fetchBytes(LocatedBlock block, DatanodeInfo node, long position, ByteBuffer output)
       throws IOException {
-    context.fetcher().fetchBytes(path, block, !locations.isUnderConstruction(), node, position, output);
+    context
+        .fetcher()
+        .fetchBytes(path, block, !locations.isUnderConstruction(), node, position, output);
   }
 
   /** Has HDFS replace replicas that failed a checksum where another replica passed it. */

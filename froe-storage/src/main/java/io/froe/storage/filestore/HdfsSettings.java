@@ -32,7 +32,7 @@ public final class HdfsSettings {
           "store.datanode-response-timeout",
           "150ms",
           "Delay after which a read is also sent to the next replica, and new files avoid a"
- + " silent DataNode.");
+              + " silent DataNode.");
   public static final Setting<Boolean> LOCAL_READS =
       Setting.defineBoolean(
           "store.local-reads",

@@ -70,7 +70,10 @@ final class HedgedReader<R> {
    * @return false if all replicas failed
    */
   boolean readAnyReplica(
-      List<R> replicas, ByteBuffer output, ReplicaRead<R> source, BiConsumer<R, IOException> onFailure)
+      List<R> replicas,
+      ByteBuffer output,
+      ReplicaRead<R> source,
+      BiConsumer<R, IOException> onFailure)
       throws InterruptedIOException {
     Read read = new Read(replicas, output, source, onFailure);
     activeReads.add(read);

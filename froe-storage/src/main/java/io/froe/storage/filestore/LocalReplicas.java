@@ -1,10 +1,10 @@
 package io.froe.storage.filestore;
 
-import java.time.Duration;
 import io.froe.runtime.Environment;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;

@@ -169,9 +169,13 @@ final class LogFileSupplier {
       }
     }
     file.getOutput().abort();
-    // HDFS replaces a lost replica only once the file is closed.
+    // HDFS replaces a lost replica only once the file is closed. Until it calls the failed node
+    // stale, it may choose that node for the copy, and then waits 10 to 20 s before it tries again.
     LeaseRecovery recovery = new LeaseRecovery(environment, fileStore, settings, file.getPath());
-    pollRecovery(file, recovery, environment.getMonotonicNanos());
+    long startNanos = environment.getMonotonicNanos();
+    environment.schedule(
+        settings.get(LogSettings.FAILED_FILE_CLOSE_DELAY),
+        () -> closeExecutor.execute(() -> pollRecovery(file, recovery, startNanos)));
   }
 
   private void pollRecovery(LogFile file, LeaseRecovery recovery, long startNanos) {

@@ -39,7 +39,7 @@ public final class LogSettings {
           "log.slow-sync-timeout",
           "300ms",
           "Duration of a sync after which the log switches to its standby file. It doubles while"
-              + " switches repeat.");
+              + " switches do not help.");
   public static final Setting<Duration> IDLE_SYNC_INTERVAL =
       Setting.defineDuration(
           "log.idle-sync-interval",
@@ -61,6 +61,13 @@ public final class LogSettings {
           "log.lease-recovery-retry-delay",
           "1s",
           "First delay before the lease recovery of a log file is restarted. It doubles each time.");
+
+  public static final Setting<Duration> FAILED_FILE_CLOSE_DELAY =
+      Setting.defineDuration(
+          "log.failed-file-close-delay",
+          "2s",
+          "Delay before a writer closes a log file that has lost a DataNode. Keep it at least"
+              + " dfs.namenode.stale.datanode.interval, or HDFS may copy the file to that node.");
 
   private LogSettings() {}
 }

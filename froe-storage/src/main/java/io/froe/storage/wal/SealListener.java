@@ -1,7 +1,7 @@
 package io.froe.storage.wal;
 
-import java.io.IOException;
 import io.froe.protocol.LogExtent;
+import java.io.IOException;
 
 /** Receives the progress of one sealing attempt, before that returns. Methods must not block. */
 @FunctionalInterface

@@ -96,6 +96,20 @@ class HdfsFileStoreIT extends FileStoreContract {
   }
 
   @Test
+  void reportsNoLongestLengthWhileTheNameNodeListsOneReplica() throws IOException {
+    writeDataFile("/unlisted");
+    hdfs.setReplicaCount("/unlisted", 1);
+    Polling.waitUntil(
+        "one replica is listed",
+        TIMEOUT,
+        () -> hdfs.store.getReplicaHosts("/unlisted").size() == 1);
+
+    try (ReadableFile file = hdfs.store.openFile("/unlisted")) {
+      assertThatThrownBy(file::findLongestReplicaLength).hasMessageContaining("no known length");
+    }
+  }
+
+  @Test
   void replacesACorruptReplicaThatAReadFinds() throws IOException {
     byte[] bytes = writeDataFile("/corrupt");
     corruptReplica(hdfs.findReplicaNodes("/corrupt").get(0), "/corrupt");

@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -49,6 +50,12 @@ final class HdfsFixture implements AutoCloseable {
   private final DFSClient inspector;
 
   HdfsFixture(Path directory, int dataNodeCount, boolean isHighlyAvailable) throws IOException {
+    this(directory, dataNodeCount, isHighlyAvailable, Map.of());
+  }
+
+  HdfsFixture(
+      Path directory, int dataNodeCount, boolean isHighlyAvailable, Map<String, String> overrides)
+      throws IOException {
     cluster =
         LocalCluster.startCluster(
             ClusterSpec.createBuilder(directory)
@@ -56,6 +63,7 @@ final class HdfsFixture implements AutoCloseable {
                 .setCoordinatorCount(0)
                 .setDataNodeCount(dataNodeCount)
                 .setHighAvailability(isHighlyAvailable)
+                .putSettings(overrides)
                 .build());
     settings = cluster.getSettings().withValue(HdfsSettings.DATA_BLOCK_SIZE, "64MB");
     store = HdfsFileStore.connect(settings);
@@ -88,6 +96,10 @@ final class HdfsFixture implements AutoCloseable {
     inspector
         .getNamenode()
         .recoverLease(settings.get(HdfsSettings.ROOT) + path, inspector.getClientName());
+  }
+
+  void setReplicaCount(String path, int count) throws IOException {
+    inspector.setReplication(settings.get(HdfsSettings.ROOT) + path, (short) count);
   }
 
   void killNodes(List<Node> nodes) throws IOException {

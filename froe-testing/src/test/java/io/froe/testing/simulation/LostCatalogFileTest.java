@@ -16,7 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LostCatalogFileTest {
   @ParameterizedTest
   @ValueSource(doubles = {0, 1})
-  void adminCallsNameTheFileWhileRangesKeepServing(double stuckRecoveryProbability) throws IOException {
+  void adminCallsNameTheFileWhileRangesKeepServing(double stuckRecoveryProbability)
+      throws IOException {
     try (SimulatedCluster cluster = SimulatedCluster.createBuilder(42).startCluster()) {
       SimulatedTable table = cluster.createTable("m");
       table.putRows("row", 10);
