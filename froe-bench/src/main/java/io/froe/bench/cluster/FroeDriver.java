@@ -30,11 +30,8 @@ import io.froe.protocol.ServerState;
 import io.froe.protocol.ServerStatus;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -145,35 +142,27 @@ class FroeDriver implements TableDriver {
   }
 
   @Override
-  public CompletableFuture<FieldRow> readRecord(byte[] key) {
+  public CompletableFuture<?> readRecord(byte[] key, FieldConsumer consumer) {
     return client
         .readRow(tableName, unsafeWrap(key))
-        .thenApply(row -> row.isPresent() ? convertRow(row.get()) : new FieldRow(key, Map.of()));
+        .thenAccept(result -> result.ifPresent(row -> visitFields(row, consumer)));
   }
 
   @Override
-  public CompletableFuture<List<FieldRow>> scanRecords(byte[] startKey, int recordLimit) {
-    List<FieldRow> records = new ArrayList<>();
+  public CompletableFuture<?> scanRecords(
+      byte[] startKey, int recordLimit, FieldConsumer consumer) {
     return visitCells(
-            createScanRequest(startKey, new byte[0], recordLimit),
-            (key, qualifier, value) -> {
-              if (records.isEmpty() || records.get(records.size() - 1).key() != key) {
-                records.add(new FieldRow(key, new HashMap<>()));
-              }
-              records
-                  .get(records.size() - 1)
-                  .fields()
-                  .put(qualifier.toStringUtf8(), value.toByteArray());
-            })
-        .thenApply(unused -> records);
+        createScanRequest(startKey, new byte[0], recordLimit),
+        (key, qualifier, value) ->
+            consumer.acceptField(key, qualifier.toStringUtf8(), value.toByteArray()));
   }
 
   /** Receives the cells of a scan. The cells of one row get the same {@code key} array. */
-  private interface FieldConsumer {
-    void acceptField(byte[] key, ByteString qualifier, ByteString value);
+  private interface CellConsumer {
+    void acceptCell(byte[] key, ByteString qualifier, ByteString value);
   }
 
-  private CompletableFuture<Void> visitCells(ReadRowsRequest request, FieldConsumer consumer) {
+  private CompletableFuture<Void> visitCells(ReadRowsRequest request, CellConsumer consumer) {
     return client
         .scanRows(request)
         .visitRemainingCells(
@@ -192,17 +181,17 @@ class FroeDriver implements TableDriver {
                   long timestampMicros,
                   ByteString value,
                   List<String> labels) {
-                consumer.acceptField(key, qualifier, value);
+                consumer.acceptCell(key, qualifier, value);
               }
             });
   }
 
-  private static FieldRow convertRow(Row row) {
-    Map<String, byte[]> fields = new HashMap<>();
+  private static void visitFields(Row row, FieldConsumer consumer) {
+    byte[] key = row.getKey().toByteArray();
     for (Column column : row.getFamilies(0).getColumnsList()) {
-      fields.put(column.getQualifier().toStringUtf8(), column.getCells(0).getValue().toByteArray());
+      consumer.acceptField(
+          key, column.getQualifier().toStringUtf8(), column.getCells(0).getValue().toByteArray());
     }
-    return new FieldRow(row.getKey().toByteArray(), fields);
   }
 
   @Override

@@ -22,6 +22,13 @@ public interface TableDriver extends AutoCloseable {
   /** A row with its values by column qualifier. */
   record FieldRow(byte[] key, Map<String, byte[]> fields) {}
 
+  /**
+   * Receives the fields of records in order. Those of one record get the same {@code key} array.
+   */
+  interface FieldConsumer {
+    void acceptField(byte[] key, String name, byte[] value);
+  }
+
   /** Creates the table, and returns once all its ranges serve. */
   void createTable(List<byte[]> splitKeys) throws IOException;
 
@@ -50,11 +57,11 @@ public interface TableDriver extends AutoCloseable {
   /** Writes some fields of one record in one RPC. */
   CompletableFuture<?> writeRecord(FieldRow record);
 
-  /** Reads one record in one RPC. Completes with no fields if it does not exist. */
-  CompletableFuture<FieldRow> readRecord(byte[] key);
+  /** Reads one record in one RPC. It has no fields if it does not exist. */
+  CompletableFuture<?> readRecord(byte[] key, FieldConsumer consumer);
 
   /** Reads up to {@code recordLimit} records from {@code startKey}. */
-  CompletableFuture<List<FieldRow>> scanRecords(byte[] startKey, int recordLimit);
+  CompletableFuture<?> scanRecords(byte[] startKey, int recordLimit, FieldConsumer consumer);
 
   /** Writes all unflushed data to files, and returns when that is done. */
   void flushTable() throws IOException;

@@ -8,9 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.apache.hadoop.conf.Configuration;
@@ -160,27 +158,32 @@ public final class HBaseTableDriver implements TableDriver {
   }
 
   @Override
-  public CompletableFuture<FieldRow> readRecord(byte[] key) {
-    return table
-        .get(new Get(key))
-        .thenApply(row -> row.isEmpty() ? new FieldRow(key, Map.of()) : convertRow(row));
+  public CompletableFuture<?> readRecord(byte[] key, FieldConsumer consumer) {
+    return table.get(new Get(key)).thenAccept(row -> visitFields(row, consumer));
   }
 
   @Override
-  public CompletableFuture<List<FieldRow>> scanRecords(byte[] startKey, int recordLimit) {
+  public CompletableFuture<?> scanRecords(
+      byte[] startKey, int recordLimit, FieldConsumer consumer) {
     Scan scan =
         new Scan().withStartRow(startKey).setLimit(recordLimit).setReadType(Scan.ReadType.PREAD);
-    return table
-        .scanAll(scan)
-        .thenApply(rows -> rows.stream().map(HBaseTableDriver::convertRow).toList());
+    return table.scanAll(scan).thenAccept(rows -> rows.forEach(row -> visitFields(row, consumer)));
   }
 
-  private static FieldRow convertRow(Result row) {
-    Map<String, byte[]> fields = new HashMap<>();
-    for (Cell cell : row.rawCells()) {
-      fields.put(new String(CellUtil.cloneQualifier(cell), UTF_8), CellUtil.cloneValue(cell));
+  private static void visitFields(Result row, FieldConsumer consumer) {
+    if (row.isEmpty()) {
+      return;
     }
-    return new FieldRow(row.getRow(), fields);
+    byte[] key = row.getRow();
+    for (Cell cell : row.rawCells()) {
+      String name =
+          new String(
+              cell.getQualifierArray(),
+              cell.getQualifierOffset(),
+              cell.getQualifierLength(),
+              UTF_8);
+      consumer.acceptField(key, name, CellUtil.cloneValue(cell));
+    }
   }
 
   @Override

@@ -7,11 +7,11 @@ import io.froe.bench.driver.TableDriver.FieldRow;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.Vector;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import site.ycsb.ByteArrayByteIterator;
 import site.ycsb.ByteIterator;
@@ -41,8 +41,9 @@ final class DriverBinding extends DB {
   public Status read(
       String table, String key, Set<String> fields, Map<String, ByteIterator> result) {
     byte[] keyBytes = key.getBytes(UTF_8);
-    FieldRow record = driver.readRecord(keyBytes).join();
-    return checkAnswer(Arrays.equals(record.key(), keyBytes) && copyFields(record, result));
+    RecordChecker checker = new RecordChecker(keyBytes, () -> result);
+    driver.readRecord(keyBytes, checker).join();
+    return checkAnswer(checker.isCorrect(/* recordLimit= */ 1));
   }
 
   @Override
@@ -53,17 +54,17 @@ final class DriverBinding extends DB {
       int recordLimit,
       Set<String> fields,
       Vector<HashMap<String, ByteIterator>> result) {
-    byte[] previousKey = startKey.getBytes(UTF_8);
-    List<FieldRow> records = driver.scanRecords(previousKey, recordLimit).join();
-    boolean isCorrect = !records.isEmpty() && records.size() <= recordLimit;
-    for (int i = 0; i < records.size(); i++) {
-      int order = Arrays.compareUnsigned(previousKey, records.get(i).key());
-      HashMap<String, ByteIterator> values = new HashMap<>();
-      isCorrect &= (i == 0 ? order == 0 : order < 0) && copyFields(records.get(i), values);
-      result.add(values);
-      previousKey = records.get(i).key();
-    }
-    return checkAnswer(isCorrect);
+    byte[] keyBytes = startKey.getBytes(UTF_8);
+    RecordChecker checker =
+        new RecordChecker(
+            keyBytes,
+            () -> {
+              HashMap<String, ByteIterator> values = new HashMap<>();
+              result.add(values);
+              return values;
+            });
+    driver.scanRecords(keyBytes, recordLimit, checker).join();
+    return checkAnswer(checker.isCorrect(recordLimit));
   }
 
   @Override
@@ -91,18 +92,44 @@ final class DriverBinding extends DB {
     return Status.NOT_IMPLEMENTED;
   }
 
-  /** Returns whether the record has all its fields, each with a valid checksum. */
-  private static boolean copyFields(FieldRow record, Map<String, ByteIterator> result) {
-    boolean isCorrect = record.fields().size() == CoreWorkloads.FIELD_COUNT;
-    for (Map.Entry<String, byte[]> field : record.fields().entrySet()) {
-      byte[] value = field.getValue();
+  /**
+   * Copies records to YCSB's maps, and checks that they ascend from the requested key and have all
+   * their fields, each with a valid checksum.
+   */
+  private static final class RecordChecker implements TableDriver.FieldConsumer {
+    private final Supplier<Map<String, ByteIterator>> addRecord;
+    private byte[] recordKey;
+    private Map<String, ByteIterator> fields = Map.of();
+    private int recordCount;
+    private boolean isCorrect = true;
+
+    RecordChecker(byte[] firstKey, Supplier<Map<String, ByteIterator>> addRecord) {
+      recordKey = firstKey;
+      this.addRecord = addRecord;
+    }
+
+    @Override
+    public void acceptField(byte[] key, String name, byte[] value) {
+      if (key != recordKey || recordCount == 0) {
+        int order = Arrays.compareUnsigned(recordKey, key);
+        isCorrect &= recordCount == 0 ? order == 0 : order < 0 && hasAllFields();
+        recordKey = key;
+        fields = addRecord.get();
+        recordCount++;
+      }
       isCorrect &=
           value.length >= Integer.BYTES
-              && ByteBuffer.wrap(value).getInt()
-                  == computeChecksum(record.key(), field.getKey(), value);
-      result.put(field.getKey(), new ByteArrayByteIterator(value));
+              && ByteBuffer.wrap(value).getInt() == computeChecksum(key, name, value);
+      fields.put(name, new ByteArrayByteIterator(value));
     }
-    return isCorrect;
+
+    boolean isCorrect(int recordLimit) {
+      return isCorrect && hasAllFields() && recordCount <= recordLimit;
+    }
+
+    private boolean hasAllFields() {
+      return fields.size() == CoreWorkloads.FIELD_COUNT;
+    }
   }
 
   private static int computeChecksum(byte[] key, String fieldName, byte[] value) {

@@ -45,11 +45,14 @@ public final class InMemoryTable {
             .getOrDefault(TableDriver.QUALIFIER, new byte[0]);
       }
       case "readRecord" -> {
-        return new FieldRow(
-            (byte[]) arguments[0], new HashMap<>(rows.getOrDefault(arguments[0], Map.of())));
+        byte[] key = (byte[]) arguments[0];
+        visitFields(new FieldRow(key, rows.getOrDefault(key, Map.of())), arguments[1]);
+        return null;
       }
       case "scanRecords" -> {
-        return streamRows((byte[]) arguments[0], (int) arguments[1]).toList();
+        streamRows((byte[]) arguments[0], (int) arguments[1])
+            .forEach(row -> visitFields(row, arguments[2]));
+        return null;
       }
       case "scanRows" -> {
         byte[] endKey = (byte[]) arguments[1];
@@ -63,6 +66,13 @@ public final class InMemoryTable {
       }
       default -> throw new UnsupportedOperationException(methodName);
     }
+  }
+
+  private static void visitFields(FieldRow row, Object consumer) {
+    row.fields()
+        .forEach(
+            (name, value) ->
+                ((TableDriver.FieldConsumer) consumer).acceptField(row.key(), name, value));
   }
 
   private Map<String, byte[]> getFields(byte[] key) {
