@@ -15,15 +15,19 @@ import org.jspecify.annotations.Nullable;
 public final class CompiledFilter {
   private static final int MAX_SERIALIZED_BYTES = 20_480;
   private static final CompiledFilter PASS_ALL =
-      new CompiledFilter(null, ReadHints.ALL, Comparator.comparing(Cell::family));
+      new CompiledFilter(
+          null,
+          new HintDeriver.Derivation(ReadHints.ALL, true),
+          Comparator.comparing(Cell::family));
 
   private final @Nullable FilterStep root;
-  private final ReadHints hints;
+  private final HintDeriver.Derivation derivation;
   private final Comparator<Cell> cellOrder;
 
-  private CompiledFilter(@Nullable FilterStep root, ReadHints hints, Comparator<Cell> cellOrder) {
+  private CompiledFilter(
+      @Nullable FilterStep root, HintDeriver.Derivation derivation, Comparator<Cell> cellOrder) {
     this.root = root;
-    this.hints = hints;
+    this.derivation = derivation;
     this.cellOrder = cellOrder;
   }
 
@@ -48,12 +52,12 @@ public final class CompiledFilter {
 
   /** Returns hints under which {@link #apply} gives the same result as on the whole row. */
   public ReadHints getHints() {
-    return hints;
+    return derivation.hints();
   }
 
   /** Returns whether {@link #apply} changes nothing in a row that was read with the hints. */
   public boolean isAppliedByHints() {
-    return root == null;
+    return derivation.replacesFilter();
   }
 
   /**

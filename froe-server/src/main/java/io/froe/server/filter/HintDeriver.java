@@ -21,15 +21,20 @@ final class HintDeriver {
   private ReadHints hints = ReadHints.ALL;
   // Whether the hints select exactly the columns that the members so far select.
   private boolean isExact = true;
+  // Whether the hints do everything else that the members so far do.
+  private boolean isComplete = true;
+
+  /** Hints, and whether they leave nothing for the filter to do. */
+  record Derivation(ReadHints hints, boolean replacesFilter) {}
 
   private HintDeriver(TableSchema schema) {
     this.schema = schema;
   }
 
-  static ReadHints deriveHints(RowFilter filter, TableSchema schema) {
+  static Derivation deriveHints(RowFilter filter, TableSchema schema) {
     HintDeriver deriver = new HintDeriver(schema);
-    deriver.pushDown(filter);
-    return deriver.hints;
+    boolean isPushedDown = deriver.pushDown(filter);
+    return new Derivation(deriver.hints, isPushedDown && deriver.isExact && deriver.isComplete);
   }
 
   /** Returns whether the members that follow {@code filter} may still be pushed down. */
@@ -61,6 +66,8 @@ final class HintDeriver {
           return false;
         }
         Range<Long> range = FilterCompiler.convertTimestampRange(filter.getTimestampRangeFilter());
+        // In hints this end is no bound, and so admits a cell with that very timestamp.
+        isComplete &= !range.hasUpperBound() || range.upperEndpoint() != Long.MAX_VALUE;
         hints =
             hints.withTimestamps(
                 Math.max(hints.startMicros(), range.lowerEndpoint()),
@@ -78,11 +85,12 @@ final class HintDeriver {
         }
         return false;
       }
-      case PASS_ALL_FILTER,
-          ROW_KEY_REGEX_FILTER,
+      case PASS_ALL_FILTER -> {}
+      case ROW_KEY_REGEX_FILTER,
           ROW_SAMPLE_FILTER,
           STRIP_VALUE_TRANSFORMER,
-          APPLY_LABEL_TRANSFORMER -> {}
+          APPLY_LABEL_TRANSFORMER ->
+          isComplete = false;
       default -> {
         return false;
       }

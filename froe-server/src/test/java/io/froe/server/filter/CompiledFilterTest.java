@@ -120,8 +120,12 @@ class CompiledFilterTest {
             "cells_per_column_limit_filter: 1",
             "cells_per_row_limit_filter: 1",
             "cells_per_row_offset_filter: 1",
+            "pass_all_filter: true",
+            "strip_value_transformer: true",
+            "row_key_regex_filter: 'absent'",
             "value_regex_filter: '[25]'");
     Random random = new Random(1);
+    int replacedCount = 0;
     for (int iteration = 0; iteration < 2000; iteration++) {
       StringBuilder text = new StringBuilder("chain {");
       random
@@ -131,7 +135,14 @@ class CompiledFilterTest {
       assertThat(filter.apply(applyHints(filter.getHints())))
           .as("%s", text)
           .isEqualTo(filter.apply(ROW));
+      if (filter.isAppliedByHints()) {
+        assertThat(applyHints(filter.getHints()).cells())
+            .as("%s", text)
+            .isEqualTo(filter.apply(ROW));
+        replacedCount++;
+      }
     }
+    assertThat(replacedCount).isGreaterThan(100);
   }
 
   private static Row applyHints(ReadHints hints) {

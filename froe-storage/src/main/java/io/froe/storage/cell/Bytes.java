@@ -53,6 +53,10 @@ public final class Bytes {
     if (length >= Long.BYTES) {
       return getBigEndianLong(buffer, offset);
     }
+    if (length > 0 && offset <= buffer.length - Long.BYTES) {
+      // The bytes after the string are masked out, so it is harmless if another thread writes them.
+      return getBigEndianLong(buffer, offset) & -1L << (Long.SIZE - Byte.SIZE * length);
+    }
     long prefix = 0;
     for (int i = 0; i < length; i++) {
       prefix |= (buffer[offset + i] & 0xFFL) << (56 - 8 * i);
@@ -72,10 +76,11 @@ public final class Bytes {
         return Long.compareUnsigned(leftWord, rightWord);
       }
     }
-    for (; index < commonLength; index++) {
-      int difference = (left[leftOffset + index] & 0xFF) - (right[rightOffset + index] & 0xFF);
-      if (difference != 0) {
-        return difference;
+    if (index < commonLength) {
+      long leftWord = getPrefix(left, leftOffset + index, commonLength - index);
+      long rightWord = getPrefix(right, rightOffset + index, commonLength - index);
+      if (leftWord != rightWord) {
+        return Long.compareUnsigned(leftWord, rightWord);
       }
     }
     return leftLength - rightLength;

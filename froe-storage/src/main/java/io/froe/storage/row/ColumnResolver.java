@@ -136,7 +136,7 @@ final class ColumnResolver {
         || timestamp < hints.startMicros()
         || ColumnHistory.isBelow(
             timestamp, currentPolicy.getCutoffMicros(aliveCount, policyTimeMicros))) {
-      walker.skipTo(SeekKeys.afterColumn(entry));
+      walker.skipColumn(column);
       return null;
     }
     if (hasVersion && timestamp == lastTimestamp) {

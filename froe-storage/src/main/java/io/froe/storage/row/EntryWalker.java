@@ -3,6 +3,7 @@ package io.froe.storage.row;
 import io.froe.storage.cell.CellCursor;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.ReadMode;
+import io.froe.storage.cell.SeekKeys;
 import io.froe.storage.cell.WouldBlockException;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,21 @@ final class EntryWalker {
     wasLastSkipLong = true;
     countSteps(STEPS_PER_SEEK);
     current = cursor.seekForward(target);
+  }
+
+  /**
+   * Moves past the column of {@code column}, a view of its own in which the current entry lies.
+   * Unlike {@link #skipTo}, it builds a seek key only after steps did not suffice.
+   */
+  void skipColumn(Entry column) throws IOException {
+    for (int i = STEPS_BEFORE_SEEK; i > 0; i--) {
+      advance();
+      if (current == null || !current.hasSameColumn(column)) {
+        return;
+      }
+    }
+    countSteps(STEPS_PER_SEEK);
+    current = cursor.seekForward(SeekKeys.afterColumn(column));
   }
 
   /** See {@link CellCursor#findLastBefore}. */

@@ -36,7 +36,7 @@ final class PageReader {
   private static final long MAX_PAGE_BYTES = 256L << 20;
 
   /** The work that a network thread may do, in bytes of rows and their overhead. */
-  private static final long MAX_INLINE_BYTES = 64 << 10;
+  private static final long MAX_INLINE_BYTES = 256 << 10;
 
   private static final int ROW_OVERHEAD_BYTES = 100;
   private static final int CLOCK_CHECK_BYTES = 16 << 10;
