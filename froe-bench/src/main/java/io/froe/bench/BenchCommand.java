@@ -1,6 +1,7 @@
 package io.froe.bench;
 
 import io.froe.bench.balance.BalanceCommand;
+import io.froe.bench.distributed.DistributedCommand;
 import io.froe.bench.log.LogCommand;
 import io.froe.bench.read.ReadCommand;
 import io.froe.bench.read.ScanCommand;
@@ -18,13 +19,14 @@ import picocli.CommandLine.Spec;
 /** Groups the benchmarks. */
 @Command(
     name = "bench",
-    description = "Measures Froe or HBase on a fresh local cluster.",
+    description = "Measures Froe or HBase on a fresh local cluster, or Froe on a running one.",
     subcommands = {
       BalanceCommand.class,
       LogCommand.class,
       RecoveryCommand.class,
       RackCommand.class,
       ChartCommand.class,
+      DistributedCommand.class,
       WriteCommand.class,
       ReadCommand.class,
       ScanCommand.class,

@@ -35,9 +35,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 
 /** Drives Froe through {@link FroeClient}. */
-class FroeDriver implements TableDriver {
+public class FroeDriver implements TableDriver {
   private static final String INSTANCE = "projects/fulcrum/instances/bench";
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
   private static final String SERVER_PREFIX = "server-";
@@ -48,13 +49,17 @@ class FroeDriver implements TableDriver {
   private final String tableId;
   private final String tableName;
 
-  FroeDriver(FroeClient client, String tableId) {
+  public FroeDriver(FroeClient client, String tableId) {
     this.tableId = tableId;
     tableName = INSTANCE + "/tables/" + tableId;
     this.client = client;
   }
 
-  static String getServerName(int serverIndex) {
+  public String getTableName() {
+    return tableName;
+  }
+
+  public static String getServerName(int serverIndex) {
     return SERVER_PREFIX + serverIndex;
   }
 
@@ -73,15 +78,22 @@ class FroeDriver implements TableDriver {
 
   @Override
   public CompletableFuture<BitSet> writeRows(byte[][] keys, byte[][] values) {
-    return mutateRows(keys, values, getTimestampMicros());
+    return mutateRows(keys, values, getTimestampMicros(), index -> {});
+  }
+
+  /** Like {@link #writeRows}, and reports the index of each row as soon as it is acknowledged. */
+  public CompletableFuture<BitSet> writeObservedRows(
+      byte[][] keys, byte[][] values, IntConsumer onAcknowledged) {
+    return mutateRows(keys, values, getTimestampMicros(), onAcknowledged);
   }
 
   @Override
   public CompletableFuture<BitSet> replaceRows(byte[][] keys, byte[][] values) {
-    return mutateRows(keys, values, /* timestamp= */ 0);
+    return mutateRows(keys, values, /* timestamp= */ 0, index -> {});
   }
 
-  private CompletableFuture<BitSet> mutateRows(byte[][] keys, byte[][] values, long timestamp) {
+  private CompletableFuture<BitSet> mutateRows(
+      byte[][] keys, byte[][] values, long timestamp, IntConsumer onAcknowledged) {
     MutateRowsRequest.Builder request = MutateRowsRequest.newBuilder().setTableName(tableName);
     for (int index = 0; index < keys.length; index++) {
       request.addEntries(
@@ -94,7 +106,9 @@ class FroeDriver implements TableDriver {
         .mutateRows(
             request.build(),
             (index, status) -> {
-              if (status.getCode() != Code.OK_VALUE) {
+              if (status.getCode() == Code.OK_VALUE) {
+                onAcknowledged.accept(index);
+              } else {
                 synchronized (failedIndexes) {
                   failedIndexes.set(index);
                 }

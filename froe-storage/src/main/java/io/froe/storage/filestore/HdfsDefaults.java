@@ -33,6 +33,7 @@ public final class HdfsDefaults {
       ImmutableMap.<String, String>builder()
           .put("dfs.heartbeat.interval", "200ms")
           .put("dfs.namenode.stale.datanode.interval", "2000")
+          .put("dfs.namenode.heartbeat.recheck-interval", "30000")
           .put("dfs.namenode.avoid.read.stale.datanode", "true")
           .put("dfs.namenode.avoid.write.stale.datanode", "true")
           .put("dfs.namenode.write.stale.datanode.ratio", "1.0")

@@ -1,0 +1,106 @@
+package io.froe.bench.distributed;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.froe.bench.load.DeviceSampler;
+import io.froe.runtime.Setting;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Option;
+
+/** The options of a load generator. Rates and counts are totals over all generators. */
+final class DistributedOptions {
+  enum Step {
+    STEADY,
+    PEAK,
+    BACKLOG,
+    WATCH
+  }
+
+  @Option(names = "--endpoints", required = true, split = ",", description = "Some servers.")
+  List<String> endpoints = new ArrayList<>();
+
+  @Option(names = "--table", description = "A new table. Generator 0 creates it; none deletes it.")
+  String tableId = "telemetry";
+
+  @Option(names = "--ranges", description = "Number of ranges; a multiple of --generators.")
+  int rangeCount = 80_000;
+
+  @Option(names = "--generators", description = "Number of load generators.")
+  int generatorCount = 1;
+
+  @Option(names = "--generator", description = "Index of this one, from 0.")
+  int generatorIndex;
+
+  @Option(
+      names = "--steps",
+      split = ",",
+      description = {
+        "steady: writes at --rate; peak: writes in a closed loop; backlog: loads the victims;",
+        "watch: writes at --rate, and measures each recovery until --stop-file exists."
+      })
+  List<Step> steps = List.of(Step.STEADY, Step.PEAK);
+
+  @Option(names = "--rate", description = "Writes per second.")
+  int writeRate = 1_500_000;
+
+  @Option(names = "--read-rate", description = "Reads per second in the watch step.")
+  int readRate = 5_000;
+
+  @Option(names = "--skew", description = "uniform; zipf (0.99); hot (1%% of devices send half).")
+  DeviceSampler.Skew skew = DeviceSampler.Skew.HOT;
+
+  @Option(names = "--batch-size", description = "Rows in a batch.")
+  int batchSize = 1000;
+
+  @Option(names = "--concurrency", description = "Batches in flight from each generator at peak.")
+  int concurrency = 400;
+
+  @Option(names = "--warm-up", description = "Duration of a load before its measurement.")
+  String warmUp = "15s";
+
+  @Option(names = "--duration", description = "Duration of a measurement.")
+  String duration = "20s";
+
+  @Option(names = "--victims", description = "Servers, from server-0, that get a backlog.")
+  int victimCount = 20;
+
+  @Option(names = "--backlog-writes", description = "Writes to each of those servers.")
+  int backlogWriteCount = 42_000_000;
+
+  @Option(names = "--stop-file", description = "Ends the watch step when it exists.")
+  Path stopFile = Path.of("stop");
+
+  @Option(names = "--set", description = "A setting of the client: key=value. Repeatable.")
+  Map<String, String> settings = new LinkedHashMap<>();
+
+  Duration getWarmUp() {
+    return Setting.parseDuration(warmUp);
+  }
+
+  Duration getDuration() {
+    return Setting.parseDuration(duration);
+  }
+
+  void checkValues() {
+    checkArgument(
+        generatorIndex >= 0 && generatorIndex < generatorCount,
+        "--generator=%s, expected at least 0 and less than --generators=%s",
+        generatorIndex,
+        generatorCount);
+    checkArgument(
+        rangeCount > 0 && rangeCount % generatorCount == 0,
+        "--ranges=%s, expected a positive multiple of --generators=%s",
+        rangeCount,
+        generatorCount);
+    checkArgument(
+        writeRate > 0 && readRate > 0 && batchSize > 0 && concurrency > 0,
+        "--rate, --read-rate, --batch-size and --concurrency must be positive");
+    checkArgument(
+        !getWarmUp().isNegative() && !getDuration().isZero(), "--duration must be positive");
+  }
+}

@@ -1,0 +1,165 @@
+package io.froe.bench.distributed;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import com.google.gson.FieldNamingPolicy;
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import com.google.gson.JsonObject;
+import io.froe.bench.cluster.FroeDriver;
+import io.froe.bench.load.LatencyLog;
+import io.froe.bench.load.LoadRunner;
+import io.froe.bench.load.Progress;
+import io.froe.bench.load.WriteLedger;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Runs the steps of one generator, and prints each result as a line of JSON as soon as it is known.
+ * The table's creation starts all generators together; they do not communicate otherwise.
+ */
+final class LoadGenerator {
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration WATCH_INTERVAL = Duration.ofMillis(20);
+  private static final int BACKLOG_BATCH_SIZE = 1000;
+  private static final int BACKLOG_BATCHES_PER_VICTIM = 8;
+  private static final int BACKLOG_THREAD_COUNT = 4;
+  private static final Gson GSON =
+      new GsonBuilder()
+          .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
+          .create();
+
+  private record Interval(double startedAt, double endedAt) {}
+
+  private record Writes(
+      Interval interval, double rowP50Millis, double rowP99Millis, LatencyLog.Summary batches) {}
+
+  private final DistributedOptions options;
+  private final TableSlice slice;
+  private final SliceLoad load;
+  private final PrintStream output;
+  private final Progress progress;
+
+  LoadGenerator(
+      DistributedOptions options, TableSlice slice, PrintStream output, Progress progress) {
+    this.options = options;
+    this.slice = slice;
+    this.output = output;
+    this.progress = progress;
+    load = new SliceLoad(options, slice);
+  }
+
+  /** Returns whether every read was correct and every acknowledged write is in the table. */
+  boolean runSteps() throws IOException {
+    double startedAt = getUnixSeconds();
+    if (options.generatorIndex == 0) {
+      slice.createTable();
+    }
+    slice.writeProbeRows();
+    printResult("create", new Interval(startedAt, getUnixSeconds()));
+    for (DistributedOptions.Step step : options.steps) {
+      switch (step) {
+        case STEADY -> measureWrites("steady", load.startSteadyWrites());
+        case PEAK -> measureWrites("peak", load.startPeakWrites());
+        case BACKLOG -> writeBacklog();
+        case WATCH -> watchRecoveries();
+      }
+    }
+    progress.printStep("Verifying the acknowledged writes");
+    WriteLedger.Verification verification = slice.verifyRows();
+    printResult("verify", verification);
+    return verification.isCorrect();
+  }
+
+  private void measureWrites(String name, LoadRunner writes) {
+    progress.followLoad("Warm-up", writes, PROGRESS_INTERVAL, options.getWarmUp());
+    load.takeRowLatencies();
+    double startedAt = getUnixSeconds();
+    long startNanos = System.nanoTime();
+    progress.followLoad(name, writes, PROGRESS_INTERVAL, options.getDuration());
+    printResult(name, summarizeWrites(writes, startedAt, startNanos));
+    writes.stop();
+  }
+
+  private Writes summarizeWrites(LoadRunner writes, double startedAt, long startNanos) {
+    Histogram rows = load.takeRowLatencies();
+    return new Writes(
+        new Interval(startedAt, getUnixSeconds()),
+        rows.getValueAtPercentile(50) / 100_000 / 10.0,
+        rows.getValueAtPercentile(99) / 100_000 / 10.0,
+        writes.getLatencies().summarizeInterval(startNanos, System.nanoTime()));
+  }
+
+  /** Each victim has its own closed loop, so that a slow one does not hold the others back. */
+  private void writeBacklog() {
+    double startedAt = getUnixSeconds();
+    List<String> owners =
+        IntStream.range(0, slice.getRangeCount()).mapToObj(slice::getOwnerName).toList();
+    List<LoadRunner> loads = new ArrayList<>();
+    for (int victim = 0; victim < options.victimCount; victim++) {
+      String name = FroeDriver.getServerName(victim);
+      int[] devices =
+          slice
+              .streamDevices()
+              .filter(device -> owners.get(slice.getRangeIndex(device)).equals(name))
+              .toArray();
+      double rowCount = options.backlogWriteCount * slice.getServerShare(name);
+      loads.add(
+          LoadRunner.start(
+              new LoadRunner.Plan(
+                  BACKLOG_BATCH_SIZE,
+                  0,
+                  Math.max(BACKLOG_BATCHES_PER_VICTIM, 96 / options.generatorCount),
+                  Math.max(1, BACKLOG_THREAD_COUNT / options.victimCount),
+                  (long) Math.ceil(rowCount / BACKLOG_BATCH_SIZE)),
+              index -> slice.writeRows(drawBacklogBatch(devices), row -> {})));
+    }
+    loads.forEach(LoadRunner::awaitCompletion);
+    printResult("backlog", new Interval(startedAt, getUnixSeconds()));
+  }
+
+  private static int[] drawBacklogBatch(int[] devices) {
+    int[] batch = new int[BACKLOG_BATCH_SIZE];
+    Arrays.setAll(batch, row -> devices[ThreadLocalRandom.current().nextInt(devices.length)]);
+    return batch;
+  }
+
+  private void watchRecoveries() {
+    RecoveryWatcher watcher = new RecoveryWatcher(slice, load);
+    LoadRunner writes = load.startSteadyWrites();
+    LoadRunner reads = load.startReads();
+    while (!Files.exists(options.stopFile)) {
+      double startedAt = getUnixSeconds();
+      long startNanos = System.nanoTime();
+      while (System.nanoTime() - startNanos < PROGRESS_INTERVAL.toNanos()) {
+        watcher.pollRecovery().ifPresent(recovery -> printResult("recovery", recovery));
+        sleepUninterruptibly(WATCH_INTERVAL);
+      }
+      printResult("watch", summarizeWrites(writes, startedAt, startNanos));
+      if (watcher.countUnhealedRanges() > 0) {
+        progress.printStep("Recovering: %d ranges do not serve", watcher.countUnhealedRanges());
+      }
+    }
+    writes.stop();
+    reads.stop();
+  }
+
+  private void printResult(String step, Object result) {
+    JsonObject line = new JsonObject();
+    line.addProperty("step", step);
+    line.add("result", GSON.toJsonTree(result));
+    output.println(line);
+  }
+
+  private static double getUnixSeconds() {
+    return System.currentTimeMillis() / 1e3;
+  }
+}

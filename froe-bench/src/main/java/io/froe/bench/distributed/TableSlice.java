@@ -1,0 +1,158 @@
+package io.froe.bench.distributed;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import com.google.protobuf.ByteString;
+import io.froe.bench.cluster.FroeDriver;
+import io.froe.bench.load.DeviceSampler;
+import io.froe.bench.load.RowFormat;
+import io.froe.bench.load.WriteLedger;
+import io.froe.client.FroeClient;
+import io.froe.client.routing.TableRoutes;
+import io.froe.protocol.RangeRoute;
+import io.froe.protocol.ServerAddress;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * The consecutive ranges that one generator writes and verifies, indexed from 0. Adjacent ranges of
+ * a new table are on different servers, so each slice spans the whole cluster.
+ *
+ * <p>Each range has a probe row, which is its first write. Thread-safe.
+ */
+final class TableSlice {
+  private static final Duration TABLE_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  private final DistributedOptions options;
+  private final FroeClient client;
+  private final FroeDriver driver;
+  private final RowFormat format;
+  private final WriteLedger ledger;
+  private final int[] devices;
+  private final int[] probeDevices;
+  private final int firstProbeTime;
+  private final DeviceSampler sampler;
+
+  TableSlice(DistributedOptions options, FroeClient client, RowFormat format, int deviceCount) {
+    this.options = options;
+    this.client = client;
+    this.format = format;
+    driver = new FroeDriver(client, options.tableId);
+    ledger = new WriteLedger(driver, format);
+    devices =
+        IntStream.range(0, deviceCount)
+            .filter(
+                device ->
+                    format.getRangeIndex(device, options.generatorCount) == options.generatorIndex)
+            .toArray();
+    probeDevices = new int[options.rangeCount / options.generatorCount];
+    Arrays.fill(probeDevices, -1);
+    Arrays.stream(devices).forEach(device -> probeDevices[getRangeIndex(device)] = device);
+    checkArgument(
+        Arrays.stream(probeDevices).allMatch(device -> device >= 0),
+        "--devices=%s leaves some of --ranges=%s without a device",
+        deviceCount,
+        options.rangeCount);
+    firstProbeTime = ledger.reserveTimes(probeDevices.length);
+    sampler = new DeviceSampler(devices, options.skew);
+  }
+
+  void createTable() throws IOException {
+    driver.createTable(RowFormat.createSplitKeys(options.rangeCount));
+  }
+
+  /** Waits for the table, and returns when each range has acknowledged its probe row. */
+  void writeProbeRows() throws IOException {
+    long deadline = System.nanoTime() + TABLE_TIMEOUT.toNanos();
+    while (client.getRoutingTable().findTable(driver.getTableName()) == null) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new IOException("generator 0 did not create table=" + driver.getTableName());
+      }
+      sleepUninterruptibly(POLL_INTERVAL);
+    }
+    int rowCount = ledger.writeRows(probeDevices, firstProbeTime).join();
+    if (rowCount != probeDevices.length) {
+      throw new IOException(
+          "only %d of %d ranges acknowledged a write".formatted(rowCount, probeDevices.length));
+    }
+  }
+
+  int getRangeCount() {
+    return probeDevices.length;
+  }
+
+  int getRangeIndex(int device) {
+    return format.getRangeIndex(device, options.rangeCount) % probeDevices.length;
+  }
+
+  int getProbeDevice(int rangeIndex) {
+    return probeDevices[rangeIndex];
+  }
+
+  IntStream streamDevices() {
+    return Arrays.stream(devices);
+  }
+
+  int[] drawDevices(int count) {
+    return sampler.drawDevices(count);
+  }
+
+  /** Writes a new row for each device, and reports the index of each that is acknowledged. */
+  CompletableFuture<Integer> writeRows(int[] rowDevices, IntConsumer onAcknowledged) {
+    return ledger.writeRows(
+        rowDevices,
+        ledger.reserveTimes(rowDevices.length),
+        (keys, values) -> driver.writeObservedRows(keys, values, onAcknowledged));
+  }
+
+  /** Completes with 1 after an answer, which the ledger checks, and with 0 after an error. */
+  CompletableFuture<Integer> readProbeRow(int rangeIndex) {
+    return ledger.readRow(createProbeKey(rangeIndex));
+  }
+
+  /** Returns the client's current route, which is empty while it knows none. */
+  RangeRoute getRoute(int rangeIndex) {
+    TableRoutes table = client.getRoutingTable().findTable(driver.getTableName());
+    RangeRoute route =
+        table == null ? null : table.findRoute(ByteString.copyFrom(createProbeKey(rangeIndex)));
+    return route == null ? RangeRoute.getDefaultInstance() : route;
+  }
+
+  /** Returns an empty string for a range without an owner. */
+  String getOwnerName(int rangeIndex) {
+    ServerAddress owner = client.getRoutingTable().findServer(getRoute(rangeIndex).getOwner());
+    return owner == null ? "" : owner.getName();
+  }
+
+  /** Returns the part of the ranges of {@code serverName} that lies in this slice. */
+  double getServerShare(String serverName) {
+    TableRoutes table = client.getRoutingTable().findTable(driver.getTableName());
+    long[] owners =
+        IntStream.range(0, getRangeCount())
+            .filter(index -> getOwnerName(index).equals(serverName))
+            .mapToLong(index -> getRoute(index).getOwner())
+            .toArray();
+    return table == null || owners.length == 0
+        ? 0
+        : (double) owners.length
+            / table.getRoutes().stream().filter(route -> route.getOwner() == owners[0]).count();
+  }
+
+  void addRoutingListener(Runnable listener) {
+    client.getRoutingTable().addListener(listener);
+  }
+
+  WriteLedger.Verification verifyRows() throws IOException {
+    return ledger.verifySlice(options.generatorIndex, options.generatorCount);
+  }
+
+  private byte[] createProbeKey(int rangeIndex) {
+    return format.createKey(probeDevices[rangeIndex], firstProbeTime + rangeIndex);
+  }
+}
