@@ -93,8 +93,8 @@ final class LoadGenerator {
     Histogram rows = load.takeRowLatencies();
     return new Writes(
         new Interval(startedAt, getUnixSeconds()),
-        rows.getValueAtPercentile(50) / 100_000 / 10.0,
-        rows.getValueAtPercentile(99) / 100_000 / 10.0,
+        LatencyLog.convertToMillis(rows.getValueAtPercentile(50)),
+        LatencyLog.convertToMillis(rows.getValueAtPercentile(99)),
         writes.getLatencies().summarizeInterval(startNanos, System.nanoTime()));
   }
 

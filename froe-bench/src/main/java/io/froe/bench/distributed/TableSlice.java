@@ -26,7 +26,8 @@ import java.util.stream.IntStream;
  * <p>Each range has a probe row, which is its first write. Thread-safe.
  */
 final class TableSlice {
-  private static final Duration TABLE_TIMEOUT = Duration.ofMinutes(3);
+  private static final int CONCURRENT_SCAN_COUNT = 64;
+private static final Duration TABLE_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final DistributedOptions options;
@@ -149,7 +150,7 @@ final class TableSlice {
   }
 
   WriteLedger.Verification verifyRows() throws IOException {
-    return ledger.verifySlice(options.generatorIndex, options.generatorCount);
+    return ledger.verifySlice(options.generatorIndex, options.generatorCount, CONCURRENT_SCAN_COUNT);
   }
 
   private byte[] createProbeKey(int rangeIndex) {

@@ -77,7 +77,8 @@ public final class LatencyLog {
         convertToMillis(Math.max(longestGap, toNanos - lastSuccess)));
   }
 
-  private static double convertToMillis(long nanos) {
+  /** Rounds to hundredths. */
+ public static double convertToMillis(long nanos) {
     return Math.round(100 * nanos / NANOS_PER_MILLI) / 100.0;
   }
 }

@@ -133,18 +133,18 @@ public final class WriteLedger {
 
   /** Scans the whole table. Call it after all writes have completed. */
   public Verification verifyTable() throws IOException {
-    return verifySlice(0, 1);
+    return verifySlice(0, 1, CONCURRENT_SCAN_COUNT);
   }
 
   /** Like {@link #verifyTable}, for one of {@code sliceCount} equal parts of the key space. */
-  public Verification verifySlice(int sliceIndex, int sliceCount) throws IOException {
+  public Verification verifySlice(int sliceIndex, int sliceCount, int concurrentScanCount) throws IOException {
     int timeLimit = nextTime.get();
     AtomicLongArray foundTimes = new AtomicLongArray(timeLimit / Long.SIZE + 1);
     LongAdder wrongRowCount = new LongAdder();
     List<byte[]> bounds = new ArrayList<>(RowFormat.createSplitKeys(SCAN_COUNT * sliceCount));
     bounds.add(0, new byte[0]);
     bounds.add(new byte[0]);
-    Semaphore scanSlots = new Semaphore(CONCURRENT_SCAN_COUNT);
+    Semaphore scanSlots = new Semaphore(concurrentScanCount);
     List<CompletableFuture<?>> scans = new ArrayList<>();
     for (int index = SCAN_COUNT * sliceIndex; index < SCAN_COUNT * (sliceIndex + 1); index++) {
       scanSlots.acquireUninterruptibly();
