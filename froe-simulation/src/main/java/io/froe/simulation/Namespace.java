@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** The directory tree of the simulated NameNode. Each operation is atomic and durable. */
 final class Namespace {
@@ -56,6 +58,16 @@ final class Namespace {
               }
             });
     return entries;
+  }
+
+  Set<String> listClosedFiles(String path) throws IOException {
+    Set<String> names = new TreeSet<>();
+    for (FileEntry entry : listDirectory(path)) {
+      if (!entry.isDirectory() && getFile(getChildPrefix(path) + entry.name()).isClosed) {
+        names.add(entry.name());
+      }
+    }
+    return names;
   }
 
   void rename(String source, String destination) throws IOException {

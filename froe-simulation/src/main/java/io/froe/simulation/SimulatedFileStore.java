@@ -101,6 +101,11 @@ final class SimulatedFileStore implements FileStore {
   }
 
   @Override
+  public Set<String> listClosedFiles(String path) throws IOException {
+    return calls.call(FileOperation.IS_CLOSED, path, () -> namespace.listClosedFiles(path));
+  }
+
+  @Override
   public boolean isFileClosed(String path) throws IOException {
     return calls.call(FileOperation.IS_CLOSED, path, () -> namespace.getFile(path).isClosed);
   }

@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
  */
 final class TableSlice {
   private static final int CONCURRENT_SCAN_COUNT = 64;
-private static final Duration TABLE_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration TABLE_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final DistributedOptions options;
@@ -150,7 +150,8 @@ private static final Duration TABLE_TIMEOUT = Duration.ofMinutes(3);
   }
 
   WriteLedger.Verification verifyRows() throws IOException {
-    return ledger.verifySlice(options.generatorIndex, options.generatorCount, CONCURRENT_SCAN_COUNT);
+    return ledger.verifySlice(
+        options.generatorIndex, options.generatorCount, CONCURRENT_SCAN_COUNT);
   }
 
   private byte[] createProbeKey(int rangeIndex) {

@@ -78,7 +78,7 @@ public final class LatencyLog {
   }
 
   /** Rounds to hundredths. */
- public static double convertToMillis(long nanos) {
+  public static double convertToMillis(long nanos) {
     return Math.round(100 * nanos / NANOS_PER_MILLI) / 100.0;
   }
 }

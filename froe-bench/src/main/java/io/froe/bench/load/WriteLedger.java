@@ -137,7 +137,8 @@ public final class WriteLedger {
   }
 
   /** Like {@link #verifyTable}, for one of {@code sliceCount} equal parts of the key space. */
-  public Verification verifySlice(int sliceIndex, int sliceCount, int concurrentScanCount) throws IOException {
+  public Verification verifySlice(int sliceIndex, int sliceCount, int concurrentScanCount)
+      throws IOException {
     int timeLimit = nextTime.get();
     AtomicLongArray foundTimes = new AtomicLongArray(timeLimit / Long.SIZE + 1);
     LongAdder wrongRowCount = new LongAdder();

@@ -23,6 +23,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
@@ -59,7 +60,8 @@ public final class CuratorLockService implements LockService, AutoCloseable {
   private final String electionPath;
   private final List<Reconciler> reconcilers = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isRunQueued = new AtomicBoolean();
-  private final Watcher watcher = event -> queueRun();
+  private final AtomicLong eventCount = new AtomicLong();
+  private final Watcher watcher = event -> handleEvent();
   private final ScheduledThreadPoolExecutor executor =
       new ScheduledThreadPoolExecutor(
           1,
@@ -150,14 +152,7 @@ public final class CuratorLockService implements LockService, AutoCloseable {
 
   @Override
   public Cancellable watchCoordinator(Consumer<String> endpointListener) {
-    Consumer<String> changeListener = new ChangeFilter<>(endpointListener);
-    String path = Election.getLeaderPath(electionPath);
-    return addReconciler(
-        () -> {
-          if (client.checkExists().usingWatcher(watcher).forPath(path) != null) {
-            changeListener.accept(new String(client.getData().forPath(path), UTF_8));
-          }
-        });
+    return addReconciler(new CoordinatorWatch(new ChangeFilter<>(endpointListener)));
   }
 
   /** Ends the session, which releases its locks. */
@@ -186,6 +181,11 @@ public final class CuratorLockService implements LockService, AutoCloseable {
     if (!state.isConnected()) {
       executor.execute(() -> reconcilers.forEach(Reconciler::handleDisconnection));
     }
+    handleEvent();
+  }
+
+  private void handleEvent() {
+    eventCount.incrementAndGet();
     queueRun();
   }
 
@@ -233,6 +233,34 @@ public final class CuratorLockService implements LockService, AutoCloseable {
       } catch (Exception e) {
         logger.warn("A ZooKeeper operation failed, and will be repeated: {}", e.toString());
       }
+    }
+  }
+
+  /**
+   * Reports the elected endpoint. Every server has one, so it reads only after an event, and once
+   * in each session timeout in case an event was missed.
+   */
+  private final class CoordinatorWatch implements Reconciler {
+    private final Consumer<String> listener;
+    private int skippedRunCount;
+    private long readAtEventCount = -1;
+
+    CoordinatorWatch(Consumer<String> listener) {
+      this.listener = listener;
+    }
+
+    @Override
+    public void reconcileState() throws Exception {
+      long currentCount = eventCount.get();
+      if (currentCount == readAtEventCount && ++skippedRunCount < RUNS_PER_SESSION_TIMEOUT) {
+        return;
+      }
+      String path = Election.getLeaderPath(electionPath);
+      if (client.checkExists().usingWatcher(watcher).forPath(path) != null) {
+        listener.accept(new String(client.getData().forPath(path), UTF_8));
+      }
+      readAtEventCount = currentCount;
+      skippedRunCount = 0;
     }
   }
 

@@ -1,7 +1,6 @@
 package io.froe.coordinator.assignment;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multiset;
@@ -31,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class Assigner {
   /** Spreads the load of a dead server even if its log is small. */
   private static final int MIN_RECOVERY_GROUP_SIZE = 8;
+
+  /** When several servers die, two parts of logs for each survivor even out their sizes. */
+  private static final int SHARES_PER_SURVIVOR = 2;
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
@@ -86,9 +88,12 @@ public final class Assigner {
         rangesByLog.put(isClean ? 0 : getNewestLog(range).getIncarnation(), range);
       }
     }
+    Multiset<Long> replayCounts = HashMultiset.create();
     for (long incarnation : rangesByLog.keySet()) {
       // When several servers die, no survivor replays a second share before each has one.
-      Multiset<Long> replayCounts = incarnation == 0 ? ImmutableMultiset.of() : countReplays();
+      if (incarnation != 0 && replayCounts.isEmpty()) {
+        countReplays(replayCounts);
+      }
       servers.sort(
           Comparator.<CatalogServer>comparingInt(
                   server -> replayCounts.count(server.getIncarnation()))
@@ -97,7 +102,8 @@ public final class Assigner {
       if (incarnation == 0) {
         assignInTurn(rangesByLog.get(incarnation), servers);
       } else {
-        assignForRecovery(catalog.getServer(incarnation), rangesByLog.get(incarnation), servers);
+        assignForRecovery(
+            catalog.getServer(incarnation), rangesByLog.get(incarnation), servers, replayCounts);
       }
     }
   }
@@ -109,15 +115,13 @@ public final class Assigner {
                 RangesAssigned.newBuilder().setOwner(owner).addAllRangeIds(rangeIds)));
   }
 
-  /** Returns the owner of each range with a pending log, once for each such log. */
-  private Multiset<Long> countReplays() {
-    Multiset<Long> owners = HashMultiset.create();
+  /** Adds the owner of each range with a pending log, once for each such log. */
+  private void countReplays(Multiset<Long> owners) {
     for (CatalogServer server : catalog.getServers()) {
       server
           .getPendingRangeIds()
           .forEach(rangeId -> owners.add(catalog.getRange(rangeId).getOwner()));
     }
-    return owners;
   }
 
   /** Spreads a new table evenly, with adjacent ranges on different servers. */
@@ -138,15 +142,11 @@ public final class Assigner {
    * A range weighs its share of the unflushed bytes plus its share of the count.
    */
   private void assignForRecovery(
-      CatalogServer deadServer, List<RangeDescriptor> ranges, List<CatalogServer> servers) {
-    long logBytes =
-        deadServer.getDeath().getLog().getExtentsList().stream()
-            .mapToLong(LogExtent::getUncompressedLength)
-            .sum();
-    long preferredCount =
-        Math.max(
-            MIN_RECOVERY_GROUP_SIZE, LongMath.divide(logBytes, bytesPerOwner, RoundingMode.UP));
-    int ownerCount = (int) Math.min(preferredCount, Math.min(servers.size(), ranges.size()));
+      CatalogServer deadServer,
+      List<RangeDescriptor> ranges,
+      List<CatalogServer> servers,
+      Multiset<Long> replayCounts) {
+    int ownerCount = Math.min(chooseGroupSize(deadServer, servers.size()), ranges.size());
     ranges.sort(Comparator.comparingLong(range -> getNewestLog(range).getEpoch()));
     double totalBytes = ranges.stream().mapToLong(this::getUnflushedBytes).sum();
     // A backlog that one owner replays quickly should not unbalance the counts.
@@ -171,8 +171,28 @@ public final class Assigner {
         rangeIndex++;
       }
       remainingWeight -= ownerWeight;
-      appendAssignment(log, servers.get(ownerIndex).getIncarnation(), rangeIds);
+      long owner = servers.get(ownerIndex).getIncarnation();
+      appendAssignment(log, owner, rangeIds);
+      replayCounts.add(owner, rangeIds.size());
     }
+  }
+
+  /**
+   * Each owner fetches from every task of the log. A larger group therefore helps only while some
+   * survivors would be idle, and they are not when many logs are recovered at once.
+   */
+  private int chooseGroupSize(CatalogServer deadServer, int survivorCount) {
+    long logBytes =
+        deadServer.getDeath().getLog().getExtentsList().stream()
+            .mapToLong(LogExtent::getUncompressedLength)
+            .sum();
+    long logCount =
+        catalog.getServers().stream().filter(each -> !each.isLive() && !each.isRetired()).count();
+    long size =
+        Math.min(
+            LongMath.divide(logBytes, bytesPerOwner, RoundingMode.UP),
+            LongMath.divide((long) SHARES_PER_SURVIVOR * survivorCount, logCount, RoundingMode.UP));
+    return (int) Math.min(Math.max(size, MIN_RECOVERY_GROUP_SIZE), survivorCount);
   }
 
   private static PendingLog getNewestLog(RangeDescriptor range) {

@@ -14,8 +14,8 @@ public final class AssignmentSettings {
   public static final Setting<Long> RECOVERY_SIZE_PER_OWNER =
       Setting.defineSize(
           "assignment.recovery-size-per-owner",
-          "100MB",
-          "Part of a dead server's log for each new owner, where there are enough servers.");
+          "50MB",
+          "Part of a dead server's log for each new owner, where servers would be idle otherwise.");
   public static final Setting<Duration> MAX_CLOCK_OFFSET =
       Setting.defineDuration(
           "assignment.max-clock-offset",

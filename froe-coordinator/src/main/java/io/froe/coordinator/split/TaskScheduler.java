@@ -58,6 +58,7 @@ final class TaskScheduler {
   private final Duration retryDelay;
   private final LongPolls<ClaimTasksRequest, ClaimTasksResponse> claims;
   private final LongPolls<WatchOutputsRequest, WatchOutputsResponse> watches;
+  private final WatchRounds watchRounds;
   private final QueuedTasks queuedTasks = new QueuedTasks();
   private final Map<Long, LogSplit> logs = new LinkedHashMap<>();
   private final Map<Long, String> hostsByWorker = new HashMap<>();
@@ -73,6 +74,7 @@ final class TaskScheduler {
     retryDelay = settings.get(SplitSettings.RETRY_DELAY);
     claims = new LongPolls<>(environment, settings.get(SplitSettings.POLL_TIMEOUT));
     watches = new LongPolls<>(environment, settings.get(SplitSettings.POLL_TIMEOUT));
+    watchRounds = new WatchRounds(environment, this, this::answerWatches);
     awaitedWorkers = new HashSet<>(liveServers);
     scheduleUpdate(settings.get(SplitSettings.TAKEOVER_GRACE), awaitedWorkers::clear);
   }
@@ -163,7 +165,7 @@ final class TaskScheduler {
       }
     }
     request.getFailuresList().forEach(failure -> recordFailure(worker, failure));
-    watches.getPolls().forEach(this::answerWatchIfChanged);
+    watchRounds.requestRound();
     if (request.getIsRegistration()) {
       hostsByWorker.put(
           worker, HostAndPort.fromString(request.getWorker().getEndpoint()).getHost());
@@ -181,7 +183,7 @@ final class TaskScheduler {
                 .setNextIndex(request.getNextIndex())
                 .setError(request.getError())
                 .build());
-    answerWatchIfChanged(watch);
+    watchRounds.requestRound();
     return watch.response;
   }
 
@@ -357,6 +359,12 @@ final class TaskScheduler {
         .filter(incarnation -> !logs.containsKey(incarnation))
         .forEach(response::addObsoleteLogs);
     claim.response.complete(response.build());
+  }
+
+  private int answerWatches() {
+    List<Poll<WatchOutputsRequest, WatchOutputsResponse>> polls = watches.getPolls();
+    polls.forEach(this::answerWatchIfChanged);
+    return polls.size();
   }
 
   private void answerWatchIfChanged(Poll<WatchOutputsRequest, WatchOutputsResponse> watch) {

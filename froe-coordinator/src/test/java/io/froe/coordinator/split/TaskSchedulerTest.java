@@ -258,6 +258,37 @@ class TaskSchedulerTest {
         List.of(liveServers));
   }
 
+  @Test
+  void answersManyWatchesInRoundsAndNotOnceForEachOutput() {
+    registerWorkers(1);
+    sealLog(createExtent("a", 100 * 200));
+    List<LogSpan> spans = getSpans(startClaim(1, 200));
+    List<CompletableFuture<WatchOutputsResponse>> watches = new ArrayList<>();
+    for (int owner = 0; owner < 500; owner++) {
+      watches.add(startWatch(WatchOutputsResponse.getDefaultInstance()));
+    }
+    int answerCount = 0;
+    int outputCount = 0;
+
+    for (int millis = 0; millis < 500; millis++) {
+      if (millis < spans.size()) {
+        reportOutput(1, spans.get(millis));
+      }
+      simulation.runFor(Duration.ofMillis(1));
+      for (int owner = 0; owner < watches.size(); owner++) {
+        if (watches.get(owner).isDone()) {
+          WatchOutputsResponse response = watches.get(owner).join();
+          answerCount++;
+          outputCount += response.getOutputsCount();
+          watches.set(owner, startWatch(response));
+        }
+      }
+    }
+
+    assertThat(outputCount).isEqualTo(watches.size() * spans.size());
+    assertThat(answerCount).isLessThanOrEqualTo(5 * watches.size());
+  }
+
   private void sealLog(LogExtent... extents) {
     scheduler.setSealedLog(
         LOG, SealedLog.newBuilder().addAllExtents(List.of(extents)).build(), COUNTERS);

@@ -67,6 +67,9 @@ public interface FileStore {
 
   boolean isFileClosed(String path) throws IOException;
 
+  /** Returns the names of the closed files in a directory, at about the cost of one call. */
+  Set<String> listClosedFiles(String path) throws IOException;
+
   /** Returns the host of each replica of the file's first block; a host may repeat. */
   List<String> getReplicaHosts(String path) throws IOException;
 }

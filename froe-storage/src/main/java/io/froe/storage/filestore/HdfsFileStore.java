@@ -23,6 +23,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -39,6 +40,7 @@ import org.apache.hadoop.hdfs.protocol.AlreadyBeingCreatedException;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.DirectoryListing;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.apache.hadoop.ipc.RemoteException;
@@ -163,16 +165,32 @@ public final class HdfsFileStore implements FileStore, Closeable {
 
   @Override
   public List<FileEntry> listDirectory(String path) throws IOException {
-    List<FileEntry> entries = new ArrayList<>();
+    return listStatuses(path, /* needsBlocks= */ false).stream()
+        .map(status -> new FileEntry(status.getLocalName(), status.isDirectory(), status.getLen()))
+        .toList();
+  }
+
+  @Override
+  public Set<String> listClosedFiles(String path) throws IOException {
+    Set<String> names = new TreeSet<>();
+    for (HdfsFileStatus status : listStatuses(path, /* needsBlocks= */ true)) {
+      if (status.isFile()
+          && !((HdfsLocatedFileStatus) status).getLocatedBlocks().isUnderConstruction()) {
+        names.add(status.getLocalName());
+      }
+    }
+    return names;
+  }
+
+  private List<HdfsFileStatus> listStatuses(String path, boolean needsBlocks) throws IOException {
+    List<HdfsFileStatus> entries = new ArrayList<>();
     byte[] lastName = HdfsFileStatus.EMPTY_NAME;
     while (true) {
-      DirectoryListing page = client.listPaths(resolvePath(path), lastName);
+      DirectoryListing page = client.listPaths(resolvePath(path), lastName, needsBlocks);
       if (page == null) {
         throw new FileNotFoundException("directory=" + resolvePath(path) + " does not exist");
       }
-      for (HdfsFileStatus status : page.getPartialListing()) {
-        entries.add(new FileEntry(status.getLocalName(), status.isDirectory(), status.getLen()));
-      }
+      entries.addAll(Arrays.asList(page.getPartialListing()));
       if (!page.hasMore()) {
         return entries;
       }

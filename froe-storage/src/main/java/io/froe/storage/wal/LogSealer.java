@@ -26,7 +26,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class LogSealer {
   private static final Logger logger = LoggerFactory.getLogger(LogSealer.class);
-  private static final int THREAD_COUNT = 16;
+
+  /** A rack's logs have 600 closed files, and each costs several round trips. */
+  private static final int THREAD_COUNT = 64;
+
   private static final int MAX_NOTED_DIRECTORY_COUNT = 10_000;
   private static final Duration RENAME_RETRY_DELAY = Duration.ofMillis(100);
 

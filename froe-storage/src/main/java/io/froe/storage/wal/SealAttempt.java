@@ -3,6 +3,7 @@ package io.froe.storage.wal;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
@@ -150,12 +151,12 @@ final class SealAttempt {
   private NavigableSet<Long> findClosedFiles(NavigableSet<Long> numbers, WriterState writerState)
       throws IOException {
     NavigableSet<Long> closedNumbers = new TreeSet<>();
-    for (long number : numbers.descendingSet()) {
+    for (String name : retryStep(() -> fileStore.listClosedFiles(directory))) {
+      LogFileNames.parseFileNumber(name).ifPresent(closedNumbers::add);
+    }
+    closedNumbers.retainAll(numbers);
+    for (long number : Sets.difference(numbers.descendingSet(), closedNumbers)) {
       String path = getFile(number).getPath();
-      if (retryStep(() -> fileStore.isFileClosed(path))) {
-        closedNumbers.add(number);
-        continue;
-      }
       LeaseRecovery recovery = new LeaseRecovery(environment, fileStore, settings, path);
       recoveriesByFileNumber.put(number, recovery);
       if (writerState == WriterState.EXITED) {

@@ -79,6 +79,29 @@ final class AssignmentTest {
   }
 
   @Test
+  void givesEachSurvivorTwoSharesOfSeveralLogs() {
+    startCluster(
+        36,
+        36 * 30,
+        Map.of("balancer.enabled", "false", "assignment.recovery-size-per-owner", "1"));
+    List<StubServer> rack = cluster.getRunningServers().subList(0, 6);
+    rack.forEach(server -> cluster.writeLog(server, 2));
+    long indexBefore = cluster.getStatus().getVersion().getIndex();
+    cluster.behavior.flushesAfterReplay = false;
+
+    rack.forEach(server -> getProcess(server).crash());
+
+    cluster.awaitStatus(
+        status ->
+            status.getLiveServerCount() == 30
+                && status.getServingRangeCount() == status.getRangeCount());
+    assertThat(listRangeCounts()).hasSize(30).containsOnly(36);
+    assertThat(cluster.getStatus().getVersion().getIndex() - indexBefore)
+        .as("a fence and a death for each log, and two assignments for each survivor")
+        .isEqualTo(2 * 6 + 2 * 30);
+  }
+
+  @Test
   void givesNewServerItsShareAndStops() {
     startCluster(4, 100, Map.of());
 

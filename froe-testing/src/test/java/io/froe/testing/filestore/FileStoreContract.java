@@ -94,6 +94,20 @@ abstract class FileStoreContract {
   }
 
   @Test
+  void listsOnlyClosedFiles() throws IOException {
+    writeLogFile(directory + "/closed", 512).close();
+    store.createDataFile(directory + "/closed-empty").close();
+    store.createDirectories(directory + "/directory");
+    WritableFile open = writeLogFile(directory + "/open", 512);
+    WritableFile openEmpty = store.createLogFile(directory + "/open-empty", 512, Set.of());
+
+    assertThat(store.listClosedFiles(directory)).containsExactly("closed", "closed-empty");
+    open.close();
+    openEmpty.close();
+    assertThat(store.listClosedFiles(directory)).hasSize(4);
+  }
+
+  @Test
   void reportsMissingPathsDefinitely() throws IOException {
     assertThat(store.exists(path)).isFalse();
     assertThat(store.confirmExists(path)).isFalse();
@@ -101,6 +115,7 @@ abstract class FileStoreContract {
     store.delete(path);
     assertThatThrownBy(() -> store.openFile(path)).isInstanceOf(FileNotFoundException.class);
     assertThatThrownBy(() -> store.listDirectory(path)).isInstanceOf(FileNotFoundException.class);
+    assertThatThrownBy(() -> store.listClosedFiles(path)).isInstanceOf(FileNotFoundException.class);
     assertThatThrownBy(() -> store.isFileClosed(path)).isInstanceOf(FileNotFoundException.class);
     assertThatThrownBy(() -> store.recoverLease(path)).isInstanceOf(FileNotFoundException.class);
     assertThatThrownBy(() -> store.getReplicaHosts(path)).isInstanceOf(FileNotFoundException.class);
