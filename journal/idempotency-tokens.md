@@ -21,4 +21,5 @@ The numbers are a sorted array of (word index, 64-bit mask). A plain sorted arra
 - **Forgetting raises a bound.** The first plan was to drop a token after the window and to reject tokens older than the window. With two owners whose clocks differ, one drops what the other still accepts. Now the table stores the horizon up to which it has forgotten. The horizon is the creation time of what was dropped, not the clock, so a server with a wrong clock cannot make a range reject new tokens.
 - **History is loaded lazily.** A token carries the highest epoch that its creator knew. If that is at least the range's epoch, no earlier owner can have applied it. Otherwise the catalog record of each file says when its newest token was created, which usually rules out the files too.
 - **API tokens have their own table.** At first each was a client with one request: about 200 bytes of objects, so that the default budget lasted for about 4,500 such writes per second and server, and then refused Froe's own clients too. A table of primitives takes 27 to 54 bytes, and may use only three quarters of the budget. (These figures are computed from the layouts.)
+- **Full memory must not last for the window.** With a budget of 26 KB, one simulation seed in 12,600 refused a new range's writes for 80 s: splits had copied the histories of many dead forwarders. Our first guess, copied API tokens, was a real gap (they could take the reserved quarter) but not this one. A server without room now forgets idle clients early, which is safe because forgetting raises the horizon.
 - **Errors and unmatched predicates are results.** A failed increment first recorded nothing. Then a delayed copy of the request could succeed after the client had been told that it failed. It now logs an edit without mutations.

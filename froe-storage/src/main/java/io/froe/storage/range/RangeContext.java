@@ -26,6 +26,7 @@ public final class RangeContext {
 
   final AtomicLong memoryBytes = new AtomicLong();
   final AtomicLong tokenBytes = new AtomicLong();
+  final AtomicLong watermarkedTokenBytes = new AtomicLong();
   final AtomicLong earlyWriteBytes = new AtomicLong();
 
   public RangeContext(

@@ -27,11 +27,18 @@ final class RangeTokens {
   private static final long MICROS_PER_SECOND = 1_000_000;
   private static final int EXPIRY_RUNS_PER_WINDOW = 4;
 
+  /** While their memory is full, clients that have been idle for this long are forgotten early. */
+  private static final Duration IDLE_CLIENT_AGE = Duration.ofSeconds(20);
+
+  private static final Duration MEMORY_CHECK_INTERVAL = Duration.ofSeconds(10);
+
   private final RangeCore core;
   private final RangeContext context;
   private TokenTable table = new TokenTable();
   private long accountedBytes;
+  private long accountedWatermarkedBytes;
   private boolean isExpiryScheduled;
+  private long lastExpiryNanos;
 
   /** The latest creation time of a token that is only in the files; 0 if there is none. */
   private long unloadedCreatedSeconds;
@@ -41,6 +48,7 @@ final class RangeTokens {
   RangeTokens(RangeCore core) {
     this.core = core;
     context = core.context;
+    lastExpiryNanos = context.environment.getMonotonicNanos();
     unloadedCreatedSeconds =
         core.descriptor.getFilesList().stream()
             .mapToLong(file -> file.getStatistics().getLastTokenSeconds())
@@ -111,16 +119,29 @@ final class RangeTokens {
                   + " attempt was not applied, but an earlier one may have been",
               token.clientId(), token.requestNumber(), status, core));
     }
-    // Tokens without a watermark pile up for the whole window, and must not displace the others.
-    long maxBytes = token.watermark() == 0 ? context.maxTokenBytes / 4 * 3 : context.maxTokenBytes;
-    if (context.tokenBytes.get() > maxBytes && !table.advancesWatermark(token)) {
+    if (!hasRoomFor(token) && !table.advancesWatermark(token)) {
       throw new InvalidRequestException(
           Code.RESOURCE_EXHAUSTED,
           "idempotency tokens exceed token.memory-fraction, which allows maxBytes="
-              + maxBytes
+              + context.maxTokenBytes
               + "; this attempt was not applied");
     }
     return null;
+  }
+
+  private boolean hasRoomFor(WriteToken token) {
+    return token.watermark() == 0
+        ? context.tokenBytes.get() <= context.maxTokenBytes / 4 * 3
+        : hasRoomForClients();
+  }
+
+  /**
+   * Tokens without a watermark pile up for the whole window, and a split copies them, even past the
+   * limit. So a quarter of the limit is always open to the others.
+   */
+  private boolean hasRoomForClients() {
+    return context.tokenBytes.get() <= context.maxTokenBytes
+        || context.watermarkedTokenBytes.get() <= context.maxTokenBytes / 4;
   }
 
   void addToken(EditReader edit) {
@@ -187,11 +208,14 @@ final class RangeTokens {
     if (memoryBytes != accountedBytes) {
       context.tokenBytes.addAndGet(memoryBytes - accountedBytes);
       accountedBytes = memoryBytes;
+      context.watermarkedTokenBytes.addAndGet(
+          table.getWatermarkedBytes() - accountedWatermarkedBytes);
+      accountedWatermarkedBytes = table.getWatermarkedBytes();
     }
     if (!isExpiryScheduled && memoryBytes > 0) {
       isExpiryScheduled = true;
       context.environment.schedule(
-          Duration.ofNanos(context.tokenWindowMicros * 1000 / EXPIRY_RUNS_PER_WINDOW),
+          Duration.ofNanos(Math.min(getExpiryIntervalNanos(), MEMORY_CHECK_INTERVAL.toNanos())),
           this::expireTokens);
     }
   }
@@ -199,8 +223,20 @@ final class RangeTokens {
   private void expireTokens() {
     synchronized (core) {
       isExpiryScheduled = false;
-      table.expireTokens(getCutoffSeconds(core));
+      long nowNanos = context.environment.getMonotonicNanos();
+      if (nowNanos - lastExpiryNanos >= getExpiryIntervalNanos()) {
+        lastExpiryNanos = nowNanos;
+        table.expireTokens(getCutoffSeconds(core));
+      } else if (!hasRoomForClients()) {
+        context.environment.reachProbe("token.expire-idle-clients");
+        table.expireIdleClients(
+            core.retentionClock.getMicros() / MICROS_PER_SECOND - IDLE_CLIENT_AGE.toSeconds());
+      }
       updateAccounting();
     }
+  }
+
+  private long getExpiryIntervalNanos() {
+    return context.tokenWindowMicros * 1000 / EXPIRY_RUNS_PER_WINDOW;
   }
 }

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ public final class TokenTable {
   private long horizonSeconds;
   private boolean isHorizonDirty;
   private long memoryBytes;
+  private long watermarkedBytes;
   private long cachedClientId;
   private @Nullable ClientHistory cachedHistory;
 
@@ -81,10 +83,10 @@ public final class TokenTable {
       return;
     }
     ClientHistory history = getOrCreateHistory(clientId);
-    memoryBytes -= history.getMemoryBytes();
+    accountHistory(history, -1);
     history.addRequest(requestNumber, watermark, createdSeconds, result);
     history.isDirty = true;
-    memoryBytes += history.getMemoryBytes();
+    accountHistory(history, 1);
   }
 
   /** Adds the content of {@code other}. Its unflushed changes remain unflushed in this table. */
@@ -102,14 +104,26 @@ public final class TokenTable {
     long standaloneHorizon = standaloneTokens.removeOlderTokens(cutoffSeconds);
     horizonSeconds = Math.max(horizonSeconds, standaloneHorizon);
     isHorizonDirty |= standaloneHorizon > 0;
+    removeHistories(history -> history.getLastCreatedSeconds() < cutoffSeconds);
+  }
+
+  /**
+   * Forgets the clients with a watermark that have created no token since {@code cutoffSeconds}.
+   */
+  public void expireIdleClients(long cutoffSeconds) {
+    removeHistories(
+        history -> history.getWatermark() > 0 && history.getLastCreatedSeconds() < cutoffSeconds);
+  }
+
+  private void removeHistories(Predicate<ClientHistory> isExpired) {
     cachedHistory = null;
     for (Iterator<ClientHistory> iterator = historiesByClient.values().iterator();
         iterator.hasNext(); ) {
       ClientHistory history = iterator.next();
-      if (history.getLastCreatedSeconds() < cutoffSeconds) {
+      if (isExpired.test(history)) {
         horizonSeconds = Math.max(horizonSeconds, history.getLastCreatedSeconds() + 1);
         isHorizonDirty |= history.isDirty;
-        memoryBytes -= history.getMemoryBytes();
+        accountHistory(history, -1);
         iterator.remove();
       }
     }
@@ -124,6 +138,11 @@ public final class TokenTable {
 
   public long getMemoryBytes() {
     return memoryBytes + standaloneTokens.getMemoryBytes();
+  }
+
+  /** Returns the part of the memory that belongs to clients with a watermark. */
+  public long getWatermarkedBytes() {
+    return watermarkedBytes;
   }
 
   /** Returns a copy of what was added since the previous call, for the next data file. */
@@ -189,10 +208,16 @@ public final class TokenTable {
 
   private void mergeHistory(long clientId, ClientHistory other) {
     ClientHistory history = getOrCreateHistory(clientId);
-    memoryBytes -= history.getMemoryBytes();
+    accountHistory(history, -1);
     history.mergeFrom(other);
     history.isDirty |= other.isDirty;
-    memoryBytes += history.getMemoryBytes();
+    accountHistory(history, 1);
+  }
+
+  private void accountHistory(ClientHistory history, int sign) {
+    long bytes = sign * history.getMemoryBytes();
+    memoryBytes += bytes;
+    watermarkedBytes += history.getWatermark() > 0 ? bytes : 0;
   }
 
   private @Nullable ClientHistory findHistory(long clientId) {
@@ -208,7 +233,7 @@ public final class TokenTable {
     if (history == null) {
       history = new ClientHistory();
       historiesByClient.put(clientId, history);
-      memoryBytes += history.getMemoryBytes();
+      accountHistory(history, 1);
     }
     return history;
   }

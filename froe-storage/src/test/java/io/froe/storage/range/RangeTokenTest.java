@@ -192,6 +192,38 @@ class RangeTokenTest extends RangeTestBase {
     retryWrite(range, "a", fixture.createToken(2, 2), setCell(1000, "2"));
   }
 
+  @Test
+  void acceptsClientTokenWhileInheritedApiTokensExceedTheLimit() throws Exception {
+    Range range = fixture.createRange();
+    for (int index = 0; index < 200; index++) {
+      fixture.writeRow(range, "a", createApiToken(index), setCell(1000, "1"));
+    }
+    fixture.setSetting(RangeSettings.TOKEN_MEMORY_FRACTION, "0.0000002");
+    range = fixture.moveRange(range);
+    assertRefusal(range, createApiToken(200), Code.RESOURCE_EXHAUSTED);
+    RangeContext context = fixture.getOwner(range).context;
+    assertThat(context.tokenBytes).hasValueGreaterThan(context.maxTokenBytes);
+
+    retryWrite(range, "a", fixture.createToken(1, 1), setCell(1000, "2"));
+  }
+
+  @Test
+  void forgetsIdleClientWhileTokenMemoryIsFull() throws Exception {
+    fixture.setSetting(RangeSettings.TOKEN_MEMORY_FRACTION, "0.000001");
+    Range range = fixture.createRange();
+    WriteToken idleToken = fixture.createToken(1, 1);
+    fixture.writeRow(range, "a", idleToken, setCell(1000, "1"));
+    simulation.runFor(Duration.ofSeconds(35));
+
+    retryWrite(range, "a", fixture.createToken(2, 1), setCell(1000, "2"));
+    assertThat(scanValues(range)).containsExactly("a=2");
+  }
+
+  private WriteToken createApiToken(int index) {
+    return WriteToken.fromExternal(
+        toBytes("token-number-" + index), toBytes("a"), simulation.getWallMicros());
+  }
+
   private Range applyTransition(Range range, Transition transition) throws Exception {
     return switch (transition) {
       case NONE -> range;
