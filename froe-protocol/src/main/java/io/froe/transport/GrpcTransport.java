@@ -1,5 +1,6 @@
 package io.froe.transport;
 
+import io.froe.runtime.RuntimeSettings;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -37,6 +38,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
 
   private final Credentials credentials;
   private final BulkStreams bulkStreams;
+  private final PartialRequestLimiter partialRequestLimiter;
   private final Map<PeerKey, Peer> peersByKey = new ConcurrentHashMap<>();
   private final Queue<Server> servers = new ConcurrentLinkedQueue<>();
 
@@ -44,13 +46,15 @@ public final class GrpcTransport implements Transport, AutoCloseable {
 
   private record Peer(ManagedChannel channel, AtomicLong lastReconnectNanos) {}
 
-  private GrpcTransport(Credentials credentials) {
+  private GrpcTransport(Credentials credentials, long partialRequestBytes) {
+    partialRequestLimiter = new PartialRequestLimiter(partialRequestBytes);
     this.credentials = credentials;
     bulkStreams = new BulkStreams(credentials);
   }
 
   public static GrpcTransport create(Settings settings) {
-    return new GrpcTransport(Credentials.loadFrom(settings));
+    double fraction = settings.get(RuntimeSettings.PARTIAL_REQUEST_MEMORY_FRACTION);
+    return new GrpcTransport(Credentials.loadFrom(settings), (long) (Runtime.getRuntime().maxMemory() * fraction));
   }
 
   @Override
@@ -87,6 +91,8 @@ public final class GrpcTransport implements Transport, AutoCloseable {
             .keepAliveTime(6 * KEEPALIVE_SECONDS, SECONDS)
             .permitKeepAliveTime(KEEPALIVE_SECONDS / 2, SECONDS)
             .permitKeepAliveWithoutCalls(true)
+            .addStreamTracerFactory(partialRequestLimiter)
+            .intercept(partialRequestLimiter)
             .addServices(services);
     credentials.createServerInterceptors().forEach(builder::intercept);
     try {

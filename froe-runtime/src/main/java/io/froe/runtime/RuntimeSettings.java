@@ -22,6 +22,12 @@ public final class RuntimeSettings {
           "server.memory",
           "12GB",
           "Heap of a table server. All its memory budgets derive from it.");
+  public static final Setting<Double> PARTIAL_REQUEST_MEMORY_FRACTION =
+      Setting.defineDouble(
+          "node.partial-request-memory-fraction",
+          0.1,
+          "Memory for requests that are still arriving, as a fraction of the process's heap and"
+              + " outside it. Beyond it, some are refused with UNAVAILABLE.");
   public static final Setting<Duration> LOCK_SESSION_TIMEOUT =
       Setting.defineDuration(
           "lock.session-timeout", "4s", "Silence after which a process loses its ZooKeeper lock.");

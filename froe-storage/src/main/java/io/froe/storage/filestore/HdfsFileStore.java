@@ -1,5 +1,6 @@
 package io.froe.storage.filestore;
 
+import com.google.common.primitives.Longs;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -57,6 +58,7 @@ import org.jspecify.annotations.Nullable;
 public final class HdfsFileStore implements FileStore, Closeable {
   private static final int MAX_THREAD_COUNT = 256;
   private static final int LOCAL_OPEN_THREAD_COUNT = 16;
+  private static final int HEAP_BYTES_PER_PACKET_BYTE = 8192;
   private static final long BLOCK_SIZE_UNIT = 1 << 20;
   private static final long MIN_DATA_BLOCK_SIZE = 64 << 20;
 
@@ -100,7 +102,11 @@ public final class HdfsFileStore implements FileStore, Closeable {
     UserGroupInformation.setConfiguration(configuration);
     hasSeveralNameNodes = HdfsDefaults.hasSeveralNameNodes(configuration);
     client = createClient(configuration, Map.of());
-    dataClient = createClient(configuration, Map.of("dfs.client-write-packet-size", "1048576"));
+    // Each open data file may hold 32 packets, which must fit beside full memtables. A DataNode
+    // retains a buffer of this size for seconds after each file, so larger ones lengthen its pauses.
+    long heapShare = settings.get(RuntimeSettings.SERVER_MEMORY) / HEAP_BYTES_PER_PACKET_BYTE;
+    long packetSize = Longs.constrainToRange(Long.highestOneBit(heapShare), 64 << 10, 256 << 10);
+    dataClient = createClient(configuration, Map.of("dfs.client-write-packet-size", Long.toString(packetSize)));
     prober = new DataNodeProber(client, configuration, probeExecutor);
     placer = new ReplicaPlacer(client, prober, responseTimeout);
     localReplicas =

@@ -13,8 +13,8 @@ import java.util.Arrays;
 final class Arena {
   private static final int MIN_CHUNK_BYTES = 512;
 
-  /** Below half of the smallest G1 region, so that no chunk is a humongous object. */
-  private static final int MAX_CHUNK_BYTES = 256 << 10;
+  /** With its array header, a quarter of the smallest G1 region, so that no space is left over. */
+  private static final int MAX_CHUNK_BYTES = (256 << 10) - 16;
 
   private static final int FINGERPRINT_BITS = 14;
   private static final int FINGERPRINT_MASK = (1 << FINGERPRINT_BITS) - 1;

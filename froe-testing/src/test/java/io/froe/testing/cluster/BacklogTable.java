@@ -55,6 +55,11 @@ final class BacklogTable {
     return new BacklogTable(client, joinFuture(client.createTable(request.build())).getName());
   }
 
+  /** Returns the key of one of the table's rows, which are spread evenly over its ranges. */
+  static ByteString drawKey(Random random) {
+    return ByteString.copyFromUtf8(formatKey(random.nextInt(ROW_COUNT)));
+  }
+
   static Mutation createPut(String qualifier, ByteString value) {
     Mutation.Builder mutation = Mutation.newBuilder();
     mutation
