@@ -19,9 +19,6 @@ final class LogBacklog {
   /** Flushes aim to end within this part of the room between the limit and the throttle. */
   private static final double USABLE_ROOM_FRACTION = 0.8;
 
-  /** All flush threads work once the overdue bytes are this many times the remaining room. */
-  private static final int FULL_URGENCY_RATIO = 5;
-
   private final Environment environment;
   private final Executor eventThread;
   private final LogWriter log;
@@ -54,14 +51,9 @@ final class LogBacklog {
     return throttleBytes;
   }
 
-  /**
-   * Returns the part of the flush threads, up to 1, for the {@code overdueBytes} of the ranges past
-   * the limit. It grows as the room before the throttle shrinks faster than those bytes.
-   */
-  double getUrgency(long overdueBytes) {
-    double roomBytes =
-        maxBytes + USABLE_ROOM_FRACTION * (throttleBytes - maxBytes) - getBacklogBytes();
-    return roomBytes <= 0 ? 1 : Math.min(1, overdueBytes / (FULL_URGENCY_RATIO * roomBytes));
+  /** Returns the backlog at which the flushes of the ranges past the limit should have ended. */
+  long getDeadlineBytes() {
+    return maxBytes + (long) (USABLE_ROOM_FRACTION * (throttleBytes - maxBytes));
   }
 
   long getBacklogBytes() {

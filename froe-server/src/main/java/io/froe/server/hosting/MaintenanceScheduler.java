@@ -1,5 +1,6 @@
 package io.froe.server.hosting;
 
+import io.froe.server.hosting.FlushPacer.OverdueRange;
 import io.froe.protocol.RangeState;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
@@ -30,7 +31,7 @@ final class MaintenanceScheduler {
   private final LogBacklog backlog;
   private final RangeTasks flushes;
   private final RangeTasks compactions;
-  private final int flushThreadCount;
+  private final FlushPacer pacer;
   private final long flushSize;
   private final long flushMemoryBytes;
   private final int recoveredFlushLimit;
@@ -50,8 +51,8 @@ final class MaintenanceScheduler {
     this.ranges = ranges;
     this.context = context;
     this.backlog = backlog;
-    flushThreadCount = settings.get(HostingSettings.FLUSH_THREADS);
-    flushes = new RangeTasks(environment, settings, eventThread, "flush", flushThreadCount);
+    pacer = new FlushPacer(environment, backlog.getDeadlineBytes(), settings.get(HostingSettings.MAINTENANCE_INTERVAL));
+    flushes = new RangeTasks(environment, settings, eventThread, "flush", settings.get(HostingSettings.FLUSH_THREADS));
     compactions =
         new RangeTasks(
             environment,
@@ -124,25 +125,27 @@ final class MaintenanceScheduler {
     }
   }
 
-  /**
-   * Flushes the ranges that keep the oldest log files. Under an even load they all pass the limit
-   * at once, so only as many threads work as are needed to finish before writes are throttled:
-   * flushes at full speed would fill the disks' queues, and delay every log sync.
-   */
+  /** Flushes the ranges that keep the oldest log files, at the pace that the pacer allows. */
   private void relieveLog(List<Candidate> candidates) {
     List<Candidate> overdueRanges =
         candidates.stream()
             .filter(candidate -> backlog.isPastLimit(candidate.statistics.oldestLogPosition()))
             .sorted(OLDEST_FIRST)
             .toList();
-    long overdueBytes =
-        overdueRanges.stream().mapToLong(candidate -> candidate.statistics.unflushedBytes()).sum();
-    long threadCount = (long) Math.ceil(flushThreadCount * backlog.getUrgency(overdueBytes));
-    long activeCount =
-        overdueRanges.stream().filter(candidate -> candidate.hosted.isFlushing).count();
+    long position = context.getLog().getAppendPosition();
+    pacer.updateCredit(
+        position,
+        overdueRanges.stream()
+            .map(Candidate::statistics)
+            .map(range -> new OverdueRange(position - range.oldestLogPosition(), range.unflushedBytes()))
+            .toList());
+    int activeCount =
+        (int) overdueRanges.stream().filter(candidate -> candidate.hosted.isFlushing).count();
     for (Candidate candidate : overdueRanges) {
-      if (activeCount < threadCount && canFlush(candidate)) {
-        activeCount++;
+      if (canFlush(candidate)) {
+        if (!pacer.admitFlush(candidate.statistics.unflushedBytes(), activeCount++)) {
+          return;
+        }
         startFlush(candidate.hosted);
       }
     }

@@ -20,6 +20,11 @@ public final class SsTableSettings {
   public static final Setting<Long> READ_AHEAD =
       Setting.defineSize(
           "sstable.read-ahead", "2MB", "Largest read of a scan or a compaction from one file.");
+  public static final Setting<Long> SYNC_SIZE =
+      Setting.defineSize(
+          "sstable.sync-size",
+          "4MB",
+          "Bytes of a new file that are synced together. Log syncs wait behind them at the disk.");
   public static final Setting<Double> CACHE_FRACTION =
       Setting.defineDouble(
           "sstable.cache-fraction", 0.15, "Fraction of server.memory for the block cache.");

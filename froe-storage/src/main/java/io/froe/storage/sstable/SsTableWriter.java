@@ -25,6 +25,7 @@ public final class SsTableWriter {
   private final int blockBytes;
   private final int blocksPerPartition;
   private final int filterBitsPerRow;
+  private final long syncBytes;
 
   private final BlockBuilder data = new BlockBuilder();
   private final BlockBuilder partition = new BlockBuilder();
@@ -36,6 +37,7 @@ public final class SsTableWriter {
   private boolean hasRow;
   private byte[] stored = EMPTY;
   private long fileLength;
+  private long syncedLength;
   private long entryCount;
 
   public SsTableWriter(Settings settings, WritableFile file) {
@@ -44,6 +46,7 @@ public final class SsTableWriter {
     blockBytes = (int) Math.min(settings.get(SsTableSettings.BLOCK_SIZE), MAX_BLOCK_BYTES);
     blocksPerPartition = settings.get(SsTableSettings.BLOCKS_PER_PARTITION);
     filterBitsPerRow = settings.get(SsTableSettings.FILTER_BITS_PER_ROW);
+    syncBytes = settings.get(SsTableSettings.SYNC_SIZE);
   }
 
   public void add(Entry entry) throws IOException {
@@ -51,6 +54,10 @@ public final class SsTableWriter {
     // An entry larger than a block gets its own, so that reads of its neighbors do not load it.
     if (data.getLength() > 0 && (long) data.getLength() + entry.getLength() > blockBytes) {
       writeDataBlock();
+      if (fileLength - syncedLength >= syncBytes) {
+        file.sync();
+        syncedLength = fileLength;
+      }
     }
     if (entry.isRangeEdit()) {
       summary.addEntry(entry);
