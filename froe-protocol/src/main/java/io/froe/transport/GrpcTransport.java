@@ -1,11 +1,11 @@
 package io.froe.transport;
 
-import io.froe.runtime.RuntimeSettings;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
+import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.transport.security.Credentials;
 import io.grpc.Channel;
@@ -54,7 +54,8 @@ public final class GrpcTransport implements Transport, AutoCloseable {
 
   public static GrpcTransport create(Settings settings) {
     double fraction = settings.get(RuntimeSettings.PARTIAL_REQUEST_MEMORY_FRACTION);
-    return new GrpcTransport(Credentials.loadFrom(settings), (long) (Runtime.getRuntime().maxMemory() * fraction));
+    return new GrpcTransport(
+        Credentials.loadFrom(settings), (long) (Runtime.getRuntime().maxMemory() * fraction));
   }
 
   @Override

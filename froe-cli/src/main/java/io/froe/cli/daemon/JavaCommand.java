@@ -76,10 +76,7 @@ public final class JavaCommand {
   }
 
   private static List<String> getCollectorOptions(Role role, long heapBytes, boolean hasAllCpus) {
-    // A full collection of a large catalog would delay a recovery.
-    boolean mayHoldLargeCatalog =
-        role == Role.COORDINATOR && heapBytes == MAX_SERIAL_COLLECTOR_HEAP;
-    if (role != Role.SERVER && !mayHoldLargeCatalog && heapBytes <= MAX_SERIAL_COLLECTOR_HEAP) {
+    if (heapBytes <= getMaxSerialCollectorHeap(role)) {
       return List.of("-XX:+UseSerialGC", "-Xms" + (heapBytes >> 12) + "k");
     }
     List<String> options = new ArrayList<>();
@@ -89,5 +86,17 @@ public final class JavaCommand {
       options.add("-XX:ParallelGCThreads=" + MAX_COLLECTOR_THREADS);
     }
     return options;
+  }
+
+  /** The serial collector uses the least memory, but its full collections take 50 ms or more. */
+  private static long getMaxSerialCollectorHeap(Role role) {
+    return switch (role) {
+      case SERVER -> 0;
+      // Flushes cause one each second, and every log sync through the node waits for it.
+      case DATANODE -> MAX_SERIAL_COLLECTOR_HEAP / 4;
+      // One of a large catalog would delay a recovery.
+      case COORDINATOR -> MAX_SERIAL_COLLECTOR_HEAP - 1;
+      default -> MAX_SERIAL_COLLECTOR_HEAP;
+    };
   }
 }

@@ -1,7 +1,7 @@
 package io.froe.server.hosting;
 
-import java.time.Duration;
 import io.froe.runtime.Environment;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -62,7 +62,8 @@ final class FlushPacer {
         ratio = Math.max(ratio, overdueBytes / (ageBytes * Math.log(deadlineAgeBytes / ageBytes)));
       }
     }
-    creditBytes = Math.min(overdueBytes, creditBytes + ratio * (appendPosition - lastAppendPosition));
+    creditBytes =
+        Math.min(overdueBytes, creditBytes + ratio * (appendPosition - lastAppendPosition));
     isLogIdle = appendPosition == lastAppendPosition;
     lastAppendPosition = appendPosition;
   }

@@ -1,10 +1,10 @@
 package io.froe.server.hosting;
 
-import io.froe.server.hosting.FlushPacer.OverdueRange;
 import io.froe.protocol.RangeState;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
+import io.froe.server.hosting.FlushPacer.OverdueRange;
 import io.froe.storage.range.RangeContext;
 import io.froe.storage.range.RangeStatistics;
 import java.util.ArrayList;
@@ -51,8 +51,18 @@ final class MaintenanceScheduler {
     this.ranges = ranges;
     this.context = context;
     this.backlog = backlog;
-    pacer = new FlushPacer(environment, backlog.getDeadlineBytes(), settings.get(HostingSettings.MAINTENANCE_INTERVAL));
-    flushes = new RangeTasks(environment, settings, eventThread, "flush", settings.get(HostingSettings.FLUSH_THREADS));
+    pacer =
+        new FlushPacer(
+            environment,
+            backlog.getDeadlineBytes(),
+            settings.get(HostingSettings.MAINTENANCE_INTERVAL));
+    flushes =
+        new RangeTasks(
+            environment,
+            settings,
+            eventThread,
+            "flush",
+            settings.get(HostingSettings.FLUSH_THREADS));
     compactions =
         new RangeTasks(
             environment,
@@ -137,7 +147,9 @@ final class MaintenanceScheduler {
         position,
         overdueRanges.stream()
             .map(Candidate::statistics)
-            .map(range -> new OverdueRange(position - range.oldestLogPosition(), range.unflushedBytes()))
+            .map(
+                range ->
+                    new OverdueRange(position - range.oldestLogPosition(), range.unflushedBytes()))
             .toList());
     int activeCount =
         (int) overdueRanges.stream().filter(candidate -> candidate.hosted.isFlushing).count();

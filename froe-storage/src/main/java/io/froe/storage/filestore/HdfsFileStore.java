@@ -1,10 +1,10 @@
 package io.froe.storage.filestore;
 
-import com.google.common.primitives.Longs;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.io.Closer;
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
@@ -103,10 +103,13 @@ public final class HdfsFileStore implements FileStore, Closeable {
     hasSeveralNameNodes = HdfsDefaults.hasSeveralNameNodes(configuration);
     client = createClient(configuration, Map.of());
     // Each open data file may hold 32 packets, which must fit beside full memtables. A DataNode
-    // retains a buffer of this size for seconds after each file, so larger ones lengthen its pauses.
+    // retains a buffer of this size for seconds after each file, so larger ones lengthen its
+    // pauses.
     long heapShare = settings.get(RuntimeSettings.SERVER_MEMORY) / HEAP_BYTES_PER_PACKET_BYTE;
     long packetSize = Longs.constrainToRange(Long.highestOneBit(heapShare), 64 << 10, 256 << 10);
-    dataClient = createClient(configuration, Map.of("dfs.client-write-packet-size", Long.toString(packetSize)));
+    dataClient =
+        createClient(
+            configuration, Map.of("dfs.client-write-packet-size", Long.toString(packetSize)));
     prober = new DataNodeProber(client, configuration, probeExecutor);
     placer = new ReplicaPlacer(client, prober, responseTimeout);
     localReplicas =

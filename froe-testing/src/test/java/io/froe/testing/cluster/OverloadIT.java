@@ -1,6 +1,5 @@
 package io.froe.testing.cluster;
 
-import com.google.rpc.Status;
 import static io.froe.runtime.Failures.joinFuture;
 import static io.froe.testing.cluster.TestClusters.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
+import com.google.rpc.Status;
 import io.froe.bench.load.LoadRunner;
 import io.froe.bench.load.LoadRunner.Plan;
 import io.froe.cli.cluster.ClusterSpec;
@@ -184,10 +184,12 @@ class OverloadIT {
   private static BitSet readRowNumbers(FroeClient client, String table) throws IOException {
     BitSet numbers = new BitSet();
     RowScanner scanner = client.scanRows(ReadRowsRequest.newBuilder().setTableName(table).build());
-    for (List<Row> rows = joinFuture(scanner.readNextRows()); !rows.isEmpty(); rows = joinFuture(scanner.readNextRows())) {
+    for (List<Row> rows = joinFuture(scanner.readNextRows());
+        !rows.isEmpty();
+        rows = joinFuture(scanner.readNextRows())) {
       for (Row row : rows) {
-      ByteString number = row.getKey().substring(row.getKey().size() - Integer.BYTES);
-      numbers.set(Ints.fromByteArray(number.toByteArray()));
+        ByteString number = row.getKey().substring(row.getKey().size() - Integer.BYTES);
+        numbers.set(Ints.fromByteArray(number.toByteArray()));
       }
     }
     return numbers;
