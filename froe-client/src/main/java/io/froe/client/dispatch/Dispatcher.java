@@ -41,6 +41,10 @@ public final class Dispatcher implements AutoCloseable {
   private static final int MAX_PAYLOAD_BYTES = 256 << 20;
 
   private static final Duration TABLE_POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** By this retry, a working source has almost always delivered the new route of a moved range. */
+  private static final int OUTDATED_ROUTE_RETRY_COUNT = 4;
+
   private static final String CLOSED_MESSAGE = "the client is closed";
 
   private final Environment environment;
@@ -286,6 +290,13 @@ public final class Dispatcher implements AutoCloseable {
         };
     if (isOutcomeUnknown && operations.get(0).isWrite()) {
       environment.reachProbe("client.write-outcome-unknown");
+    }
+    Operation first = operations.get(0);
+    if (reason == Rejection.Reason.WRONG_OWNER && first.retryCount >= OUTDATED_ROUTE_RETRY_COUNT) {
+      ServerAddress owner = routingTable.findServer(first.route.getOwner());
+      if (owner != null) {
+        routingSource.reportOutdatedRoutes(owner.getEndpoint());
+      }
     }
     for (Operation operation : operations) {
       operation.endAttempt(isOutcomeUnknown);

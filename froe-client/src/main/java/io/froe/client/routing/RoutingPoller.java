@@ -39,6 +39,7 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
   private final List<String> bootstrapEndpoints;
   private final Duration pollInterval;
   private final AtomicBoolean isCrossCheckRunning = new AtomicBoolean();
+  private final AtomicBoolean isReportedCheckRunning = new AtomicBoolean();
   private volatile @Nullable Cancellable crossCheckTimer;
   private volatile String sourceEndpoint;
   private volatile @Nullable Long lastRefreshNanos;
@@ -141,18 +142,30 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
             });
   }
 
+  /** The source may have hung, and a server that has given up a range knows its new route. */
+  @Override
+  public void reportOutdatedRoutes(String endpoint) {
+    if (!isClosed && !endpoint.equals(sourceEndpoint)) {
+      checkServer(endpoint, isReportedCheckRunning);
+    }
+  }
+
   private void crossCheck() {
-    if (!isCrossCheckRunning.compareAndSet(false, true)) {
+    checkServer(chooseOtherEndpoint(), isCrossCheckRunning);
+  }
+
+  /** Makes {@code endpoint} the source if it has newer routes. */
+  private void checkServer(String endpoint, AtomicBoolean isRunning) {
+    if (!isRunning.compareAndSet(false, true)) {
       return;
     }
-    String endpoint = chooseOtherEndpoint();
     fetchRoutes(endpoint, Duration.ZERO, pollInterval.multipliedBy(2))
         .whenComplete(
             (response, failure) -> {
               if (failure == null && response.getUpdatesCount() > 0) {
                 sourceEndpoint = endpoint;
               }
-              isCrossCheckRunning.set(false);
+              isRunning.set(false);
             });
   }
 

@@ -13,6 +13,9 @@ public interface RoutingSource {
   /** Returns why the routes are not confirmed, for an error message. */
   String describeDelay();
 
+  /** Reports that the server at {@code endpoint} keeps denying a range that the routes give it. */
+  default void reportOutdatedRoutes(String endpoint) {}
+
   /** Returns the status with which the source last refused this caller's credentials, if it did. */
   default @Nullable Status findRefusal() {
     return null;

@@ -246,6 +246,7 @@ public final class Range {
    * the call can be repeated.
    */
   public void close() throws IOException {
+    long startNanos = core.context.environment.getMonotonicNanos();
     synchronized (core) {
       if (core.state == RangeState.RECOVERING && core.lastCounter == 0) {
         core.state = RangeState.CLOSING;
@@ -261,6 +262,7 @@ public final class Range {
         timeout = timeout.multipliedBy(2).plusMillis(1);
       }
     }
+    long stopNanos = core.context.environment.getMonotonicNanos();
     RangeClosed.Builder commit =
         RangeClosed.newBuilder().setRangeId(core.descriptor.getId()).setEpoch(core.epoch);
     synchronized (core) {
@@ -280,6 +282,11 @@ public final class Range {
       throw new IOException("the catalog rejected the close of " + core);
     }
     drop();
+    logger.info(
+        "Closed {}: flushes took {} ms, and the commit {} ms",
+        core,
+        (stopNanos - startNanos) / 1_000_000,
+        (core.context.environment.getMonotonicNanos() - stopNanos) / 1_000_000);
   }
 
   /** Stops serving and frees memory and files, with no flush: the catalog needs no edit of it. */

@@ -3,12 +3,17 @@ package io.froe.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import io.froe.client.ClientSettings;
+import io.froe.client.FroeClient;
 import io.froe.protocol.AdminServiceGrpc;
+import io.froe.runtime.Settings;
 import io.froe.simulation.Breakpoint;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.Simulation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,6 +90,28 @@ class HandoverAvailabilityTest {
 
     assertThat(simulation.getProbeCount("assignment.close-requested")).isZero();
     table.verifyRows();
+  }
+
+  @Test
+  void clientFindsTheNewOwnerWhileItsSourceOfRoutesIsPaused() throws IOException {
+    String bystander = cluster.addServer();
+    cluster.getAdmin().awaitServing();
+    List<String> endpoints = List.of(SimulatedCluster.getEndpoint(bystander));
+    // The client's periodic checks of other servers come too late to pass this test.
+    Settings settings = Settings.DEFAULTS.withValue(ClientSettings.ROUTING_POLL_INTERVAL, "10s");
+    try (FroeClient client =
+        FroeClient.create(
+            cluster.getClientProcess(), settings, cluster.getClientTransport(), endpoints)) {
+      ByteString key = ByteString.copyFromUtf8("row-0");
+      simulation.await(client.readRow(table.getName(), key));
+      cluster.getProcess(bystander).pause();
+      simulation.await(startMove());
+
+      CompletableFuture<?> read = client.readRow(table.getName(), key);
+      simulation.runFor(Duration.ofMillis(300));
+
+      assertThat(read).isCompleted();
+    }
   }
 
   private CompletableFuture<?> startMove() {
