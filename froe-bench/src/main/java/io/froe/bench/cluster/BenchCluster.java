@@ -22,6 +22,11 @@ public interface BenchCluster extends AutoCloseable {
     throw new IOException("a further client needs a Froe cluster that the benchmark has started");
   }
 
+  /** Returns further clients of the table, which the caller closes; none if it cannot. */
+  default List<TableDriver> openDrivers(int count) {
+    return List.of();
+  }
+
   /** Returns the process ids of every role, including HDFS and ZooKeeper. */
   List<Long> getProcessIds() throws IOException;
 

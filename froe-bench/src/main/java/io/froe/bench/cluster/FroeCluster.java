@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A Froe cluster on this machine, with two coordinators. */
@@ -90,6 +91,17 @@ final class FroeCluster implements BenchCluster {
   @Override
   public LocalCluster getLocalCluster() {
     return cluster;
+  }
+
+  @Override
+  public List<TableDriver> openDrivers(int count) {
+    return Stream.<TableDriver>generate(
+            () ->
+                new FroeDriver(
+                    FroeClient.create(cluster.getServerEndpoints(), cluster.getSettings()),
+                    TableDriver.TABLE_ID))
+        .limit(count)
+        .toList();
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.froe.bench.load.WriteLedger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -24,10 +25,12 @@ import java.util.stream.IntStream;
  */
 final class Backlog {
 
-  private final TableDriver driver;
+  private static final int BATCH_BYTES = 116_000;
+
+  private final List<TableDriver> drivers;
   private final RowFormat format;
   private final WriteLedger ledger;
-  private final int batchBytes;
+
   private final int[] owners;
   private final int[] positionsByDevice;
   private final List<ServerRows> rowsByServer = new ArrayList<>();
@@ -35,19 +38,19 @@ final class Backlog {
   private record ServerRows(int[] devices, int firstTime, int writeCount, BacklogShape shape) {}
 
   Backlog(
-      TableDriver driver,
+      List<TableDriver> drivers,
       BacklogShape victimShape,
       RowFormat format,
       WriteLedger ledger,
       List<Integer> rangeOwners,
       int deviceCount,
       int serverCount,
-      int batchBytes,
+      boolean isByRange,
       IntUnaryOperator getWriteCount) {
-    this.driver = driver;
+    this.drivers = drivers;
     this.format = format;
     this.ledger = ledger;
-    this.batchBytes = batchBytes;
+
     owners = rangeOwners.stream().mapToInt(Integer::intValue).toArray();
     positionsByDevice = new int[deviceCount];
     for (int server = 0; server < serverCount; server++) {
@@ -59,6 +62,15 @@ final class Backlog {
               .filter(device -> getOwner(device) == owner)
               .limit(writeCount)
               .toArray();
+      if (isByRange) {
+        devices =
+            Arrays.stream(devices)
+                .boxed()
+                .sorted(
+                    Comparator.comparingInt(device -> format.getRangeIndex(device, owners.length)))
+                .mapToInt(Integer::intValue)
+                .toArray();
+      }
       for (int position = 0; position < devices.length; position++) {
         positionsByDevice[devices[position]] = position;
       }
@@ -114,7 +126,7 @@ final class Backlog {
               Arrays.fill(keys, key);
               Arrays.setAll(
                   values, row -> format.createValue(format.createKey(-1, index * batchSize + row)));
-              return driver
+              return drawDriver()
                   .replaceRows(keys, values)
                   .thenAccept(BacklogShape::checkAcknowledged)
                   .thenRun(overwriteCount::increment)
@@ -126,7 +138,9 @@ final class Backlog {
     load.stop();
     checkState(overwriteCount.sum() == batchCount, "some overwrites were not acknowledged");
     BacklogShape.checkAcknowledged(
-        driver.replaceRows(new byte[][] {key}, new byte[][] {format.createValue(key)}).join());
+        drawDriver()
+            .replaceRows(new byte[][] {key}, new byte[][] {format.createValue(key)})
+            .join());
   }
 
   /** Returns the devices that have rows, on the servers that {@code isIncluded} accepts. */
@@ -168,11 +182,15 @@ final class Backlog {
     return ledger.writeRows(
         devices,
         rows.firstTime() + offset,
-        (keys, values) -> rows.shape().writeRows(driver, keys, values));
+        (keys, values) -> rows.shape().writeRows(drawDriver(), keys, values));
+  }
+
+  private TableDriver drawDriver() {
+    return drivers.get(ThreadLocalRandom.current().nextInt(drivers.size()));
   }
 
   private int getBatchSize() {
-    return Math.max(1, batchBytes / (RowFormat.KEY_BYTES + format.valueBytes()));
+    return Math.max(1, BATCH_BYTES / (RowFormat.KEY_BYTES + format.valueBytes()));
   }
 
   private int getOwner(int device) {

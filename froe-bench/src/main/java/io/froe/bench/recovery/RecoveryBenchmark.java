@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static io.froe.bench.load.Progress.getSecondsBetween;
 
+import com.google.common.collect.Lists;
 import io.froe.bench.cluster.BenchCluster;
 import io.froe.bench.cluster.ClusterOptions;
 import io.froe.bench.cluster.CpuMeter;
@@ -34,6 +35,9 @@ public final class RecoveryBenchmark {
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(3);
 
+  // One network thread of a server applies all writes of a client.
+  private static final int BACKLOG_CLIENT_COUNT = 4;
+
   private final ClusterOptions clusterOptions;
   private final DataOptions dataOptions;
   private final RecoveryOptions options;
@@ -62,7 +66,7 @@ public final class RecoveryBenchmark {
     checkArgument(
         options.backlogWriteCount > 0 && options.survivorWriteCount > 0,
         "--backlog-writes and --survivor-writes must be positive");
-    checkArgument(options.backlogBatchBytes > 0, "--backlog-batch-bytes must not be negative");
+
     try (BenchCluster cluster = clusterOptions.startCluster(progress)) {
       return measureRecovery(cluster, format);
     }
@@ -74,7 +78,13 @@ public final class RecoveryBenchmark {
     WriteLedger ledger = new WriteLedger(driver, format);
     CpuMeter cpuMeter = new CpuMeter(cluster.getProcessIds());
     double cpuAtStart = cpuMeter.readCpuSeconds();
-    Backlog backlog = writeBacklog(driver, format, ledger);
+    List<TableDriver> extraDrivers = cluster.openDrivers(BACKLOG_CLIENT_COUNT - 1);
+    Backlog backlog =
+        writeBacklog(
+            Lists.asList(driver, extraDrivers.toArray(TableDriver[]::new)), format, ledger);
+    for (TableDriver extraDriver : extraDrivers) {
+      extraDriver.close();
+    }
 
     FaultInjector faults = new FaultInjector(cluster, clusterOptions, options, progress);
     IntPredicate isAffected = faults::isFailing;
@@ -149,18 +159,18 @@ public final class RecoveryBenchmark {
         createSamples(healthy, affected, warmNanos, faultNanos, endNanos));
   }
 
-  private Backlog writeBacklog(TableDriver driver, RowFormat format, WriteLedger ledger)
+  private Backlog writeBacklog(List<TableDriver> drivers, RowFormat format, WriteLedger ledger)
       throws IOException {
     Backlog backlog =
         new Backlog(
-            driver,
+            drivers,
             options.backlogShape,
             format,
             ledger,
-            driver.getRangeOwners(),
+            drivers.get(0).getRangeOwners(),
             dataOptions.deviceCount,
             clusterOptions.getServerCount(),
-            options.backlogBatchBytes,
+            Boolean.TRUE.equals(options.isBacklogByRange),
             server ->
                 server < clusterOptions.getVictimCount()
                     ? options.backlogWriteCount

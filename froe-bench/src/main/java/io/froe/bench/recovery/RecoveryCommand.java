@@ -23,7 +23,6 @@ import picocli.CommandLine.Mixin;
       "    --memory 2GB --set log.file-size=24MB"
     })
 public class RecoveryCommand implements Callable<Integer> {
-  private static final int BATCH_BYTES = 116_000;
 
   @Mixin final ClusterOptions clusterOptions = new ClusterOptions();
   @Mixin private final DataOptions dataOptions = new DataOptions();
@@ -44,10 +43,10 @@ public class RecoveryCommand implements Callable<Integer> {
     if (options.fault == RecoveryOptions.Fault.SILENT) {
       clusterOptions.addDefaultSetting(HBASE, "hbase.rpc.timeout", "5000");
     }
-    if (options.backlogBatchBytes == 0) {
+    if (options.isBacklogByRange == null) {
       // HBase logs one entry for each region of a batch. With 5 cells in each it would load slowly,
       // and have a larger log than the definition's 6 GB.
-      options.backlogBatchBytes = clusterOptions.isSystem(HBASE) ? 10 * BATCH_BYTES : BATCH_BYTES;
+      options.isBacklogByRange = clusterOptions.isSystem(HBASE);
     }
     RecoveryResult result =
         new RecoveryBenchmark(clusterOptions, dataOptions, options, output.createProgress()).run();

@@ -31,9 +31,10 @@ public final class RecoveryOptions {
   BacklogShape backlogShape = BacklogShape.NEW_ROWS;
 
   @Option(
-      names = "--backlog-batch-bytes",
-      description = "Size of the backlog's batches; 0 is 116,000, and ten times that for HBase.")
-  int backlogBatchBytes;
+      names = "--backlog-by-range",
+      arity = "1",
+      description = "Whether a batch of the backlog has rows of one range (default: for HBase).")
+  @Nullable Boolean isBacklogByRange;
 
   @Option(names = "--survivor-writes", description = "Unflushed writes on each other server.")
   int survivorWriteCount = 7_000_000;
