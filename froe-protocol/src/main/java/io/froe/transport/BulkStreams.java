@@ -69,7 +69,11 @@ public final class BulkStreams implements Closeable {
           1,
           TimeUnit.MINUTES,
           new SynchronousQueue<>(),
-          new ThreadFactoryBuilder().setNameFormat("froe-bulk-%d").setDaemon(true).build());
+          new ThreadFactoryBuilder()
+              .setNameFormat("froe-bulk-%d")
+              .setDaemon(true)
+              .setPriority(Thread.MIN_PRIORITY)
+              .build());
   private @Nullable SSLContext sslContext;
 
   BulkStreams(Credentials credentials) {

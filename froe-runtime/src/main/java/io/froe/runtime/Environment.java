@@ -30,6 +30,11 @@ public interface Environment {
   /** Creates a pool that starts tasks in submission order, at most {@code threadCount} at once. */
   Executor createExecutor(String name, int threadCount);
 
+  /** Creates a pool for bulk work, whose threads have a low scheduling priority. */
+  default Executor createBackgroundExecutor(String name, int threadCount) {
+    return createExecutor(name, threadCount);
+  }
+
   /** Runs {@code task}, which must not block, after {@code delay}. */
   Cancellable schedule(Duration delay, Runnable task);
 

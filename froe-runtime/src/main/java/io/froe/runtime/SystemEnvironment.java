@@ -40,7 +40,9 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     this.ownsProcess = ownsProcess;
     timer =
         new ScheduledThreadPoolExecutor(
-            1, createThreadFactory("timer"), new ThreadPoolExecutor.DiscardPolicy());
+            1,
+            createThreadFactory("timer", Thread.NORM_PRIORITY),
+            new ThreadPoolExecutor.DiscardPolicy());
     timer.setRemoveOnCancelPolicy(true);
     executors.add(timer);
   }
@@ -78,6 +80,15 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   @Override
   public Executor createExecutor(String name, int threadCount) {
+    return createPool(createThreadFactory(name, Thread.NORM_PRIORITY), threadCount);
+  }
+
+  @Override
+  public Executor createBackgroundExecutor(String name, int threadCount) {
+    return createPool(createThreadFactory(name, Thread.MIN_PRIORITY), threadCount);
+  }
+
+  private Executor createPool(ThreadFactory threadFactory, int threadCount) {
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             threadCount,
@@ -85,7 +96,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
             60,
             SECONDS,
             new LinkedBlockingQueue<>(),
-            createThreadFactory(name),
+            threadFactory,
             new ThreadPoolExecutor.DiscardPolicy());
     pool.allowCoreThreadTimeOut(true);
     executors.add(pool);
@@ -153,7 +164,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     };
   }
 
-  private static ThreadFactory createThreadFactory(String name) {
-    return new ThreadFactoryBuilder().setDaemon(true).setNameFormat("froe-" + name + "-%d").build();
+  private static ThreadFactory createThreadFactory(String name, int priority) {
+    return new ThreadFactoryBuilder()
+        .setDaemon(true)
+        .setPriority(priority)
+        .setNameFormat("froe-" + name + "-%d")
+        .build();
   }
 }

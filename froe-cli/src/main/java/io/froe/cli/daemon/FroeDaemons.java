@@ -2,6 +2,7 @@ package io.froe.cli.daemon;
 
 import io.froe.cli.lock.CuratorLockService;
 import io.froe.cli.monitor.Monitor;
+import io.froe.client.FroeClient;
 import io.froe.coordinator.Coordinator;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
@@ -15,6 +16,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Runs a table server or a coordinator on the real file store, lock service and network. */
 final class FroeDaemons {
@@ -33,6 +35,9 @@ final class FroeDaemons {
             new LocalScratchStore(directory.resolve("scratch")),
             CuratorLockService.connect(settings, transport),
             transport);
+    ClassPreloader.schedulePreload(
+        environment,
+        List.of(GrpcTransport.class, HdfsFileStore.class, FroeClient.class, TableServer.class));
     new Monitor(environment, settings, registry).start(server::isReady);
     Thread.currentThread().join();
   }
@@ -50,6 +55,7 @@ final class FroeDaemons {
         fileStore,
         CuratorLockService.connect(settings, transport),
         transport);
+    ClassPreloader.schedulePreload(environment, List.of(GrpcTransport.class, Coordinator.class));
     new Monitor(environment, settings, registry).startWithStatusPage(transport);
     Thread.currentThread().join();
   }

@@ -46,6 +46,18 @@ public final class JavaCommand {
     // inlining, compiling it again is half of a recovery's CPU time (journal/heal-time.md).
     command.addAll(
         List.of("-XX:MaxInlineLevel=8", "-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=150"));
+    // Compiles the branches that no request has taken yet, so that a failure does not send the
+    // write path back to the interpreter.
+    command.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+    if (role == Role.SERVER) {
+      // Background threads get nice 5. No thread is raised, which would need privileges.
+      command.addAll(
+          List.of(
+              "-XX:ThreadPriorityPolicy=1",
+              "-XX:JavaPriority1_To_OSPriority=5",
+              "-XX:JavaPriority9_To_OSPriority=0",
+              "-XX:JavaPriority10_To_OSPriority=0"));
+    }
     command.add("-XX:+ExitOnOutOfMemoryError");
     if (Runtime.version().feature() < FIRST_JDK_WITH_REGION_PINNING) {
       // The native codecs hold off collections. By default an allocation that is delayed three

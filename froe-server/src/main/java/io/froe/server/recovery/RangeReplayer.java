@@ -69,10 +69,10 @@ public final class RangeReplayer implements Replayer {
             new QueueClient(environment, settings, transport, link),
             () -> new PieceFetcher(environment, settings, transport, worker),
             memory,
-            environment.createExecutor("replay-fetch", threadCount),
+            environment.createBackgroundExecutor("replay-fetch", threadCount),
             threadCount);
     sortExecutor =
-        environment.createExecutor(
+        environment.createBackgroundExecutor(
             "replay-sort", Math.min(threadCount, environment.getProcessorCount()));
     environment
         .getMeterRegistry()

@@ -96,7 +96,7 @@ public final class SplitWorker {
     long bufferBytes = (long) (BUFFER_FRACTION * memoryBudget);
     outputs = new OutputStore(scratchStore, memoryBudget - bufferBytes);
     runner = new TaskRunner(environment, settings, fileStore, outputs, bufferBytes / threadCount);
-    taskExecutor = environment.createExecutor("split-task", threadCount);
+    taskExecutor = environment.createBackgroundExecutor("split-task", threadCount);
     fetchExecutor = environment.createExecutor("split-serve", threadCount);
     fetchBytes = settings.get(SplitSettings.FETCH_SIZE);
     bulkStreams = settings.get(SplitSettings.BULK_STREAMS) ? transport.getBulkStreams() : null;
