@@ -177,6 +177,9 @@ final class FaultInjector {
           return getSecondsSinceFault(event);
         }
       }
+      if (options.skipsFlush) {
+        break;
+      }
       sleepUninterruptibly(POLL_INTERVAL.multipliedBy(10));
     }
     return null;

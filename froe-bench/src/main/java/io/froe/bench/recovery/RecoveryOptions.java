@@ -66,6 +66,11 @@ public final class RecoveryOptions {
       description = "Before the fault, stop server-0 this long. The run fails if a range moves.")
   String pause = "0";
 
+  @Option(
+      names = "--skip-flush",
+      description = "Do not wait until the failed server's log is deleted.")
+  boolean skipsFlush;
+
   @Option(names = "--watch-memory", description = "Report the survivors' highest memory gauges.")
   boolean watchesMemory;
 

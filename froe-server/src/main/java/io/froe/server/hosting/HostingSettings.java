@@ -62,6 +62,11 @@ public final class HostingSettings {
           1,
           1,
           "Recovered ranges that are flushed at once while memory is not short.");
+  public static final Setting<Long> RECOVERED_FLUSH_RATE =
+      Setting.defineSize(
+          "flush.recovered-bytes-per-second",
+          "24MB",
+          "Rate of each such flush, while neither memory nor log space is short. 0: no limit.");
   public static final Setting<Duration> RECOVERED_FLUSH_DEFERRAL =
       Setting.defineDuration(
           "flush.recovered-deferral",

@@ -35,6 +35,7 @@ final class MaintenanceScheduler {
   private final long flushSize;
   private final long flushMemoryBytes;
   private final int recoveredFlushLimit;
+  private final long recoveredFlushRate;
   private final long recoveredDeferralNanos;
   private volatile int largestFileCount;
 
@@ -76,6 +77,7 @@ final class MaintenanceScheduler {
             (settings.get(RuntimeSettings.SERVER_MEMORY)
                 * settings.get(HostingSettings.FLUSH_MEMORY_FRACTION));
     recoveredFlushLimit = settings.get(HostingSettings.RECOVERED_FLUSH_THREADS);
+    recoveredFlushRate = settings.get(HostingSettings.RECOVERED_FLUSH_RATE);
     recoveredDeferralNanos = settings.get(HostingSettings.RECOVERED_FLUSH_DEFERRAL).toNanos();
   }
 
@@ -96,6 +98,11 @@ final class MaintenanceScheduler {
     for (HostedRange hosted : ranges.getRanges()) {
       RangeStatistics statistics = hosted.range.getStatistics();
       candidates.add(new Candidate(hosted, statistics));
+      if (hosted.isFlushing
+          && (context.getMemoryBytes() > flushMemoryBytes
+              || backlog.isPastLimit(statistics.oldestLogPosition()))) {
+        hosted.range.removeFlushRateLimit();
+      }
       oldestPosition = Math.min(oldestPosition, statistics.oldestLogPosition());
       fileCount = Math.max(fileCount, statistics.fileCount());
     }
@@ -173,7 +180,7 @@ final class MaintenanceScheduler {
         .filter(candidate -> candidate.statistics.hasRecoveredRun() && !candidate.hosted.isFlushing)
         .sorted(LARGEST_FIRST)
         .limit(Math.max(0, recoveredFlushLimit - activeCount))
-        .forEach(candidate -> startFlush(candidate.hosted));
+        .forEach(candidate -> startFlush(candidate.hosted, recoveredFlushRate));
   }
 
   private void startFlushes(
@@ -187,10 +194,14 @@ final class MaintenanceScheduler {
   }
 
   private void startFlush(HostedRange hosted) {
+    startFlush(hosted, /* maxBytesPerSecond= */ 0);
+  }
+
+  private void startFlush(HostedRange hosted, long maxBytesPerSecond) {
     hosted.isFlushing = true;
     flushes.startTask(
         hosted.range,
-        hosted.range::flush,
+        () -> hosted.range.flushAtRate(maxBytesPerSecond),
         isSuccess -> {
           hosted.isFlushing = false;
           scheduleWork();

@@ -10,6 +10,7 @@ import io.froe.storage.sstable.SsTableWriter;
 import io.froe.storage.token.TokenTable;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** Writes the output of one flush or compaction attempt. Not thread-safe. */
 final class DataFileWriter {
@@ -17,13 +18,21 @@ final class DataFileWriter {
   private final RangeContext context;
   private final FileStatisticsCollector statistics;
   private final String purpose;
+  private final LongSupplier bytesPerSecond;
 
   /**
    * Creates a writer for entries that were resolved with {@code schema}.
    *
    * @param purpose the tag of the written bytes in the metrics
+   * @param bytesPerSecond the current limit, or 0 for none
    */
-  DataFileWriter(RangeCore core, TableSchema schema, boolean isFullCompaction, String purpose) {
+  DataFileWriter(
+      RangeCore core,
+      TableSchema schema,
+      boolean isFullCompaction,
+      String purpose,
+      LongSupplier bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
     this.core = core;
     this.purpose = purpose;
     context = core.context;
@@ -40,7 +49,11 @@ final class DataFileWriter {
     if (entry == null && metadata.length == 0) {
       return List.of();
     }
-    WritableFile file = context.fileStore.createDataFile(attempt.getPath());
+    WritableFile file =
+        new PacedFile(
+            context.environment,
+            context.fileStore.createDataFile(attempt.getPath()),
+            bytesPerSecond);
     long length = -1;
     try {
       SsTableWriter writer = new SsTableWriter(context.settings, file);

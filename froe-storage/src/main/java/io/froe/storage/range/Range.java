@@ -227,6 +227,18 @@ public final class Range {
     flusher.flush();
   }
 
+  /**
+   * Does what {@link #flush} does, but writes at most {@code maxBytesPerSecond}, unless that is 0.
+   * The limit ends when another flush is requested, or with {@link #removeFlushRateLimit}.
+   */
+  public void flushAtRate(long maxBytesPerSecond) throws IOException {
+    flusher.flushAtRate(maxBytesPerSecond);
+  }
+
+  public void removeFlushRateLimit() {
+    flusher.removeRateLimit();
+  }
+
   /** Returns whether {@code compact(false)} has work to do. Idle ranges must be asked too. */
   public boolean needsCompaction() {
     return compactor.needsCompaction();

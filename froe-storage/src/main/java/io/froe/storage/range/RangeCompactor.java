@@ -154,7 +154,7 @@ final class RangeCompactor {
     try (EntryStream entries =
         isFull ? resolver.openFullCompaction() : resolver.openPartialCompaction()) {
       List<DataFile> outputs =
-          new DataFileWriter(core, schema, isFull, "compaction")
+          new DataFileWriter(core, schema, isFull, "compaction", () -> 0)
               .writeFile(attempt, entries, tokens, lastSequence);
       return isFull
           ? outputs.stream().map(file -> addRemovalRatio(file, inputs)).toList()

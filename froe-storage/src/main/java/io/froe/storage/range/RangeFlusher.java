@@ -18,6 +18,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Moves a range's edits from memory to committed files.
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * the same snapshot to a new file before it takes another. Thread-safe: flushes run one at a time.
  */
 final class RangeFlusher {
+  private static final Logger logger = LoggerFactory.getLogger(RangeFlusher.class);
+
   static final Comparator<SequenceNumber> SEQUENCE_ORDER =
       Comparator.comparingLong(SequenceNumber::getEpoch)
           .thenComparingLong(SequenceNumber::getCounter);
@@ -50,6 +54,9 @@ final class RangeFlusher {
   private final EarlyWrites earlyWrites;
   private final TaskMutex mutex;
 
+  /** The limit of the running flush, or 0. */
+  private volatile long bytesPerSecond;
+
   // Guarded by the mutex.
   private SequenceNumber flushedSequence;
   private @Nullable Snapshot uncommittedSnapshot;
@@ -65,6 +72,16 @@ final class RangeFlusher {
 
   /** See {@link Range#flush}. */
   void flush() throws IOException {
+    flushAtRate(0);
+  }
+
+  void removeRateLimit() {
+    bytesPerSecond = 0;
+  }
+
+  /** See {@link Range#flushAtRate}. */
+  void flushAtRate(long maxBytesPerSecond) throws IOException {
+    bytesPerSecond = maxBytesPerSecond;
     mutex.runExclusively(
         () -> {
           if (core.state == RangeState.RECOVERING) {
@@ -121,7 +138,14 @@ final class RangeFlusher {
       try (FileAttempt attempt = context.catalog.allocateFile()) {
         List<DataFile> files =
             writeSources(attempt, snapshot.sources(), snapshot.tokens(), snapshot.commit().getTo());
-        commitFlush(snapshot.commit().toBuilder().addAllFiles(files).build());
+        List<DataFile> openedFiles =
+            snapshot.commit().getCoveredLogsCount() > 0 ? files : List.of();
+        openedFiles.forEach(this::openFile);
+        try {
+          commitFlush(snapshot.commit().toBuilder().addAllFiles(files).build());
+        } finally {
+          openedFiles.forEach(file -> context.openFiles.releaseFile(file.getId()));
+        }
       }
     }
     uncommittedSnapshot = null;
@@ -142,8 +166,21 @@ final class RangeFlusher {
             Sequence.afterEdit(lastSequence.getEpoch(), lastSequence.getCounter()),
             context.environment.getWallMicros());
     try (EntryStream entries = resolver.openPartialCompaction()) {
-      return new DataFileWriter(core, schema, /* isFullCompaction= */ false, "flush")
+      return new DataFileWriter(
+              core, schema, /* isFullCompaction= */ false, "flush", () -> bytesPerSecond)
           .writeFile(attempt, entries, savedTokens, lastSequence);
+    }
+  }
+
+  /**
+   * Retains a file and reads its index. All recovered ranges get a new file within seconds, so the
+   * reads that would open them exceed 1% of all.
+   */
+  private void openFile(DataFile file) {
+    try {
+      context.openFiles.retainFile(file).sampleRowKeys();
+    } catch (IOException e) {
+      logger.warn("{} cannot read the index of its new file; the first read tries again", core, e);
     }
   }
 
