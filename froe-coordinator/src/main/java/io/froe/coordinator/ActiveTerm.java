@@ -18,6 +18,7 @@ import io.froe.coordinator.recovery.LivenessMonitor;
 import io.froe.coordinator.recovery.LockView;
 import io.froe.coordinator.recovery.RecoveryManager;
 import io.froe.coordinator.recovery.RecoveryTimelines;
+import io.froe.coordinator.recovery.SpeculativeSplitter;
 import io.froe.coordinator.session.Publisher;
 import io.froe.coordinator.session.ServerRequests;
 import io.froe.coordinator.session.SessionManager;
@@ -99,6 +100,16 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMo
     recoveries.resumeRecoveries();
     timelines.restoreTimelines();
     liveness.startChecks();
+    new SpeculativeSplitter(
+            environment,
+            settings,
+            process.fileStore(),
+            process.sealExecutor(),
+            log,
+            liveness,
+            recoveries,
+            process.splitQueue())
+        .startChecks();
     balancer.startRounds();
     collector.startScans();
     log.openBatch();

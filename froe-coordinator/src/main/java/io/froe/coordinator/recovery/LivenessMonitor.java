@@ -132,6 +132,22 @@ public final class LivenessMonitor implements CatalogListener, SessionListener {
                         && locks.holdsLock(health.server.getIncarnation())));
   }
 
+  /** Returns the live servers that have sent nothing for {@code duration}. */
+  List<CatalogServer> findSilentServers(Duration duration) {
+    long now = environment.getMonotonicNanos();
+    return selectServers(
+            health ->
+                health.lastMessageNanos != null
+                    && measureSilence(health, now) >= duration.toNanos())
+        .stream()
+        .map(health -> health.server)
+        .toList();
+  }
+
+  int getLiveServerCount() {
+    return healthByIncarnation.size();
+  }
+
   /** Runs at intervals, and after each change of the locks. */
   public void checkServers() {
     long now = environment.getMonotonicNanos();

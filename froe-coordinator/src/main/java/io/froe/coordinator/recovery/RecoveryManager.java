@@ -246,7 +246,7 @@ public final class RecoveryManager implements CatalogListener {
   }
 
   /** An update hands tasks to hundreds of workers, which must not delay the event loop. */
-  private void updateSplitQueue(Runnable update) {
+  void updateSplitQueue(Runnable update) {
     splitThread.execute(
         () -> {
           if (!loop.isStopped()) {
@@ -256,7 +256,7 @@ public final class RecoveryManager implements CatalogListener {
   }
 
   /** Returns the flushed counter of each epoch that a range needs from the server's log. */
-  private Map<Long, Long> collectFlushedCounters(CatalogServer server) {
+  Map<Long, Long> collectFlushedCounters(CatalogServer server) {
     Map<Long, Long> countersByEpoch = new TreeMap<>();
     for (long rangeId : server.isDead() ? server.getPendingRangeIds() : server.getRangeIds()) {
       RangeDescriptor range = catalog.getRange(rangeId);

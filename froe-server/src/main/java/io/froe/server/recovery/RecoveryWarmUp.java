@@ -21,6 +21,7 @@ import io.froe.storage.logsplit.SplitSettings;
 import io.froe.storage.range.RangeContext;
 import io.froe.storage.wal.LogReader;
 import io.froe.storage.wal.LogSettings;
+import io.froe.storage.wal.LogWriter;
 import io.froe.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
@@ -36,8 +37,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Recoveries are rare, so without this a server would run each one in the interpreter, while the
  * JIT compiler takes the processors. Large messages also invalidate the compiled network code,
- * which slows healthy ranges. It starts when the server first has a full log file, so an idle
- * server spends nothing on it. See {@code journal/heal-time.md}.
+ * which slows healthy ranges. It starts once the server has written {@code split.warm-up-size}, so
+ * an idle server spends nothing on it. See {@code journal/heal-time.md}.
  */
 public final class RecoveryWarmUp {
   private static final Logger logger = LoggerFactory.getLogger(RecoveryWarmUp.class);
@@ -45,7 +46,7 @@ public final class RecoveryWarmUp {
   private static final int TASK_COUNT = 8;
 
   /** Enough for the methods that run once per block to reach the optimizing compiler. */
-  private static final int ROUND_COUNT = 5;
+  private static final int ROUND_COUNT = 10;
 
   /** About what outputs, runs and the server's own older edits take in a recovery. */
   private static final double TOUCHED_HEAP_FRACTION = 0.25;
@@ -88,22 +89,28 @@ public final class RecoveryWarmUp {
   }
 
   private void checkLog() {
-    if (context.getLog().getDurablePosition()
-        > Math.max(fileBytes, settings.get(SplitSettings.WARM_UP_SIZE))) {
-      // The delay lets the full file close.
-      environment.schedule(
-          CHECK_INTERVAL, () -> environment.createExecutor("warm-up", 1).execute(this::runWarmUp));
-    } else {
+    LogWriter log = context.getLog();
+    if (log.getDurablePosition() <= settings.get(SplitSettings.WARM_UP_SIZE)) {
       start();
+      return;
     }
+    long writtenBytes = log.getDurablePosition();
+    if (writtenBytes < fileBytes) {
+      log.roll();
+    }
+    double usedFraction = Math.min(1, (double) recordBytes / Math.min(writtenBytes, fileBytes));
+    // The delay lets the file close.
+    environment.schedule(
+        CHECK_INTERVAL,
+        () -> environment.createExecutor("warm-up", 1).execute(() -> runWarmUp(usedFraction)));
   }
 
-  private void runWarmUp() {
+  private void runWarmUp(double usedFraction) {
     long startNanos = environment.getMonotonicNanos();
     try {
       LogExtent extent = findLargestClosedFile();
       for (int round = 0; round < ROUND_COUNT; round++) {
-        replayExtent(extent);
+        replayExtent(extent, usedFraction);
         worker.deleteOutputs(SplitWorker.PRIVATE_LOG);
       }
       touchHeap();
@@ -146,8 +153,7 @@ public final class RecoveryWarmUp {
     return largest;
   }
 
-  private void replayExtent(LogExtent extent) throws IOException {
-    double usedFraction = Math.min(1, (double) recordBytes / fileBytes);
+  private void replayExtent(LogExtent extent, double usedFraction) throws IOException {
     long spanLength = Math.max(1, (long) (usedFraction * extent.getLength()) / TASK_COUNT);
     ReplayMemory memory = new ReplayMemory(environment, settings, () -> 0);
     Map<Long, RunAssembler> runsByEpoch = new TreeMap<>();

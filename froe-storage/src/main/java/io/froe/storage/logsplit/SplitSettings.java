@@ -59,13 +59,26 @@ public final class SplitSettings {
           "split.compression",
           Compression.BETWEEN_HOSTS,
           "Which pieces travel compressed: never, between-hosts or always.");
+
+  /** When the closed files of a live server's log are split. */
+  public enum Speculation {
+    NEVER,
+    ON_SILENCE,
+    ALWAYS
+  }
+
+  public static final Setting<Speculation> SPECULATION =
+      Setting.defineEnum(
+          "split.speculation",
+          Speculation.ON_SILENCE,
+          "When a live server's closed log files are split: never, on-silence (after a missed heartbeat) or always.");
   public static final Setting<Long> FETCH_SIZE =
       Setting.defineSize("split.fetch-size", "2MB", "Piece bytes in one gRPC response.");
   public static final Setting<Long> WARM_UP_SIZE =
       Setting.defineSize(
           "split.warm-up-size",
-          "200MB",
-          "Bytes of its own log that a server splits and replays once, after it has written that"
+          "64MB",
+          "Bytes of its own log that a server splits and replays, once it has written that"
               + " much, so that a recovery runs compiled code. 0: no warm-up.");
   public static final Setting<Duration> CLAIM_TIMEOUT =
       Setting.defineDuration(

@@ -28,6 +28,7 @@ final class RandomSettings {
       compaction.min-files 2 3 6
       compaction.min-interval 2s 30s
       flush.memory-fraction 0.02 0.55 0.55
+      flush.recovered-bytes-per-second 0 16KB 24MB
       flush.recovered-deferral 100ms 5s
       flush.size 4KB 32KB 256MB 256MB
       gc.delete-delay 0 1s 5s
@@ -56,6 +57,7 @@ final class RandomSettings {
       split.fetch-size 500B 2MB
       split.max-bytes-per-second 0 0 8KB 64KB
       split.replay-memory-fraction 0.001 0.02 0.4 0.4
+      split.speculation never on-silence on-silence
       split.task-size 1KB 4KB 32MB
       split.worker-memory-fraction 0.002 0.1
       split.worker-threads 1 2 4
