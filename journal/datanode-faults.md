@@ -10,7 +10,7 @@ With tuned settings, HDFS blocks a sync or a new file for 7 to 17 s on a paused 
 | New file | Ping the three chosen nodes first | Chosen. It needs no record of which pipeline node was at fault, and with two DataNodes it creates no garbage files |
 | Data file | Run the stream's calls on another thread, and ping the pipeline while one is slow | Chosen. The flush fails after about 2 s, where 17 s could exhaust a busy server's memory. Interrupting the writer was rejected: an interrupt also closes the file channels that it reads |
 | Read | HDFS's hedged reads | Rejected: measured earlier at 60-70% less read throughput, and its pool is global to the JVM |
-| Read | Choose the replica ourselves, with a 150 ms socket timeout and a shared list of suspects | Chosen. The normal read stays on the calling thread. The first read from a paused node takes about 300 ms: one timeout on a pooled connection, one on a new one |
+| Read | Choose the replica ourselves, with a 150 ms socket timeout and a shared list of suspects | Chosen at first, and [since replaced](healthy-range-pauses.md#hedged-reads). The normal read stays on the calling thread. The first read from a paused node takes about 300 ms: one timeout on a pooled connection, one on a new one |
 
 The measured stalls are in `docs/log.md`.
 
@@ -52,6 +52,33 @@ The hook is a proxy of the replica, and nearly cost durability: HDFS fsyncs the 
 ## Abandoned log files stayed at two replicas
 
 A chaos run found a log file with two replicas a minute after its DataNode was back. The writer closes an abandoned file within a second of the kill, before the NameNode calls the node stale, so the NameNode may choose the dead node as the target of the new copy. It then waits 5 minutes for that copy: `PendingReconstructionBlocks` stayed at 2. Froe now ships a timeout of 10 s.
+
+## One replica was left for 11 s
+
+Chaos destroyed two DataNodes, restarted them empty, and paused a rack 3 s after they had registered.
+The takeover then waited until the rack resumed. Seed 622 repeated this, and so did a run of only those
+two faults. There the unreadable catalog log file had been on the two destroyed nodes and one in that rack. HDFS
+had made one copy, in the same rack, and later logged a timeout for the other.
+
+| Cause | Fix |
+|---|---|
+| The writer had the failed file closed within 0.2 s. The NameNode did not yet call the killed nodes stale, and chose them as targets. Such a copy is repeated only after 10 to 20 s | The writer waits 2 s before it closes the file. The cost: if its server dies meanwhile, the sealer has one more open file |
+| From HDFS's design: closed files are not copied until a node is dead, or returns empty. With two racks hit, a quarter of the blocks have one replica until then | The NameNode declares silent nodes dead after 3 s if they span two racks. A general 3 s timeout would copy a node's whole disk at each restart |
+| Each round schedules two to four copies per DataNode | Rounds run every 200 ms, not every second |
+
+The harness is unchanged. It still assumes that P4 covers a rack's failure this soon, which holds only
+because its data is small.
+
+An early death makes the NameNode list fewer replicas. The sealer's check for a lost unsynced tail
+took the listed replicas for all of them, so one truncated replica could have shortened a log. It now
+needs three. A file that has both lost its tail and never had three replicas needs `admin accept-loss`.
+
+## A lost catalog file
+
+We corrupted all replicas of the catalog's log on a real cluster. The file could not be closed, so the
+takeover waited forever, and admin commands said only "this coordinator is not the active one". They
+now name the file and the runbook. `table list`, `family list` and `export` worked in that state, so
+the runbook copies the tables out. A repair command would have to guess which data files are current.
 
 ## A replaced NameNode
 

@@ -74,7 +74,7 @@ may be durable. The outage of such a range is now held to the heal limit, and on
 coordinator, the range got a new epoch, and its first owner was not declared dead.
 
 A review of that change noted that it also exempts a range which stalls for another reason and happens
-to be moved in the same outage. The guarantees now state the exception.
+to be moved in the same outage. The relaxation has [since been removed](healthy-range-pauses.md#a-handover-that-meets-a-coordinator-failure).
 
 ## The first 100,000 seeds
 
@@ -95,9 +95,10 @@ The rarest probes were `split.unknown-log-expired` (1 seed), `flush.rejected` (5
 
 In the next 100,000 seeds, two runs again had no service for over 60 s. A takeover creates its new log
 while it seals the old one, and noticed one failed `mkdir` only after the 22 s fallback. It then
-started over, and waited again. The `mkdir` is now retried. The class of failure remains: three
+started over, and waited again. The `mkdir` is now retried. The class of failure remained: three
 sealing fallbacks in a row exceed 60 s, so a takeover that fails late for another reason, with
-unclosable catalog and server logs, can still miss P4.
+unclosable catalog and server logs, could still miss P4. It is
+[now bounded](healthy-range-pauses.md#three-sealing-fallbacks-in-a-row).
 
 Seed numbers refer to the commits of that time.
 
@@ -108,7 +109,7 @@ Both were found at 37a09ea, and both were errors of the harness.
 - Seed 43102557: the simulated reader paid the hedge delay on every read from a paused DataNode. With
   64-byte blocks and no cache, a row then took longer than the client's attempt timeout of 1 s, and no
   attempt finished. The real reader avoids a node after one timeout, and the model now does so for each
-  open file. It remains true that a read which needs longer than `client.attempt-timeout` fails.
+  open file. A read that needed longer than `client.attempt-timeout` still failed, until its timeout was made to double.
 - Seed 45500792: the range was the crashed server's, and was reassigned between two rounds of its probe.
   The probe saw only the new owner, and took the range for a healthy one. It now counts the owners
   from the end of its previous round.
