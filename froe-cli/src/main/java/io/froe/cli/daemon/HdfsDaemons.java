@@ -97,6 +97,7 @@ final class HdfsDaemons {
     // A format registers some of the metrics sources that the NameNode then registers again.
     DefaultMetricsSystem.setMiniClusterMode(!directories.isFormatted());
     DefaultMetricsSystem.initialize("NameNode");
+    logInToKerberos(Role.NAMENODE, settings.get(RuntimeSettings.NODE_HOST));
     if (nameNodes.size() > 1) {
       configureHighAvailability(index);
       awaitPeers("JournalNodes", journalNodes, journalNodes.size() / 2 + 1);
@@ -189,12 +190,7 @@ final class HdfsDaemons {
     DefaultMetricsSystem.initialize("DataNode");
     // A DataNode that finds no NameNode sleeps for 5 s before its next attempt.
     awaitPeers("NameNodes", nameNodes, 1);
-    UserGroupInformation.setConfiguration(configuration);
-    SecurityUtil.login(
-        configuration,
-        "dfs.datanode.keytab.file",
-        "dfs.datanode.kerberos.principal",
-        configuration.get("dfs.datanode.hostname"));
+    logInToKerberos(Role.DATANODE, configuration.get("dfs.datanode.hostname"));
     List<Path> blockDirectories =
         DataNode.getStorageLocations(configuration).stream()
             .map(location -> Path.of(location.getUri()))
@@ -223,12 +219,23 @@ final class HdfsDaemons {
     }
     new MetadataSyncer(List.of(Path.of(configuration.get("dfs.journalnode.edits.dir"))))
         .startSyncing();
+    logInToKerberos(Role.JOURNALNODE, settings.get(RuntimeSettings.NODE_HOST));
     JournalNode journalNode = new JournalNode();
     journalNode.setConf(configuration);
     journalNode.start();
     while (journalNode.isStarted()) {
       Thread.sleep(LIVENESS_INTERVAL_MILLIS);
     }
+  }
+
+  /** Precedes the start of the daemon, whose own login would miss the pass-through settings. */
+  private void logInToKerberos(Role role, String hostName) throws IOException {
+    UserGroupInformation.setConfiguration(configuration);
+    SecurityUtil.login(
+        configuration,
+        "dfs." + role + ".keytab.file",
+        "dfs." + role + ".kerberos.principal",
+        hostName);
   }
 
   private static void awaitPeers(String description, List<HostAndPort> peers, int requiredCount)

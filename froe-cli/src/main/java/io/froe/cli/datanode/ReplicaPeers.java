@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,8 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSUtilClient;
 import org.apache.hadoop.hdfs.protocol.ClientDatanodeProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.security.token.block.BlockTokenIdentifier.AccessMode;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.datanode.ReplicaNotFoundException;
 import org.apache.hadoop.hdfs.server.protocol.BlockRecoveryCommand.RecoveringBlock;
@@ -53,12 +56,18 @@ final class ReplicaPeers {
 
   private OptionalLong askPeer(DatanodeInfo node, RecoveringBlock recovery) {
     try {
+      // With block access tokens enabled, the peer answers only a caller that has one.
+      LocatedBlock block = new LocatedBlock(recovery.getBlock(), recovery.getLocations());
+      block.setBlockToken(
+          dataNode.getBlockAccessToken(
+              recovery.getBlock(), EnumSet.of(AccessMode.READ), null, null));
       ClientDatanodeProtocol proxy =
           DFSUtilClient.createClientDatanodeProtocolProxy(
               node,
               configuration,
               PEER_TIMEOUT_MILLIS,
-              dataNode.getDnConf().getConnectToDnViaHostname());
+              dataNode.getDnConf().getConnectToDnViaHostname(),
+              block);
       try {
         return OptionalLong.of(proxy.getReplicaVisibleLength(recovery.getBlock()));
       } finally {

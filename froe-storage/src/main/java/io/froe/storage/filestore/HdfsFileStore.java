@@ -45,6 +45,7 @@ import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.security.SecurityUtil;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.jspecify.annotations.Nullable;
 
@@ -99,7 +100,7 @@ public final class HdfsFileStore implements FileStore, Closeable {
     responseTimeout = settings.get(HdfsSettings.DATANODE_RESPONSE_TIMEOUT);
 
     Configuration configuration = HdfsDefaults.createClientConfiguration(settings);
-    UserGroupInformation.setConfiguration(configuration);
+    logInToKerberos(configuration, settings);
     hasSeveralNameNodes = HdfsDefaults.hasSeveralNameNodes(configuration);
     client = createClient(configuration, Map.of());
     // Each open data file may hold 32 packets, which must fit beside full memtables. A DataNode
@@ -279,6 +280,24 @@ public final class HdfsFileStore implements FileStore, Closeable {
   @Override
   public void close() throws IOException {
     closer.close();
+  }
+
+  /** Hadoop logs in again from the keytab before the ticket expires. */
+  private static void logInToKerberos(Configuration configuration, Settings settings)
+      throws IOException {
+    String keytab = settings.get(HdfsSettings.KERBEROS_KEYTAB);
+    String principal = settings.get(HdfsSettings.KERBEROS_PRINCIPAL);
+    checkArgument(
+        keytab.isEmpty() == principal.isEmpty(),
+        "set both %s and %s, or neither",
+        HdfsSettings.KERBEROS_KEYTAB.key(),
+        HdfsSettings.KERBEROS_PRINCIPAL.key());
+    UserGroupInformation.setConfiguration(configuration);
+    if (!keytab.isEmpty()) {
+      UserGroupInformation.loginUserFromKeytab(
+          SecurityUtil.getServerPrincipal(principal, settings.get(RuntimeSettings.NODE_HOST)),
+          keytab);
+    }
   }
 
   private DFSClient createClient(Configuration base, Map<String, String> overrides)

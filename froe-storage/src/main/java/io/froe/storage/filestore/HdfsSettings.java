@@ -19,6 +19,17 @@ public final class HdfsSettings {
           "",
           "Directory with the core-site.xml and hdfs-site.xml of an existing HDFS. Its fs.defaultFS"
               + " is used unless store.namenodes is set.");
+  public static final Setting<String> KERBEROS_PRINCIPAL =
+      Setting.defineString(
+          "store.kerberos-principal",
+          "",
+          "Principal with which a server or a coordinator calls a Kerberos HDFS. _HOST stands for"
+              + " node.host.");
+  public static final Setting<String> KERBEROS_KEYTAB =
+      Setting.defineString(
+          "store.kerberos-keytab",
+          "",
+          "Keytab of store.kerberos-principal. Empty: the user's ticket cache.");
   public static final Setting<String> ROOT =
       Setting.defineString(
           "store.root", "/froe", "HDFS directory that holds this cluster's files.");
