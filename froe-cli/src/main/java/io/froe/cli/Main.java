@@ -47,7 +47,8 @@ import picocli.CommandLine.ParameterException;
       "1:The operation failed",
       "2:Invalid arguments, settings or input",
       "3:The cluster did not answer in time",
-      "4:No such table, family, row or server"
+      "4:No such table, family, row or server",
+      "141:The reader of standard output has exited"
     })
 public final class Main {
   private Main() {}
@@ -84,8 +85,11 @@ public final class Main {
         .setParameterExceptionHandler((failure, unused) -> reportUsageError(failure))
         .setExecutionExceptionHandler(
             (failure, command, unused) -> {
-              System.err.println("froe: " + ExitCodes.describeFailure(failure));
-              return ExitCodes.classifyFailure(failure);
+              int exitCode = ExitCodes.classifyFailure(failure);
+              if (exitCode != ExitCodes.CLOSED_PIPE) {
+                System.err.println("froe: " + ExitCodes.describeFailure(failure));
+              }
+              return exitCode;
             });
   }
 

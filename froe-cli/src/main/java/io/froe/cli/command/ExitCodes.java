@@ -17,10 +17,16 @@ public final class ExitCodes {
   public static final int UNAVAILABLE = 3;
   public static final int NOT_FOUND = 4;
 
+  /** What a shell reports for a program that SIGPIPE has ended. */
+  public static final int CLOSED_PIPE = 141;
+
   private ExitCodes() {}
 
   public static int classifyFailure(Throwable failure) {
     Throwable cause = unwrapFailure(failure);
+    if (cause instanceof StandardOutput.ClosedPipeException) {
+      return CLOSED_PIPE;
+    }
     if (cause instanceof IllegalArgumentException || cause instanceof NoSuchFileException) {
       return INVALID_INPUT;
     }
@@ -49,9 +55,14 @@ public final class ExitCodes {
         cause instanceof NullPointerException
             || cause instanceof IndexOutOfBoundsException
             || cause instanceof ClassCastException;
-    return isDefect
-        ? Throwables.getStackTraceAsString(cause)
-        : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    if (isDefect) {
+      return Throwables.getStackTraceAsString(cause);
+    }
+    String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    // This is how gRPC reports that a TLS server has closed a plaintext connection.
+    return message.contains("Network closed for unknown reason")
+        ? message + ". If the cluster uses TLS, pass --config with security.ca-file"
+        : message;
   }
 
   private static Throwable unwrapFailure(Throwable failure) {

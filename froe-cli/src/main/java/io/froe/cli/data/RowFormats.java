@@ -4,35 +4,39 @@ import com.google.bigtable.v2.Cell;
 import com.google.bigtable.v2.Column;
 import com.google.bigtable.v2.Family;
 import com.google.bigtable.v2.Row;
+import com.google.gson.stream.JsonWriter;
+import com.google.protobuf.ByteString;
 import io.froe.cli.command.ByteText;
-import io.froe.cli.command.OutputOptions;
-import io.froe.cli.command.Report;
+import java.io.IOException;
+import java.io.Writer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Base64;
+import org.apache.commons.io.output.StringBuilderWriter;
 
 /** The printed forms of a row. */
 public final class RowFormats {
   private RowFormats() {}
 
   /** Returns one line of JSON with every byte of the row, which {@code froe import} reads. */
-  public static String formatJson(Row row) {
-    List<Report> cells = new ArrayList<>();
+  public static String formatJson(Row row) throws IOException {
+    Writer text = new StringBuilderWriter(256);
+    JsonWriter json = new JsonWriter(text).beginObject();
+    writeBytes(json, "key", row.getKey());
+    json.name("cells").beginArray();
     for (Family family : row.getFamiliesList()) {
       for (Column column : family.getColumnsList()) {
         for (Cell cell : column.getCellsList()) {
-          cells.add(
-              new Report()
-                  .addJsonField("family", family.getName())
-                  .addBytesField("qualifier", column.getQualifier())
-                  .addJsonField("timestamp_micros", cell.getTimestampMicros())
-                  .addBytesField("value", cell.getValue()));
+          json.beginObject().name("family").value(family.getName());
+          writeBytes(json, "qualifier", column.getQualifier());
+          json.name("timestamp_micros").value(cell.getTimestampMicros());
+          writeBytes(json, "value", cell.getValue());
+          json.endObject();
         }
       }
     }
-    return OutputOptions.formatJson(
-        new Report().addBytesField("key", row.getKey()).addJsonList("cells", cells));
+    json.endArray().endObject();
+    return text.toString();
   }
 
   /** Returns a line with the key, and an indented line for each cell. */
@@ -51,5 +55,14 @@ public final class RowFormats {
       }
     }
     return text.toString();
+  }
+
+  private static void writeBytes(JsonWriter json, String name, ByteString bytes)
+      throws IOException {
+    if (bytes.isValidUtf8()) {
+      json.name(name).value(bytes.toStringUtf8());
+    } else {
+      json.name(name + "_base64").value(Base64.getEncoder().encodeToString(bytes.toByteArray()));
+    }
   }
 }

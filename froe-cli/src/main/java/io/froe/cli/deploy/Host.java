@@ -17,13 +17,16 @@ record Host(String name, String rack, List<Role> roles) {
   private static final Splitter FIELDS =
       Splitter.on(CharMatcher.whitespace().or(CharMatcher.anyOf(",;\uFEFF"))).omitEmptyStrings();
 
-  /** Parses lines of the form {@code HOST RACK [ROLE...]}, in which '#' starts a comment. */
+  /**
+   * Parses lines of the form {@code HOST RACK [ROLE...]}, in which '#' starts a comment. A line of
+   * column names above them is skipped.
+   */
   static List<Host> parseHosts(List<String> lines) {
     List<Host> hosts = new ArrayList<>();
     for (int index = 0; index < lines.size(); index++) {
       List<String> fields = FIELDS.splitToList(lines.get(index).replaceFirst("#.*", ""));
       try {
-        if (!fields.isEmpty()) {
+        if (!fields.isEmpty() && !(hosts.isEmpty() && isHeader(fields))) {
           hosts.add(parseHost(fields, hosts));
         }
       } catch (IllegalArgumentException e) {
@@ -31,6 +34,10 @@ record Host(String name, String rack, List<Role> roles) {
       }
     }
     return hosts;
+  }
+
+  private static boolean isHeader(List<String> fields) {
+    return String.join(" ", fields).matches("(?i)(host|hostname|name) rack( .*)?");
   }
 
   private static Host parseHost(List<String> fields, List<Host> earlierHosts) {

@@ -3,29 +3,40 @@ package io.froe.cli.transfer;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.froe.cli.command.ExitCodes;
 import io.froe.cli.data.CellWriter;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Reads CSV with a header line. One column holds the row key; an empty field is no cell. */
 final class CsvRowSource implements RowSource {
+  /** What to do with spaces around a field. */
+  enum SpaceHandling {
+    KEEP,
+    STRIP
+  }
+
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
   private final CsvLayout layout;
   private final CellWriter cellWriter;
   private final List<String> header;
   private final int keyIndex;
+  private final int minFieldCount;
+  private final boolean allowsPaddedKey;
   private final Map<Integer, ColumnNames.Column> columnsByIndex = new HashMap<>();
   private long lineNumber;
 
@@ -38,7 +49,8 @@ final class CsvRowSource implements RowSource {
       CsvLayout layout,
       ColumnNames columnNames,
       CellWriter cellWriter,
-      String keyColumn)
+      String keyColumn,
+      @Nullable SpaceHandling spaces)
       throws IOException {
     this.layout = layout;
     this.cellWriter = cellWriter;
@@ -46,9 +58,20 @@ final class CsvRowSource implements RowSource {
     for (int index = 0; index < layout.skippedLineCount(); index++) {
       reader.readLine();
     }
-    parser = layout.format().parse(reader);
+    allowsPaddedKey = spaces != null;
+    CSVFormat.Builder format = layout.format().builder();
+    if (spaces != null) {
+      boolean isStripped = spaces == SpaceHandling.STRIP;
+      format.setIgnoreSurroundingSpaces(isStripped).setTrim(isStripped);
+    }
+    parser = format.build().parse(reader);
     records = parser.iterator();
     header = records.next().stream().map(name -> CsvText.parseField(name.strip())).toList();
+    minFieldCount =
+        IntStream.range(0, header.size())
+            .map(index -> header.get(index).isEmpty() ? 0 : index + 1)
+            .max()
+            .orElse(0);
     try {
       keyIndex = findKeyIndex(header, keyColumn);
       for (int index = 0; index < header.size(); index++) {
@@ -76,7 +99,7 @@ final class CsvRowSource implements RowSource {
           return null;
         }
         CSVRecord record = records.next();
-        if (!record.stream().allMatch(String::isBlank)) {
+        if (!Iterables.all(Arrays.asList(record.values()), String::isBlank)) {
           return parseRecord(record);
         }
       }
@@ -97,17 +120,20 @@ final class CsvRowSource implements RowSource {
 
   private MutateRowsRequest.Entry parseRecord(CSVRecord record) {
     checkArgument(
-        IntStream.range(record.size(), header.size())
-            .allMatch(index -> header.get(index).isEmpty()),
+        record.size() >= minFieldCount,
         "the line has %s fields, but the header has %s",
         record.size(),
         header.size());
+    checkArgument(!repeatsHeader(record), "the line repeats the header");
+    String key = record.get(keyIndex);
     checkArgument(
-        !record.stream().map(String::strip).toList().equals(header), "the line repeats the header");
-    checkArgument(
-        !record.get(keyIndex).isEmpty(),
+        !key.isEmpty(),
         "the row key is empty in column '%s' (--key-column selects another)",
         getKeyColumn());
+    checkArgument(
+        allowsPaddedKey || !(key.startsWith(" ") || key.endsWith(" ")),
+        "the row key '%s' starts or ends with a space; pass --spaces strip or --spaces keep",
+        key);
     MutateRowsRequest.Entry.Builder entry = MutateRowsRequest.Entry.newBuilder();
     for (int index = 0; index < record.size(); index++) {
       ByteString value = TextInput.encodeText(CsvText.parseField(record.get(index)));
@@ -126,6 +152,11 @@ final class CsvRowSource implements RowSource {
       }
     }
     return entry.build();
+  }
+
+  private boolean repeatsHeader(CSVRecord record) {
+    return record.get(keyIndex).strip().equals(getKeyColumn())
+        && record.stream().map(String::strip).toList().equals(header);
   }
 
   private static int findKeyIndex(List<String> header, String keyColumn) {

@@ -31,6 +31,9 @@ final class CsvText {
   }
 
   private static boolean needsApostrophe(String text) {
-    return FORMULA.matcher(text).matches() && !NUMBER.matcher(text).matches();
+    return !text.isEmpty()
+        && !Character.isLetterOrDigit(text.charAt(0))
+        && FORMULA.matcher(text).matches()
+        && !NUMBER.matcher(text).matches();
   }
 }

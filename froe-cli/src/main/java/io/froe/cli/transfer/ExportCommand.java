@@ -1,12 +1,8 @@
 package io.froe.cli.transfer;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
-import com.google.bigtable.v2.Column;
-import com.google.bigtable.v2.Family;
 import com.google.bigtable.v2.ReadRowsRequest;
-import com.google.bigtable.v2.Row;
 import com.google.bigtable.v2.RowFilter;
 import com.google.protobuf.ByteString;
 import io.froe.cli.command.ExitCodes;
@@ -21,16 +17,10 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVPrinter;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,7 +36,6 @@ import picocli.CommandLine.Parameters;
     },
     footer = "  froe export telemetry backup.jsonl --prefix device-")
 public final class ExportCommand implements Callable<Integer> {
-  private static final int MAX_CSV_COLUMN_COUNT = 16_000;
   private static final RowFilter NEWEST_CELLS =
       RowFilter.newBuilder().setCellsPerColumnLimitFilter(1).build();
 
@@ -97,52 +86,23 @@ public final class ExportCommand implements Callable<Integer> {
 
   /** Scans twice, because the header has to name every column. */
   private long exportCsv(TableConnection connection, Writer writer) throws IOException {
-    SortedSet<String> names = new TreeSet<>();
+    CsvColumns columns = new CsvColumns();
     scanWithProgress(
-        connection,
-        "Listing columns",
-        row -> {
-          names.addAll(formatFields(row).keySet());
-          checkArgument(
-              names.size() <= MAX_CSV_COLUMN_COUNT,
-              "the rows have more than %s columns; use --column or --format jsonl",
-              MAX_CSV_COLUMN_COUNT);
-        },
-        NEWEST_CELLS,
-        ScanOptions.STRIP_VALUES);
+        connection, "Listing columns", columns::addColumns, NEWEST_CELLS, ScanOptions.STRIP_VALUES);
     boolean isTabSeparated = fileName.endsWith(".tsv");
     CSVFormat csvFormat = CsvLayout.createFormat(isTabSeparated ? '\t' : ',');
-    CSVPrinter printer = new CSVPrinter(writer, csvFormat);
-    printer.print("key");
-    printer.printRecord(names);
+    StringBuilder line = new StringBuilder();
+    csvFormat.printRecord(writer, columns.finishHeader().toArray());
     return scanWithProgress(
         connection,
         "Exporting",
         row -> {
-          Map<String, String> fields = formatFields(row);
-          if (!names.containsAll(fields.keySet())) {
-            throw new IOException("a column was added during the export; use --format jsonl");
-          }
-          List<String> record = new ArrayList<>();
-          record.add(CsvText.formatField(row.getKey(), row.getKey()));
-          names.forEach(name -> record.add(fields.getOrDefault(name, "")));
-          printer.printRecord(record);
+          // The writer takes a lock in each call, so it gets whole lines.
+          line.setLength(0);
+          csvFormat.printRecord(line, (Object[]) columns.formatRow(row));
+          writer.append(line);
         },
         NEWEST_CELLS);
-  }
-
-  private static Map<String, String> formatFields(Row row) {
-    Map<String, String> fields = new HashMap<>();
-    for (Family family : row.getFamiliesList()) {
-      for (Column column : family.getColumnsList()) {
-        ByteString name =
-            ByteString.copyFromUtf8(family.getName() + ":").concat(column.getQualifier());
-        fields.put(
-            CsvText.formatField(name, row.getKey()),
-            CsvText.formatField(column.getCells(0).getValue(), row.getKey()));
-      }
-    }
-    return fields;
   }
 
   private long scanWithProgress(

@@ -52,6 +52,12 @@ final class InputOptions {
   @Option(names = "--skip-lines", paramLabel = "N", description = "Lines above the CSV header.")
   private int skippedLineCount;
 
+  @Option(
+      names = "--spaces",
+      paramLabel = "keep|strip",
+      description = "Spaces around CSV fields (default: keep them, but refuse them in a row key).")
+  private CsvRowSource.@Nullable SpaceHandling spaces;
+
   @Option(names = "--encoding", paramLabel = "NAME", description = "Encoding (default: UTF-8).")
   private Charset charset = StandardCharsets.UTF_8;
 
@@ -122,7 +128,7 @@ final class InputOptions {
         skippedLineCount >= 0, "--skip-lines is %s, expected 0 or more", skippedLineCount);
     try (TextInput sample = TextInput.openFile(file, charset)) {
       CsvLayout layout = CsvLayout.detectLayout(sample, delimiters, skippedLineCount);
-      return new CsvRowSource(input, layout, columnNames, cellWriter, keyColumn);
+      return new CsvRowSource(input, layout, columnNames, cellWriter, keyColumn, spaces);
     }
   }
 }

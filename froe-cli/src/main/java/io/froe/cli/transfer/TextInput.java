@@ -1,7 +1,6 @@
 package io.froe.cli.transfer;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
+import com.google.common.base.Utf8;
 import com.google.common.io.CountingInputStream;
 import com.google.protobuf.ByteString;
 import java.io.FilterReader;
@@ -51,9 +50,13 @@ final class TextInput extends FilterReader {
 
   /** Returns {@code text} in UTF-8. */
   static ByteString encodeText(String text) {
-    checkArgument(
-        text.codePoints().noneMatch(point -> Character.getType(point) == Character.SURROGATE),
-        "the text is not valid in its encoding; name that with --encoding, such as windows-1252");
+    try {
+      Utf8.encodedLength(text);
+    } catch (IllegalArgumentException unpairedSurrogate) {
+      throw new IllegalArgumentException(
+          "the text is not valid in its encoding; name that with --encoding, such as windows-1252",
+          unpairedSurrogate);
+    }
     return ByteString.copyFromUtf8(text);
   }
 

@@ -62,6 +62,13 @@ class DeployCommandTest {
   }
 
   @Test
+  void skipsColumnNamesOfSpreadsheetExport() throws IOException {
+    runDeploy("Host,Rack\r\na1,a\r\nb1,b\r\nc1,c\r\n", "--insecure");
+
+    assertThat(directory.resolve("site/endpoints")).hasContent("a1:8086,b1:8086,c1:8086");
+  }
+
+  @Test
   void namesLineOfInvalidHost() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> runDeploy("a1 a server\n../etc b datanode"))

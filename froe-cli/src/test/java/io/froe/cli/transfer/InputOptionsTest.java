@@ -97,6 +97,18 @@ class InputOptionsTest {
   }
 
   @Test
+  void rejectsPaddedRowKeyUnlessAnOptionDecides() throws IOException {
+    byte[] content = "key,city\n d1 ,\" Bern\"\n".getBytes(UTF_8);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readCells("rows.csv", content))
+        .withMessageContainingAll("line 2", "' d1 '", "--spaces");
+    assertThat(readCells("rows.csv", content, "--spaces=STRIP")).containsExactly("d1 m:city=Bern");
+    assertThat(readCells("rows.csv", content, "--spaces=KEEP"))
+        .containsExactly(" d1  m:city= Bern");
+  }
+
+  @Test
   void rejectsAmbiguousDelimiter() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> readCells("rows.csv", "key,a;b\nk,1;2\n".getBytes(UTF_8)))
