@@ -1,9 +1,27 @@
 // Builds elements and formats values. Strings only ever become text nodes.
 
+const countFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+
 export function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
   element.append(...children);
   return element;
+}
+
+// Makes the children of parent equal to nodes. A child that stays keeps its focus, tooltip and
+// selected text, and a click that spans the update is not lost. Equal ids must mean equal handlers.
+export function updateChildren(parent, nodes) {
+  const oldNodes = [...parent.childNodes];
+  oldNodes.slice(nodes.length).forEach((oldNode) => oldNode.remove());
+  nodes.forEach((node, index) => {
+    const oldNode = oldNodes[index];
+    if (!oldNode) {
+      parent.append(node);
+    } else if (!oldNode.isEqualNode(node)) {
+      if (oldNode.cloneNode().isEqualNode(node.cloneNode())) updateChildren(oldNode, [...node.childNodes]);
+      else oldNode.replaceWith(node);
+    }
+  });
 }
 
 export function createTable(headings, rows) {
@@ -12,7 +30,7 @@ export function createTable(headings, rows) {
 }
 
 export function formatCount(value) {
-  return Math.round(Number(value)).toLocaleString("en");
+  return countFormat.format(value);
 }
 
 export function formatSize(value) {

@@ -1,12 +1,14 @@
 // Polls the coordinator and renders the page. Ranges are fetched for one server at a time.
 
-import { createElement, createTable, formatCount, formatKey, formatSeconds, formatSize } from "./elements.js";
+import { createElement, createTable, formatCount, formatKey, formatSeconds, formatSize, updateChildren } from "./elements.js";
 import { createTimeline, findEventMicros, getPhaseName, getStartMicros } from "./timeline.js";
 
 const POLL_MILLIS = 1000;
 const MAX_RECOVERY_ROWS = 25;
 const MAX_RANGE_ROWS = 500;
+const MAX_LARGE_TILES = 48;
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+const compactNumbers = new Intl.NumberFormat("en", { notation: "compact" });
 // The address holds the selection, so that it can be shared.
 const selection = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
 
@@ -22,15 +24,16 @@ async function callApi(method, request = {}) {
 
 function renderInto(id, ...children) {
   const focusedId = document.activeElement?.id;
-  document.getElementById(id).replaceChildren(...children);
+  updateChildren(document.getElementById(id), children);
   if (focusedId) document.getElementById(focusedId)?.focus({ preventScroll: true });
 }
 
 function createSelector(kind, value, properties, ...children) {
-  const onclick = () => {
+  const onclick = async () => {
     selection[kind] = value;
     history.replaceState(null, "", `#${new URLSearchParams(selection)}`);
-    refreshPage();
+    await refreshPage();
+    document.getElementById(kind === "server" ? "ranges" : "timeline").scrollIntoView({ block: "nearest" });
   };
   return createElement("button", { id: `${kind}:${value}`, onclick, ariaPressed: selection[kind] === value, ...properties }, ...children);
 }
@@ -58,16 +61,23 @@ function renderRacks(incarnations) {
   servers.sort((first, second) => compareNames(first.address.rack, second.address.rack) || compareNames(first.address.name, second.address.name));
   const getBacklog = (server) => (server.state === "DEAD" ? 0 : Number(server.heartbeat?.unflushedBytes ?? 0));
   const maxBacklog = Math.max(1, ...servers.map(getBacklog));
-  const createTile = (server) =>
-    createSelector(
+  // A large cluster gets small tiles, so that a rack of 20 servers fits on one line.
+  const isCompact = servers.length > MAX_LARGE_TILES;
+  const createTile = (server) => {
+    const { name, endpoint, incarnation } = server.address;
+    const state = server.state === "LIVE" && server.isDraining ? "DRAINING" : server.state;
+    const heading = state === "LIVE" ? name : `${name} ${state.toLowerCase()}`;
+    const details = [`${server.rangeCount} ranges, ${formatCount(server.operationsPerSecond)} op/s`, `${formatSize(getBacklog(server))} unflushed`];
+    const [label, ...lines] = isCompact ? [name.replace(/^server-/, ""), `${server.rangeCount} r`, `${compactNumbers.format(server.operationsPerSecond)}/s`] : [heading, ...details];
+    return createSelector(
       "server",
-      server.address.name,
-      { className: `server ${server.state}`, title: `${server.address.endpoint}, incarnation ${server.address.incarnation}` },
-      createElement("b", {}, server.address.name, server.state === "LIVE" ? (server.isDraining ? " draining" : "") : ` ${server.state.toLowerCase()}`),
-      createElement("small", {}, `${server.rangeCount} ranges, ${formatCount(server.operationsPerSecond)} op/s`),
-      createElement("small", {}, `${formatSize(getBacklog(server))} unflushed`),
+      name,
+      { className: `server ${state}${isCompact ? " compact" : ""}`, title: `${heading} at ${endpoint}, incarnation ${incarnation}` },
+      createElement("b", {}, label),
+      ...lines.map((line) => createElement("small", {}, line)),
       createElement("progress", { max: maxBacklog, value: getBacklog(server) }),
     );
+  };
   const racks = [...Map.groupBy(servers, (server) => server.address.rack)].map(([rack, members]) =>
     createElement("div", { className: "rack" }, createElement("span", {}, rack), createElement("div", { className: "servers" }, ...members.map(createTile))),
   );
@@ -106,6 +116,7 @@ async function renderRanges() {
   const [{ ranges }, { tables }] = await Promise.all([callApi("ListRanges", { server }), callApi("ListTables")]);
   const namesById = new Map(tables.map((table) => [table.id, table.name.split("/").at(-1)]));
   ranges.sort((first, second) => second.operationsPerSecond - first.operationsPerSecond);
+  const unflushedBytes = ranges.reduce((sum, range) => sum + Number(range.report?.unflushedBytes ?? 0), 0);
   const rows = ranges.slice(0, MAX_RANGE_ROWS).map((range) => [
     namesById.get(range.route.tableId) ?? "",
     createElement("code", {}, formatKey(range.route.startKey)),
@@ -117,7 +128,7 @@ async function renderRanges() {
   ]);
   renderInto(
     "ranges",
-    createElement("h2", {}, `Ranges of ${server} `, createElement("small", {}, `${rows.length} of ${ranges.length}, busiest first`)),
+    createElement("h2", {}, `Ranges of ${server} `, createElement("small", {}, `${rows.length} of ${ranges.length}, busiest first, with ${formatSize(unflushedBytes)} unflushed`)),
     createTable(["Table", "Start key", "End key", "State", "Operations/s", "Unflushed", "Files"], rows),
   );
 }
