@@ -128,6 +128,18 @@ public final class GrpcTransport implements Transport, AutoCloseable {
     return bulkStreams;
   }
 
+  /**
+   * Stops listening, tells the connected callers to send their next calls elsewhere, and waits up
+   * to {@code timeout} for the calls in progress. Outgoing calls continue.
+   */
+  public void finishIncomingCalls(Duration timeout) throws InterruptedException {
+    Deadline deadline = createDeadline(timeout);
+    servers.forEach(Server::shutdown);
+    for (Server server : servers) {
+      server.awaitTermination(deadline.timeRemaining(NANOSECONDS), NANOSECONDS);
+    }
+  }
+
   @Override
   public void close() {
     bulkStreams.close();

@@ -31,6 +31,7 @@ import io.grpc.ServerServiceDefinition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +47,7 @@ public final class TableServer {
   private final Transport transport;
   private final CoordinatorLocator locator;
   private volatile boolean isReady;
+  private volatile BooleanSupplier hasRanges = () -> false;
 
   private record Incarnation(long id, LogWriter log) {}
 
@@ -91,6 +93,11 @@ public final class TableServer {
   /** Returns whether a coordinator has accepted the server, which then takes requests. */
   public boolean isReady() {
     return isReady;
+  }
+
+  /** Returns false if the server only forwards, as after a drain. */
+  public boolean hasRanges() {
+    return hasRanges.getAsBoolean();
   }
 
   /** Creates a log directory once. After any failure the next attempt has a new incarnation. */
@@ -146,6 +153,7 @@ public final class TableServer {
     RangeReplayer replayer = new RangeReplayer(context, transport, session, worker);
     RangeHosting hosting =
         new RangeHosting(environment, settings, address, session, commits, context, replayer);
+    hasRanges = hosting::hasRanges;
     RoutingTable routingTable = new RoutingTable();
     AdminProxy adminProxy = new AdminProxy(locator);
 

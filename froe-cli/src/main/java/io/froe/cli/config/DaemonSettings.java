@@ -68,6 +68,12 @@ public final class DaemonSettings {
           "Whether lease recovery may use a replica that no peer and no synced length confirms."
               + " It can lose writes, so turn it on only while the other replicas are gone for"
               + " good.");
+  public static final Setting<Duration> SERVER_STOP_TIMEOUT =
+      Setting.defineDuration(
+          "server.stop-timeout",
+          "5s",
+          "Time for which a drained server, after SIGTERM, finishes the calls that it is"
+              + " forwarding.");
   public static final Setting<Long> COORDINATOR_MEMORY =
       Setting.defineSize("coordinator.memory", "1GB", "Heap of a coordinator.");
   public static final Setting<Long> NAMENODE_MEMORY =

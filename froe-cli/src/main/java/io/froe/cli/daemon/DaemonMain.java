@@ -20,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The main class of every daemon: {@code DaemonMain ROLE [--insecure] [CONFIG_FILE]}. A daemon has
- * no orderly shutdown, because every role must survive a crash anyway.
+ * The main class of every daemon: {@code DaemonMain ROLE [--insecure] [CONFIG_FILE]}. A daemon
+ * saves nothing at its exit, because every role must survive a crash anyway.
  */
 public final class DaemonMain {
   static final String INSECURE_OPTION = "--insecure";

@@ -1,5 +1,6 @@
 package io.froe.cli.daemon;
 
+import io.froe.cli.config.DaemonSettings;
 import io.froe.cli.lock.CuratorLockService;
 import io.froe.cli.monitor.Monitor;
 import io.froe.client.FroeClient;
@@ -17,6 +18,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.time.Duration;
 
 /** Runs a table server or a coordinator on the real file store, lock service and network. */
 final class FroeDaemons {
@@ -38,8 +40,26 @@ final class FroeDaemons {
     ClassPreloader.schedulePreload(
         environment,
         List.of(GrpcTransport.class, HdfsFileStore.class, FroeClient.class, TableServer.class));
+    Duration stopTimeout = settings.get(DaemonSettings.SERVER_STOP_TIMEOUT);
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> finishForwardedCalls(server, transport, stopTimeout)));
     new Monitor(environment, settings, registry).start(server::isReady);
     Thread.currentThread().join();
+  }
+
+  /**
+   * Lets a drained server stop without failing the calls that it is forwarding. A server that owns
+   * ranges exits at once, because waiting would only delay their recovery.
+   */
+  private static void finishForwardedCalls(
+      TableServer server, GrpcTransport transport, Duration timeout) {
+    try {
+      if (!server.hasRanges()) {
+        transport.finishIncomingCalls(timeout);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   static void runCoordinator(Settings settings) throws IOException, InterruptedException {

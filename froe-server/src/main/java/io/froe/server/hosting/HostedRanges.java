@@ -32,6 +32,10 @@ final class HostedRanges {
     return index == null ? null : index.findRange(key);
   }
 
+  boolean hasPublishedRanges() {
+    return !indexesByTableId.isEmpty();
+  }
+
   /** Returns whether any table changed. */
   boolean updateTables(RoutingUpdate update) {
     if (update.getIsSnapshot()) {

@@ -70,6 +70,10 @@ public final class RangeHosting implements RangeHost {
         .register(environment.getMeterRegistry());
   }
 
+  public boolean hasRanges() {
+    return ranges.hasPublishedRanges();
+  }
+
   public ServerServiceDefinition createMaintenanceService() {
     return new MaintenanceHandler(environment, eventThread, ranges).bindService();
   }

@@ -10,6 +10,7 @@ import io.froe.cli.cluster.LocalCluster;
 import io.froe.cli.cluster.Node;
 import io.froe.cli.config.Role;
 import io.froe.runtime.Settings;
+import io.froe.testing.compatibility.ClientTools;
 import io.froe.transport.security.Credentials;
 import java.io.IOException;
 import java.net.URI;
@@ -26,7 +27,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Needs Chromium and OpenSSL on the PATH. */
+/** Needs OpenSSL on the PATH, and the Chromium of {@code .ci/install-clients}. */
 @Tag("full")
 @Timeout(600)
 class MonitorIT {
@@ -154,7 +155,7 @@ class MonitorIT {
     List<String> command =
         new ArrayList<>(
             List.of(
-                "chromium",
+                ClientTools.getTool("chromium").toString(),
                 "--headless",
                 "--disable-gpu",
                 "--disable-quic",

@@ -9,12 +9,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 
 /** What the tests on real processes share. */
-final class TestClusters {
+public final class TestClusters {
   /** Bounds every wait. It is no promise of speed: the machine may have two loaded cores. */
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   /** The optimizing compiler would cost these short-lived processes more than it gains. */
-  static final ImmutableMap<String, String> SMALL_MACHINE_SETTINGS =
+  public static final ImmutableMap<String, String> SMALL_MACHINE_SETTINGS =
       ImmutableMap.of(
           "jvm.options", "-XX:TieredStopAtLevel=1",
           "server.memory", "256MB",

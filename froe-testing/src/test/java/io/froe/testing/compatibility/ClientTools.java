@@ -1,29 +1,33 @@
 package io.froe.testing.compatibility;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static com.google.common.base.Preconditions.checkState;
 
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
-/** Finds what {@code .ci/install-clients} installed. A test whose tool is missing is skipped. */
-final class ClientTools {
+/** Finds what {@code .ci/install-clients} installed. A test whose tool is missing fails. */
+public final class ClientTools {
   static final Path REPOSITORY = Path.of("..").toAbsolutePath().normalize();
-  static final String JAVA = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+  private static final String JAVA =
+      Path.of(System.getProperty("java.home"), "bin", "java").toString();
   static final String ENDPOINT_VARIABLE = "BIGTABLE_EMULATOR_HOST";
 
   private static final Path DIRECTORY = REPOSITORY.resolve(".client-tools");
 
   private ClientTools() {}
 
-  static Path getTool(String name) {
-    assumeTrue(
+  public static Path getTool(String name) {
+    checkState(
         Files.exists(DIRECTORY.resolve(name + ".installed")),
-        "tool=" + name + " is not installed: run .ci/install-clients");
+        "tool=%s is not installed: run .ci/install-clients",
+        name);
     return DIRECTORY.resolve(name);
   }
 
@@ -40,5 +44,20 @@ final class ClientTools {
     Map<String, String> variables = new TreeMap<>();
     properties.forEach((name, value) -> variables.put(name.toString(), value.toString()));
     return variables;
+  }
+
+  static List<String> createJavaCommand(String classPath, String... arguments) {
+    return Stream.concat(
+            Stream.of(
+                JAVA, "-Xmx1g", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", classPath),
+            Stream.of(arguments))
+        .toList();
+  }
+
+  /** Returns the command of a program in the test sources. */
+  static List<String> createTestCommand(Class<?> mainClass, List<String> arguments) {
+    return createJavaCommand(
+        System.getProperty("java.class.path"),
+        Stream.concat(Stream.of(mainClass.getName()), arguments.stream()).toArray(String[]::new));
   }
 }

@@ -1,8 +1,8 @@
 package io.froe.testing.compatibility;
 
 import static io.froe.testing.compatibility.ClientTools.ENDPOINT_VARIABLE;
-import static io.froe.testing.compatibility.ClientTools.JAVA;
 import static io.froe.testing.compatibility.ClientTools.REPOSITORY;
+import static io.froe.testing.compatibility.ClientTools.createJavaCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
@@ -27,7 +27,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -123,8 +122,7 @@ final class GoogleClientsIT {
         new ChildProcess(
             directory,
             "lost-responses",
-            createJavaCommand(
-                System.getProperty("java.class.path"), LostResponseProgram.class.getName()),
+            ClientTools.createTestCommand(LostResponseProgram.class, List.of()),
             Map.of(ENDPOINT_VARIABLE, getServerEndpoint()))) {
       assertThat(program.waitForSuccess()).containsSubsequence("plain 12", "tokens 6");
     }
@@ -249,13 +247,5 @@ final class GoogleClientsIT {
 
   private static String getJavaExample(String name) {
     return REPOSITORY + "/examples/" + name + "/src/main/java/Telemetry.java";
-  }
-
-  private static List<String> createJavaCommand(String classPath, String... arguments) {
-    return Stream.concat(
-            Stream.of(
-                JAVA, "-Xmx1g", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", classPath),
-            Stream.of(arguments))
-        .toList();
   }
 }

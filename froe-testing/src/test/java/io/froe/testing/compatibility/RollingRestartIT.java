@@ -1,0 +1,142 @@
+package io.froe.testing.compatibility;
+
+import static io.froe.cli.cluster.LocalCluster.START_TIMEOUT;
+import static io.froe.runtime.Failures.joinFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.bigtable.v2.ReadModifyWriteRowRequest;
+import com.google.bigtable.v2.ReadModifyWriteRule;
+import com.google.bigtable.v2.Row;
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import io.froe.cli.Main;
+import io.froe.cli.cluster.ClusterSpec;
+import io.froe.cli.cluster.LocalCluster;
+import io.froe.cli.cluster.Node;
+import io.froe.cli.command.Polling;
+import io.froe.cli.config.Role;
+import io.froe.client.FroeClient;
+import io.froe.testing.cluster.TestClusters;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Restarts each coordinator and server as docs/operations.md says, while froe-client, and Google's
+ * client through HAProxy, increment the same rows. No call may fail, be lost or apply twice.
+ */
+@Tag("full")
+final class RollingRestartIT {
+  private static final String TABLE =
+      "projects/froe/instances/examples/tables/" + IncrementProgram.TABLE_ID;
+  private static final List<String> ROW_KEYS = List.of("a", "b", "c", "d", "e", "f");
+
+  @TempDir Path directory;
+  private final AtomicBoolean isFinished = new AtomicBoolean();
+
+  @Test
+  void failsNoRequest() throws Exception {
+    try (LocalCluster cluster =
+            LocalCluster.startCluster(
+                ClusterSpec.createBuilder(directory.resolve("cluster"))
+                    .setServerCount(3)
+                    .setDataNodeCount(3)
+                    .setCoordinatorCount(2)
+                    .putSettings(TestClusters.SMALL_MACHINE_SETTINGS)
+                    .build());
+        LoadBalancer balancer = new LoadBalancer(directory, cluster.getNodes(Role.SERVER));
+        FroeClient client = FroeClient.create(cluster.getServerEndpoints())) {
+      runCommand(
+          cluster,
+          "table create " + TABLE + " --family f --max-versions 1 --split b --split c --split e");
+      FutureTask<Long> ownRounds = new FutureTask<>(() -> incrementUntilFinished(client));
+      new Thread(ownRounds).start();
+      long roundCount;
+      try (ChildProcess google =
+          new ChildProcess(
+              directory,
+              "increments",
+              ClientTools.createTestCommand(IncrementProgram.class, ROW_KEYS),
+              Map.of(ClientTools.ENDPOINT_VARIABLE, balancer.getEndpoint()))) {
+        waitForRounds(google);
+        for (Node node :
+            Iterables.concat(cluster.getNodes(Role.COORDINATOR), cluster.getNodes(Role.SERVER))) {
+          restartNode(cluster, node);
+          waitForRounds(google);
+        }
+        try (Writer input = google.getInput()) {
+          input.write('\n');
+        }
+        roundCount = Long.parseLong(Iterables.getLast(google.waitForSuccess()));
+      } finally {
+        isFinished.set(true);
+      }
+
+      roundCount += ownRounds.get();
+      for (String key : ROW_KEYS) {
+        Row row = joinFuture(client.readRow(TABLE, ByteString.copyFromUtf8(key))).orElseThrow();
+        ByteString value = row.getFamilies(0).getColumns(0).getCells(0).getValue();
+        assertThat(value.asReadOnlyByteBuffer().getLong()).as(key).isEqualTo(roundCount);
+      }
+      assertThat(cluster.getAdminClient().listRecoveries())
+          .as("recoveries of the drained servers")
+          .hasSize(3)
+          .allMatch(recovery -> recovery.getRangeCount() == 0);
+    }
+  }
+
+  private static void restartNode(LocalCluster cluster, Node node) throws IOException {
+    if (node.role() == Role.SERVER) {
+      runCommand(cluster, "admin drain " + node.name());
+    }
+    cluster.findProcess(node.name()).orElseThrow().destroy();
+    Polling.waitUntil(
+        "exit of " + node.name(), START_TIMEOUT, () -> !cluster.isRunning(node.name()));
+    cluster.startNode(node.name());
+    cluster.awaitServing(START_TIMEOUT);
+  }
+
+  private static void waitForRounds(ChildProcess program) throws IOException {
+    int expectedCount = program.readLines().size() + 20;
+    program.waitForOutput(lines -> lines.size() >= expectedCount);
+  }
+
+  private long incrementUntilFinished(FroeClient client) throws IOException {
+    long roundCount = 0;
+    for (; !isFinished.get(); roundCount++) {
+      joinFuture(
+          CompletableFuture.allOf(
+              ROW_KEYS.stream()
+                  .map(key -> client.readModifyWriteRow(createIncrement(key)))
+                  .toArray(CompletableFuture<?>[]::new)));
+    }
+    return roundCount;
+  }
+
+  private static ReadModifyWriteRowRequest createIncrement(String key) {
+    return ReadModifyWriteRowRequest.newBuilder()
+        .setTableName(TABLE)
+        .setRowKey(ByteString.copyFromUtf8(key))
+        .addRules(
+            ReadModifyWriteRule.newBuilder()
+                .setFamilyName("f")
+                .setColumnQualifier(ByteString.copyFromUtf8("q"))
+                .setIncrementAmount(1))
+        .build();
+  }
+
+  private static void runCommand(LocalCluster cluster, String command) {
+    String endpoints = String.join(",", cluster.getServerEndpoints());
+    assertThat(Main.runCommand((command + " --endpoint " + endpoints).split(" ", -1)))
+        .as(command)
+        .isZero();
+  }
+}
