@@ -51,7 +51,7 @@ final class TextInput extends FilterReader {
   /** Returns {@code text} in UTF-8. */
   static ByteString encodeText(String text) {
     try {
-      Utf8.encodedLength(text);
+      var unused = Utf8.encodedLength(text);
     } catch (IllegalArgumentException unpairedSurrogate) {
       throw new IllegalArgumentException(
           "the text is not valid in its encoding; name that with --encoding, such as windows-1252",
