@@ -4,15 +4,14 @@ import com.google.bigtable.v2.Cell;
 import com.google.bigtable.v2.Column;
 import com.google.bigtable.v2.Family;
 import com.google.bigtable.v2.Row;
+import com.google.common.io.CharStreams;
 import com.google.gson.stream.JsonWriter;
 import com.google.protobuf.ByteString;
 import io.froe.cli.command.ByteText;
 import java.io.IOException;
-import java.io.Writer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
-import org.apache.commons.io.output.StringBuilderWriter;
 
 /** The printed forms of a row. */
 public final class RowFormats {
@@ -20,8 +19,8 @@ public final class RowFormats {
 
   /** Returns one line of JSON with every byte of the row, which {@code froe import} reads. */
   public static String formatJson(Row row) throws IOException {
-    Writer text = new StringBuilderWriter(256);
-    JsonWriter json = new JsonWriter(text).beginObject();
+    StringBuilder text = new StringBuilder();
+    JsonWriter json = new JsonWriter(CharStreams.asWriter(text)).beginObject();
     writeBytes(json, "key", row.getKey());
     json.name("cells").beginArray();
     for (Family family : row.getFamiliesList()) {

@@ -45,6 +45,7 @@ public final class HdfsDefaults {
           .put("dfs.datanode.socket.write.timeout", "30000")
           .put("dfs.datanode.xceiver.stop.timeout.millis", "1000")
           .put("dfs.datanode.synconclose", "true")
+          .put("hadoop.kerberos.keytab.login.autorenewal.enabled", "true")
           .put("ipc.client.connect.max.retries", "0")
           .put("ipc.client.connect.max.retries.on.timeouts", "0")
           .put("ipc.client.connect.timeout", "2000")
