@@ -16,8 +16,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads the reads for one server over a few connections, and sends the small ones on a {@link
- * ReadStream} of each.
+ * Spreads the reads for one server over a few connections, and sends them on a {@link ReadStream}
+ * of each.
  *
  * <p>A connection is used only while those before it are busy: a light load then needs one, and a
  * heavy one fills each enough to share its system calls. One further connection carries very large
@@ -30,13 +30,12 @@ final class ReadConnections {
   /** A scan counts as one single-row read for each this many rows. */
   private static final int ROWS_PER_LOAD_UNIT = 16;
 
-  private static final int MAX_STREAMED_ROWS = 256;
   private static final int MAX_STREAMED_REQUEST_BYTES = 32 << 10;
 
   private final Transport transport;
   private final String endpoint;
   private final Connection[] connections;
-  private final AtomicInteger rotationCount = new AtomicInteger();
+  private volatile int lastScanIndex;
   private volatile boolean isClosed;
 
   ReadConnections(Transport transport, String endpoint, int connectionCount) {
@@ -50,12 +49,10 @@ final class ReadConnections {
   CompletableFuture<RangeResponse> readPage(RangeRequest request, boolean mayShareStream) {
     long maxRowCount = getMaxRowCount(request.getScan());
     int load = (int) Math.min(BUSY_LOAD, 1 + maxRowCount / ROWS_PER_LOAD_UNIT);
-    Read read = new Read(load < BUSY_LOAD ? chooseConnection() : rotateConnection(), request, load);
+    Read read =
+        new Read(load < BUSY_LOAD ? chooseConnection() : chooseScanConnection(), request, load);
     try {
-      read.start(
-          mayShareStream
-              && maxRowCount <= MAX_STREAMED_ROWS
-              && request.getSerializedSize() <= MAX_STREAMED_REQUEST_BYTES);
+      read.start(mayShareStream && request.getSerializedSize() <= MAX_STREAMED_REQUEST_BYTES);
     } catch (RuntimeException e) {
       read.settle(null, e);
     }
@@ -98,10 +95,19 @@ final class ReadConnections {
    * thread that is about to parse the last one, where a request on the same connection would wait.
    * The first connection is left to small reads if there are enough.
    */
-  private Connection rotateConnection() {
-    int first = connections.length > 2 ? 1 : 0;
-    int count = connections.length - first;
-    return connections[first + Math.floorMod(rotationCount.getAndIncrement(), count)];
+  private Connection chooseScanConnection() {
+    int previousIndex = lastScanIndex;
+    Connection best = connections[previousIndex];
+    int bestLoad = Integer.MAX_VALUE;
+    for (int i = connections.length > 2 ? 1 : 0; i < connections.length && bestLoad > 0; i++) {
+      int load = connections[i].load.get();
+      if (i != previousIndex && load < bestLoad) {
+        best = connections[i];
+        bestLoad = load;
+      }
+    }
+    lastScanIndex = best.index;
+    return best;
   }
 
   private final class Connection {

@@ -115,6 +115,8 @@ final class ReadStreamTest {
     cluster.network.setHostIsolated("server-0", false);
 
     assertEachReadGetsItsRow(reads);
+    // A read that has timed out is retried in a call of its own, so later reads open the stream.
+    assertEachReadGetsItsRow(startReads(1));
     assertThat(cluster.network.getCallCount("ReadPages")).isGreaterThan(1);
   }
 
