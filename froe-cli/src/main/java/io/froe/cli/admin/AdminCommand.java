@@ -302,14 +302,20 @@ public final class AdminCommand {
         report.getFilesList().stream().map(AdminReports::describeLostFile).toList();
     List<Report> ranges = report.getRangesList().stream().map(AdminReports::describeRoute).toList();
     if (!output.isJson()) {
+      System.out.println("Log files whose edits after READABLE_LENGTH are lost:");
       output.printList("unreadable_files", files);
+      System.out.println("\nRanges that may lose writes and regain deleted rows:");
       output.printList("affected_ranges", ranges);
+      System.out.println();
     }
     output.printReport(
         new Report()
             .addJsonList("unreadable_files", files)
             .addJsonList("affected_ranges", ranges)
             .addField("accepted", report.getIsAccepted()));
+    if (!isConfirmed) {
+      System.err.println("Nothing has changed. Repeat with --confirm to accept this loss.");
+    }
   }
 
   private static <T> T queryCluster(

@@ -1,7 +1,7 @@
 // Polls the coordinator and renders the page. Ranges are fetched for one server at a time.
 
 import { createElement, createTable, formatCount, formatKey, formatSeconds, formatSize, updateChildren } from "./elements.js";
-import { createTimeline, findEventMicros, getPhaseName, getStartMicros } from "./timeline.js";
+import { createTimeline, findEventMicros, getPhaseName, getStartMicros, isHealed } from "./timeline.js";
 
 const POLL_MILLIS = 1000;
 const MAX_RECOVERY_ROWS = 25;
@@ -68,7 +68,7 @@ function renderRacks(incarnations) {
     const state = server.state === "LIVE" && server.isDraining ? "DRAINING" : server.state;
     const heading = state === "LIVE" ? name : `${name} ${state.toLowerCase()}`;
     const details = [`${server.rangeCount} ranges, ${formatCount(server.operationsPerSecond)} op/s`, `${formatSize(getBacklog(server))} unflushed`];
-    const [label, ...lines] = isCompact ? [name.replace(/^server-/, ""), `${server.rangeCount} r`, `${compactNumbers.format(server.operationsPerSecond)}/s`] : [heading, ...details];
+    const [label, ...lines] = isCompact ? [name.replace(/^server-/, ""), formatCount(server.rangeCount), `${compactNumbers.format(server.operationsPerSecond)}/s`] : [heading, ...details];
     return createSelector(
       "server",
       name,
@@ -91,7 +91,11 @@ async function renderRecoveries() {
     renderInto("timeline");
     return;
   }
-  const isHealed = (recovery) => findEventMicros(recovery, "REPLAYED") !== undefined;
+  const formatHealTime = (recovery) => {
+    const endMicros = findEventMicros(recovery, "REPLAYED");
+    if (endMicros !== undefined) return formatSeconds(endMicros - getStartMicros(recovery));
+    return isHealed(recovery) ? "an earlier term" : "";
+  };
   recoveries.sort((first, second) => isHealed(first) - isHealed(second) || getStartMicros(second) - getStartMicros(first));
   const rows = recoveries.slice(0, MAX_RECOVERY_ROWS).map((recovery) => [
     createSelector("recovery", recovery.server.incarnation, {}, recovery.server.name),
@@ -101,7 +105,7 @@ async function renderRecoveries() {
     `${recovery.finishedTaskCount} of ${recovery.taskCount}`,
     `${formatSize(recovery.remainingBytes)} of ${formatSize(recovery.logBytes)}`,
     `${recovery.servingRangeCount} of ${recovery.rangeCount}`,
-    isHealed(recovery) ? formatSeconds(findEventMicros(recovery, "REPLAYED") - getStartMicros(recovery)) : "",
+    formatHealTime(recovery),
   ]);
   renderInto("recoveries", createTable(["Server", "Start", "Reason", "Last phase", "Tasks done", "Log left", "Ranges serving", "Healed in"], rows));
   const incarnation = selection.recovery ?? recoveries[0].server.incarnation;

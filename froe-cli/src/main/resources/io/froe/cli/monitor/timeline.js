@@ -27,9 +27,15 @@ export function getStartMicros(recovery) {
   return Math.min(...recovery.events.map((event) => Number(event.timeMicros)));
 }
 
+// A coordinator knows only the first phases of a recovery that ended before its term.
+export function isHealed(recovery) {
+  return findEventMicros(recovery, "DECLARED_DEAD") !== undefined && recovery.servingRangeCount === recovery.rangeCount;
+}
+
 export function createTimeline(recovery) {
   const startMicros = getStartMicros(recovery);
-  const endMicros = Math.max(startMicros + 1, findEventMicros(recovery, "REPLAYED") ?? Date.now() * 1000);
+  const lastMicros = isHealed(recovery) ? Number(recovery.events.at(-1).timeMicros) : Date.now() * 1000;
+  const endMicros = Math.max(startMicros + 1, findEventMicros(recovery, "REPLAYED") ?? lastMicros);
   const getPercent = (micros) => Math.min(100, (100 * (micros - startMicros)) / (endMicros - startMicros));
   const createBar = (fromMicros, toMicros, properties, ...children) => {
     const bar = createElement("div", properties, ...children);
