@@ -457,6 +457,9 @@
       <properties>
         <excludedGroups />
       </properties>
+      <modules>
+        <module>froe-testing/src/test/dependent-project</module>
+      </modules>
     </profile>
     <profile>
       <!-- Skips the formatter check and the linters. -->

@@ -14,6 +14,11 @@
       <groupId>io.froe</groupId>
       <artifactId>froe-protocol</artifactId>
     </dependency>
+    <!-- Direct, so that a dependent project gets this version and not the older one of gRPC. -->
+    <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java</artifactId>
+    </dependency>
     <dependency>
       <groupId>io.froe</groupId>
       <artifactId>froe-simulation</artifactId>
