@@ -137,11 +137,16 @@ public final class StatusQueries {
     if (state == RangeState.RANGE_STATE_UNSPECIFIED) {
       state = ownerName == null ? RangeState.UNASSIGNED : RangeState.OPENING;
     }
+    RangeReport report = range.report;
+    if (ownerName == null && range.descriptor.getOwner() != 0) {
+      String reason = "its owner, incarnation=" + range.descriptor.getOwner() + ", is being fenced";
+      report = report.toBuilder().setBlockingError(reason).build();
+    }
     return RangeStatus.newBuilder()
         .setRoute(RoutingHistory.createRoute(range.descriptor, ownerName != null))
         .setServer(Strings.nullToEmpty(ownerName))
         .setState(state)
-        .setReport(range.report)
+        .setReport(report)
         .setFileCount(range.descriptor.getFilesCount())
         .addAllPendingLogs(range.descriptor.getPendingLogsList())
         .setOperationsPerSecond(range.operationsPerSecond)

@@ -55,6 +55,7 @@ class AcceptLossTest {
     damageFile(LogFileNames.getPath(StorePaths.getLogDirectory(incarnation), 2), damage);
     cluster.getProcess(owner).crash();
     cluster.getSimulation().runFor(Duration.ofSeconds(30));
+    assertThat(table.findRange("row-0").getReport().getBlockingError()).isNotEmpty();
     assertThat(cluster.getAdmin().listRecoveries().get(0).getBlockingError())
         .contains("0000000002.log");
 
