@@ -24,6 +24,8 @@ spellings) were imported and exported again.
 | Variant | Result | Change |
 |---|---|---|
 | A space after each delimiter | Values silently gained a space | Spaces are ignored if the header has one after every delimiter |
+| Spaces around a row key | Another row was written silently | An error, until `--spaces` decides |
+| A hosts file with the line `host,rack` (found by reading) | It became a host | The line is skipped |
 | Reordered columns | Another column became the row key | The summary now names the key column |
 | Other spellings of numbers and dates; a totals row | Stored as typed | None: cells are bytes, and a guess would change them |
 | Two header rows, a units row, a JSON array, `NaN`, comments in JSON | Rejected | None |
