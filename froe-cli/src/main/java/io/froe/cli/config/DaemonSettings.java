@@ -80,6 +80,12 @@ public final class DaemonSettings {
       Setting.defineSize("namenode.memory", "1GB", "Heap of a NameNode.");
   public static final Setting<Long> DATANODE_MEMORY =
       Setting.defineSize("datanode.memory", "512MB", "Heap of a DataNode.");
+  public static final Setting<Duration> DELETION_PERIOD =
+      Setting.defineDuration(
+          "datanode.deletion-period",
+          "10s",
+          "Time over which a DataNode spreads the freeing of large deleted files, so that it does"
+              + " not delay log syncs. 0: at once.");
   public static final Setting<Long> JOURNALNODE_MEMORY =
       Setting.defineSize("journalnode.memory", "256MB", "Heap of a JournalNode.");
   public static final Setting<Long> ZOOKEEPER_MEMORY =

@@ -178,6 +178,9 @@ final class HdfsDaemons {
     setDefault(
         GuardedDatasetFactory.TRUSTS_UNVERIFIED_REPLICAS,
         settings.get(DaemonSettings.TRUST_UNVERIFIED_REPLICAS).toString());
+    setDefault(
+        GuardedDatasetFactory.DELETION_PERIOD_MILLIS,
+        Long.toString(settings.get(DaemonSettings.DELETION_PERIOD).toMillis()));
     // A recovery call may hold its handler while it asks the other DataNodes.
     setDefault("dfs.datanode.handler.count", "32");
     setDefault("dfs.datanode.address", formatAddress(0));

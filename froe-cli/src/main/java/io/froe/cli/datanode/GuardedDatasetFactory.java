@@ -1,5 +1,6 @@
 package io.froe.cli.datanode;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.reflect.Reflection;
@@ -31,7 +32,10 @@ public final class GuardedDatasetFactory extends FsDatasetSpi.Factory<FsDatasetS
   /** The Hadoop property that lets an unverified replica be recovered without its peers. */
   public static final String TRUSTS_UNVERIFIED_REPLICAS = "froe.trust-unverified-replicas";
 
-  private record Interceptor(FsDatasetSpi<?> dataset, RecoveryGuard guard, SyncedLengths lengths) {
+  /** The Hadoop property with the period of {@link GradualDeleter}. */
+  public static final String DELETION_PERIOD_MILLIS = "froe.deletion-period-millis";
+
+  private record Interceptor(FsDatasetSpi<?> dataset, RecoveryGuard guard, SyncedLengths lengths, GradualDeleter deleter) {
     @Nullable Object invokeDataset(Method method, Object[] arguments) throws Throwable {
       switch (method.getName()) {
         case "getReplicaVisibleLength" -> {
@@ -51,6 +55,7 @@ public final class GuardedDatasetFactory extends FsDatasetSpi.Factory<FsDatasetS
           if (arguments[1] instanceof Block[] blocks) {
             for (Block block : blocks) {
               lengths.deleteLength((String) arguments[0], block.getBlockId());
+              deferDeletion((String) arguments[0], block.getBlockId());
             }
           }
         }
@@ -58,6 +63,13 @@ public final class GuardedDatasetFactory extends FsDatasetSpi.Factory<FsDatasetS
         default -> {}
       }
       return invokeMethod(dataset, method, arguments);
+    }
+
+    @SuppressWarnings("deprecation") // No other method returns a replica in any state.
+    private void deferDeletion(String blockPoolId, long blockId) {
+      if (dataset.getReplica(blockPoolId, blockId) instanceof LocalReplica replica) {
+        deleter.addFile(Path.of(replica.getVolume().getBaseURI()), Path.of(replica.getBlockURI()));
+      }
     }
 
     private ReplicaHandler wrapHandler(ReplicaHandler handler, ExtendedBlock block) {
@@ -94,7 +106,12 @@ public final class GuardedDatasetFactory extends FsDatasetSpi.Factory<FsDatasetS
             lengths,
             new ReplicaPeers(dataNode, configuration),
             configuration.getBoolean(TRUSTS_UNVERIFIED_REPLICAS, false));
-    Interceptor interceptor = new Interceptor(dataset, guard, lengths);
+    DataNode.getStorageLocations(configuration)
+        .forEach(location -> GradualDeleter.removeLeftovers(Path.of(location.getUri())));
+    GradualDeleter deleter =
+        new GradualDeleter(Duration.ofMillis(configuration.getLong(DELETION_PERIOD_MILLIS, 0)));
+    deleter.startDeleting();
+    Interceptor interceptor = new Interceptor(dataset, guard, lengths, deleter);
     return Reflection.newProxy(
         FsDatasetSpi.class,
         (proxy, method, arguments) -> interceptor.invokeDataset(method, arguments));
