@@ -85,7 +85,9 @@ final class GradualDeleter {
           || pendingBytes.get() + length > volume.toFile().getUsableSpace()) {
         return;
       }
-      Path link = Files.createDirectories(volume.resolve(DIRECTORY_NAME)).resolve(UUID.randomUUID().toString());
+      Path link =
+          Files.createDirectories(volume.resolve(DIRECTORY_NAME))
+              .resolve(UUID.randomUUID().toString());
       Files.createLink(link, blockFile);
       if (files.offer(new PendingFile(link, length, System.nanoTime() + UNLINK_WAIT.toNanos()))) {
         pendingBytes.addAndGet(length);

@@ -1,6 +1,5 @@
 package io.froe.cli.datanode;
 
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.reflect.Reflection;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.protocol.Block;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
@@ -35,7 +35,8 @@ public final class GuardedDatasetFactory extends FsDatasetSpi.Factory<FsDatasetS
   /** The Hadoop property with the period of {@link GradualDeleter}. */
   public static final String DELETION_PERIOD_MILLIS = "froe.deletion-period-millis";
 
-  private record Interceptor(FsDatasetSpi<?> dataset, RecoveryGuard guard, SyncedLengths lengths, GradualDeleter deleter) {
+  private record Interceptor(
+      FsDatasetSpi<?> dataset, RecoveryGuard guard, SyncedLengths lengths, GradualDeleter deleter) {
     @Nullable Object invokeDataset(Method method, Object[] arguments) throws Throwable {
       switch (method.getName()) {
         case "getReplicaVisibleLength" -> {

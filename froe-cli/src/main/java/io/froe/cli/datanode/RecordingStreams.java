@@ -1,19 +1,21 @@
 package io.froe.cli.datanode;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import io.froe.runtime.Failures;
 import io.froe.runtime.Environment;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Executor;
+import io.froe.runtime.Failures;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.apache.hadoop.hdfs.server.datanode.LocalReplica;
 import org.apache.hadoop.hdfs.server.datanode.fsdataset.ReplicaOutputStreams;
 
 /** The streams of a replica that is being written, which store its length at each sync. */
 final class RecordingStreams extends ReplicaOutputStreams {
   /** Has at most one thread for each open replica, which HDFS limits. */
-  private static final Executor SYNC_EXECUTOR = Executors.newCachedThreadPool(new ThreadFactoryBuilder().setDaemon(true).setNameFormat("froe-fsync-%d").build());
+  private static final Executor SYNC_EXECUTOR =
+      Executors.newCachedThreadPool(
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("froe-fsync-%d").build());
 
   private final LocalReplica replica;
   private final String blockPoolId;

@@ -29,6 +29,9 @@ final class CompactionPolicy {
   /** Files are of similar size if the largest is at most this many times the mean of the rest. */
   private static final int SIMILAR_SIZE_RATIO = 3;
 
+  private static final int MAX_PACED_MERGE_SECONDS = 30;
+
+  private final long mergeBytesPerSecond;
   private final int minFileCount;
   private final int maxFileCount;
   private final double garbageFraction;
@@ -37,6 +40,7 @@ final class CompactionPolicy {
   private final long idleDelayNanos;
 
   CompactionPolicy(Settings settings) {
+    mergeBytesPerSecond = settings.get(RangeSettings.COMPACTION_MERGE_RATE);
     minFileCount = settings.get(RangeSettings.COMPACTION_MIN_FILES);
     maxFileCount = settings.get(RangeSettings.COMPACTION_MAX_FILES);
     garbageFraction = settings.get(RangeSettings.COMPACTION_GARBAGE_FRACTION);
@@ -62,6 +66,20 @@ final class CompactionPolicy {
     return selection != null || files.size() <= maxFileCount
         ? selection
         : selectSmallestFiles(files, Math.min(files.size(), minFileCount));
+  }
+
+  /**
+   * Returns the bytes per second for a compaction of {@code inputs} in a range of {@code fileCount}
+   * files, or 0 for no limit. Under an even load all ranges need a merge in the same round of
+   * flushes, which at full speed would delay every log sync.
+   */
+  long getRateLimit(List<Candidate> inputs, int fileCount) {
+    if (inputs.size() < minFileCount || fileCount > maxFileCount) {
+      return 0;
+    }
+    return Math.max(
+        (long) Math.scalb((double) mergeBytesPerSecond, inputs.size() - minFileCount),
+        sumBytes(inputs) / MAX_PACED_MERGE_SECONDS);
   }
 
   /** Returns the bytes that a full compaction of {@code inputs} removed per new byte, up to 1. */

@@ -125,16 +125,23 @@ final class RangeCompactor {
       if (view != null && selection != null) {
         List<FileReference> files = view.getCommittedFiles();
         List<FileReference> inputs = files.subList(selection.startIndex(), selection.endIndex());
+        long rateLimit =
+            isFull ? 0 : context.compactionPolicy.getRateLimit(toCandidates(inputs), files.size());
         try (FileAttempt attempt = context.catalog.allocateFile()) {
           commitCompaction(
-              inputs, mergeFiles(inputs, inputs.size() == files.size(), timeMicros, attempt));
+              inputs,
+              mergeFiles(inputs, inputs.size() == files.size(), timeMicros, rateLimit, attempt));
         }
       }
     }
   }
 
   private List<DataFile> mergeFiles(
-      List<FileReference> inputs, boolean isFull, long timeMicros, FileAttempt attempt)
+      List<FileReference> inputs,
+      boolean isFull,
+      long timeMicros,
+      long rateLimit,
+      FileAttempt attempt)
       throws IOException {
     context.environment.reachProbe(isFull ? "compaction.full" : "compaction.partial");
     SequenceNumber lastSequence =
@@ -154,7 +161,7 @@ final class RangeCompactor {
     try (EntryStream entries =
         isFull ? resolver.openFullCompaction() : resolver.openPartialCompaction()) {
       List<DataFile> outputs =
-          new DataFileWriter(core, schema, isFull, "compaction", () -> 0)
+          new DataFileWriter(core, schema, isFull, "compaction", () -> rateLimit)
               .writeFile(attempt, entries, tokens, lastSequence);
       return isFull
           ? outputs.stream().map(file -> addRemovalRatio(file, inputs)).toList()

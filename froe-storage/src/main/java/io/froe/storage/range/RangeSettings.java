@@ -50,6 +50,12 @@ public final class RangeSettings {
           16,
           2,
           "Number of files in a range above which files are merged whatever their sizes.");
+  public static final Setting<Long> COMPACTION_MERGE_RATE =
+      Setting.defineSize(
+          "compaction.merge-bytes-per-second",
+          "8MB",
+          "Rate of a merge of compaction.min-files files. Each further file doubles it, and a large"
+              + " merge is sped up to take 30 s.");
   public static final Setting<Double> COMPACTION_GARBAGE_FRACTION =
       Setting.defineDouble(
           "compaction.garbage-fraction",

@@ -7,12 +7,16 @@ import static io.froe.storage.range.RangeFixture.readValues;
 import static io.froe.storage.range.RangeFixture.scanValues;
 import static io.froe.storage.range.RangeFixture.setCell;
 import static io.froe.storage.range.RangeFixture.toBytes;
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.bigtable.admin.v2.GcRule;
 import com.google.protobuf.ByteString;
+import io.froe.protocol.FileStatistics;
+import io.froe.runtime.Settings;
 import io.froe.simulation.Breakpoint;
+import io.froe.storage.range.CompactionPolicy.Candidate;
 import io.froe.storage.range.RangeFixture.Server;
 import io.froe.storage.row.RowCursor;
 import io.froe.storage.row.TableSchema;
@@ -71,6 +75,19 @@ class RangeCompactionTest extends RangeTestBase {
 
     assertThat(scanValues(range)).containsExactly("a=2");
     assertThat(scanValues(fixture.moveRange(range))).containsExactly("a=2");
+  }
+
+  @Test
+  void raisesRateLimitAsMergesFallBehind() {
+    CompactionPolicy policy = new CompactionPolicy(Settings.DEFAULTS);
+    Candidate small = new Candidate(1 << 20, false, FileStatistics.getDefaultInstance());
+    Candidate large = new Candidate(300 << 20, false, FileStatistics.getDefaultInstance());
+
+    assertThat(policy.getRateLimit(nCopies(8, small), 12)).isEqualTo(8 << 20);
+    assertThat(policy.getRateLimit(nCopies(10, small), 12)).isEqualTo(32 << 20);
+    assertThat(policy.getRateLimit(nCopies(8, large), 12)).isEqualTo(80 << 20);
+    assertThat(policy.getRateLimit(nCopies(8, small), 17)).isZero();
+    assertThat(policy.getRateLimit(nCopies(2, small), 2)).isZero();
   }
 
   @Test
