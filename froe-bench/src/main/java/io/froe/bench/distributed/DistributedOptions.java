@@ -17,6 +17,7 @@ final class DistributedOptions {
   enum Step {
     STEADY,
     PEAK,
+CAPACITY,
     BACKLOG,
     WATCH
   }
@@ -40,7 +41,8 @@ final class DistributedOptions {
       names = "--steps",
       split = ",",
       description = {
-        "steady: writes at --rate; peak: writes in a closed loop; backlog: loads the victims;",
+        "steady: writes at --rate; peak: a closed loop, which the slowest server limits;",
+"capacity: a closed loop for each server; backlog: loads the victims;",
         "watch: writes at --rate, and measures each recovery until --stop-file exists."
       })
   List<Step> steps = List.of(Step.STEADY, Step.PEAK);

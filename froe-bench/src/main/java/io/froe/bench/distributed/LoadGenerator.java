@@ -1,5 +1,6 @@
 package io.froe.bench.distributed;
 
+import java.util.Map;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import com.google.gson.FieldNamingPolicy;
@@ -29,9 +30,6 @@ import org.HdrHistogram.Histogram;
 final class LoadGenerator {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
   private static final Duration WATCH_INTERVAL = Duration.ofMillis(20);
-  private static final int BACKLOG_BATCH_SIZE = 1000;
-  private static final int BACKLOG_BATCHES_PER_VICTIM = 8;
-  private static final int BACKLOG_THREAD_COUNT = 4;
   private static final Gson GSON =
       new GsonBuilder()
           .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
@@ -42,7 +40,9 @@ final class LoadGenerator {
   private record Writes(
       Interval interval, double rowP50Millis, double rowP99Millis, LatencyLog.Summary batches) {}
 
-  private final DistributedOptions options;
+  private record Capacity(Interval interval, long rowsPerSecond) {}
+
+private final DistributedOptions options;
   private final TableSlice slice;
   private final SliceLoad load;
   private final PrintStream output;
@@ -69,7 +69,8 @@ final class LoadGenerator {
       switch (step) {
         case STEADY -> measureWrites("steady", load.startSteadyWrites());
         case PEAK -> measureWrites("peak", load.startPeakWrites());
-        case BACKLOG -> writeBacklog();
+        case CAPACITY -> measureCapacity();
+case BACKLOG -> writeBacklog();
         case WATCH -> watchRecoveries();
       }
     }
@@ -98,38 +99,31 @@ final class LoadGenerator {
         writes.getLatencies().summarizeInterval(startNanos, System.nanoTime()));
   }
 
-  /** Each victim has its own closed loop, so that a slow one does not hold the others back. */
-  private void writeBacklog() {
+  private void measureCapacity() {
+    ServerLoops loops = new ServerLoops(slice, options.generatorCount);
+slice.groupDevicesByOwner().values().forEach(devices -> loops.startLoop(devices, Long.MAX_VALUE));
+    sleepUninterruptibly(options.getWarmUp());
     double startedAt = getUnixSeconds();
-    List<String> owners =
-        IntStream.range(0, slice.getRangeCount()).mapToObj(slice::getOwnerName).toList();
-    List<LoadRunner> loads = new ArrayList<>();
-    for (int victim = 0; victim < options.victimCount; victim++) {
-      String name = FroeDriver.getServerName(victim);
-      int[] devices =
-          slice
-              .streamDevices()
-              .filter(device -> owners.get(slice.getRangeIndex(device)).equals(name))
-              .toArray();
-      double rowCount = options.backlogWriteCount * slice.getServerShare(name);
-      loads.add(
-          LoadRunner.start(
-              new LoadRunner.Plan(
-                  BACKLOG_BATCH_SIZE,
-                  0,
-                  Math.max(BACKLOG_BATCHES_PER_VICTIM, 96 / options.generatorCount),
-                  Math.max(1, BACKLOG_THREAD_COUNT / options.victimCount),
-                  (long) Math.ceil(rowCount / BACKLOG_BATCH_SIZE)),
-              index -> slice.writeRows(drawBacklogBatch(devices), row -> {})));
-    }
-    loads.forEach(LoadRunner::awaitCompletion);
-    printResult("backlog", new Interval(startedAt, getUnixSeconds()));
+    long startCount = loops.getAcknowledgedCount();
+    sleepUninterruptibly(options.getDuration());
+    Interval interval = new Interval(startedAt, getUnixSeconds());
+    double rate = (loops.getAcknowledgedCount() - startCount) / (interval.endedAt - startedAt);
+    printResult("capacity", new Capacity(interval, Math.round(rate)));
+    loops.stopLoops();
   }
 
-  private static int[] drawBacklogBatch(int[] devices) {
-    int[] batch = new int[BACKLOG_BATCH_SIZE];
-    Arrays.setAll(batch, row -> devices[ThreadLocalRandom.current().nextInt(devices.length)]);
-    return batch;
+  private void writeBacklog() {
+    double startedAt = getUnixSeconds();
+    Map<String, int[]> devicesByOwner = slice.groupDevicesByOwner();
+    ServerLoops loops = new ServerLoops(slice, options.generatorCount);
+    for (int victim = 0; victim < options.victimCount; victim++) {
+      String name = FroeDriver.getServerName(victim);
+      loops.startLoop(
+          devicesByOwner.getOrDefault(name, new int[0]),
+          Math.round(options.backlogWriteCount * slice.getServerShare(name)));
+    }
+    loops.awaitCompletion();
+    printResult("backlog", new Interval(startedAt, getUnixSeconds()));
   }
 
   private void watchRecoveries() {

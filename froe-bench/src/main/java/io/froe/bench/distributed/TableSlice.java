@@ -1,5 +1,9 @@
 package io.froe.bench.distributed;
 
+import com.google.common.primitives.Ints;
+import java.util.stream.Collectors;
+import java.util.List;
+import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
@@ -96,8 +100,14 @@ final class TableSlice {
     return probeDevices[rangeIndex];
   }
 
-  IntStream streamDevices() {
-    return Arrays.stream(devices);
+  Map<String, int[]> groupDevicesByOwner() {
+    List<String> owners = IntStream.range(0, getRangeCount()).mapToObj(this::getOwnerName).toList();
+    return Arrays.stream(devices)
+        .boxed()
+        .collect(
+            Collectors.groupingBy(
+                device -> owners.get(getRangeIndex(device)),
+                Collectors.collectingAndThen(Collectors.toList(), Ints::toArray)));
   }
 
   int[] drawDevices(int count) {

@@ -55,6 +55,7 @@ public final class SimulatedCluster implements AutoCloseable {
   private static final Map<String, String> DEFAULT_SETTINGS =
       Map.of(
           "server.memory", "8MB",
+"server.cpu-probe-length", "0",
           "log.file-size", "16KB",
           "split.task-size", "4KB",
           "assignment.recovery-size-per-owner", "8KB",

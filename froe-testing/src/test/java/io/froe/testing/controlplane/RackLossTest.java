@@ -50,6 +50,8 @@ final class RackLossTest {
       rack.forEach(server -> getProcess(server).crash());
       double healSeconds = cluster.awaitServing();
       cluster.waitUntil(() -> cluster.hdfs.listFiles("/logs").isEmpty());
+      // Routes that are still in transit belong to these counts, and not to the takeover's.
+      cluster.runSeconds(1);
 
       Map<String, Long> counts = subtractCounters(readCounters(cluster, serverCount), before);
       long taskCount =
