@@ -1,5 +1,6 @@
 package io.froe.cli.datanode;
 
+import org.apache.hadoop.hdfs.protocol.Block;
 import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -153,7 +154,14 @@ final class RecoveryGuard {
   }
 
   /** Stops at the first checksum mismatch, so that a corrupt replica displaces no intact one. */
-  private long computeValidLength(ExtendedBlock block) throws IOException {
+  private long computeValidLength(ExtendedBlock requestedBlock) throws IOException {
+    // A recovery that was superseded before its commit has raised the replica's generation stamp.
+    Block replica =
+        dataset.getStoredBlock(requestedBlock.getBlockPoolId(), requestedBlock.getBlockId());
+    ExtendedBlock block =
+        replica == null
+            ? requestedBlock
+            : new ExtendedBlock(requestedBlock.getBlockPoolId(), replica);
     try (InputStream data =
             new BufferedInputStream(dataset.getBlockInputStream(block, 0), READ_BUFFER_LENGTH);
         DataInputStream metadata =

@@ -1,5 +1,10 @@
 package io.froe.testing.filestore;
 
+import org.apache.hadoop.hdfs.server.protocol.BlockRecoveryCommand.RecoveringBlock;
+import org.apache.hadoop.net.NetUtils;
+import org.apache.hadoop.security.UserGroupInformation;
+import org.apache.hadoop.hdfs.protocolPB.InterDatanodeProtocolTranslatorPB;
+import java.net.InetSocketAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.cli.cluster.ClusterSpec;
@@ -96,6 +101,30 @@ final class HdfsFixture implements AutoCloseable {
     inspector
         .getNamenode()
         .recoverLease(settings.get(HdfsSettings.ROOT) + path, inspector.getClientName());
+  }
+
+  /** Does the part of a recovery that changes the replicas on {@code nodes}, and omits its commit. */
+  void finalizeReplicas(List<Node> nodes, String path) throws IOException {
+    LocatedBlock last = getLastBlock(path);
+    long recoveryId = last.getBlock().getGenerationStamp() + 1;
+    Configuration configuration = HdfsDefaults.createConfiguration(settings);
+    for (Node node : nodes) {
+      try (InterDatanodeProtocolTranslatorPB dataNode =
+          new InterDatanodeProtocolTranslatorPB(
+              new InetSocketAddress(node.host(), node.port() + 2),
+              UserGroupInformation.getCurrentUser(),
+              configuration,
+              NetUtils.getDefaultSocketFactory(configuration),
+              (int) TIMEOUT.toMillis())) {
+        long length =
+            dataNode
+                .initReplicaRecovery(
+                    new RecoveringBlock(last.getBlock(), last.getLocations(), recoveryId))
+                .getNumBytes();
+        dataNode.updateReplicaUnderRecovery(
+            last.getBlock(), recoveryId, last.getBlock().getBlockId(), length);
+      }
+    }
   }
 
   void setReplicaCount(String path, int count) throws IOException {

@@ -104,6 +104,19 @@ class LoneReplicaIT {
     log.assertRecovered(log.startSeal());
   }
 
+  @Test
+  void closesAFileWhoseFirstRecoveryWasSupersededWhileAPeerIsDown() throws IOException {
+    hdfs.killNodes(nodes.subList(2, 3));
+    hdfs.finalizeReplicas(nodes.subList(0, 2), path);
+
+    for (int attemptCount = 0; !hdfs.store.isFileClosed(path); attemptCount++) {
+      assertThat(attemptCount).isLessThan(10);
+      hdfs.forceLeaseRecovery(path);
+      hdfs.environment.sleep(Duration.ofSeconds(3));
+    }
+    log.assertRecovered(log.startSeal());
+  }
+
   private void rebootDataNodes() throws IOException {
     hdfs.killNodes(nodes);
     try (Stream<Path> files = Files.walk(hdfs.cluster.getSyncedLengthDirectory())) {
