@@ -21,7 +21,7 @@ record ProcessResources(
     Executor gcExecutor,
     Executor adminExecutor) {
   /** A seal mostly waits, and a rack loss or a cold start needs many at once. */
-  private static final int SEAL_THREAD_COUNT = 128;
+  private static final int SEAL_THREAD_COUNT = 256;
 
   private static final int GC_THREAD_COUNT = 4;
 

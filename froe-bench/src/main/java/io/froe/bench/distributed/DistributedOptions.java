@@ -17,7 +17,7 @@ final class DistributedOptions {
   enum Step {
     STEADY,
     PEAK,
-CAPACITY,
+    CAPACITY,
     BACKLOG,
     WATCH
   }
@@ -42,7 +42,7 @@ CAPACITY,
       split = ",",
       description = {
         "steady: writes at --rate; peak: a closed loop, which the slowest server limits;",
-"capacity: a closed loop for each server; backlog: loads the victims;",
+        "capacity: a closed loop for each server; backlog: loads the victims;",
         "watch: writes at --rate, and measures each recovery until --stop-file exists."
       })
   List<Step> steps = List.of(Step.STEADY, Step.PEAK);

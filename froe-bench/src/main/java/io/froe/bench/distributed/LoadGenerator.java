@@ -1,6 +1,5 @@
 package io.froe.bench.distributed;
 
-import java.util.Map;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import com.google.gson.FieldNamingPolicy;
@@ -16,11 +15,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
+import java.util.Map;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -42,7 +37,7 @@ final class LoadGenerator {
 
   private record Capacity(Interval interval, long rowsPerSecond) {}
 
-private final DistributedOptions options;
+  private final DistributedOptions options;
   private final TableSlice slice;
   private final SliceLoad load;
   private final PrintStream output;
@@ -70,7 +65,7 @@ private final DistributedOptions options;
         case STEADY -> measureWrites("steady", load.startSteadyWrites());
         case PEAK -> measureWrites("peak", load.startPeakWrites());
         case CAPACITY -> measureCapacity();
-case BACKLOG -> writeBacklog();
+        case BACKLOG -> writeBacklog();
         case WATCH -> watchRecoveries();
       }
     }
@@ -101,7 +96,10 @@ case BACKLOG -> writeBacklog();
 
   private void measureCapacity() {
     ServerLoops loops = new ServerLoops(slice, options.generatorCount);
-slice.groupDevicesByOwner().values().forEach(devices -> loops.startLoop(devices, Long.MAX_VALUE));
+    slice
+        .groupDevicesByOwner()
+        .values()
+        .forEach(devices -> loops.startLoop(devices, Long.MAX_VALUE));
     sleepUninterruptibly(options.getWarmUp());
     double startedAt = getUnixSeconds();
     long startCount = loops.getAcknowledgedCount();

@@ -4,6 +4,7 @@ import io.froe.bench.load.LoadRunner;
 import io.froe.bench.load.LoadRunner.Plan;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
@@ -30,10 +31,16 @@ final class SliceLoad {
   /** Starts an open loop, in which latency counts from the time at which a row was due. */
   LoadRunner startSteadyWrites() {
     double rate = (double) options.writeRate / options.generatorCount;
-    long startNanos = System.nanoTime();
+    // No batch is sent early, so the least delayed one gives the start of the runner's schedule.
+    AtomicLong startNanos = new AtomicLong(Long.MAX_VALUE);
     return LoadRunner.start(
         Plan.createOpenLoop(options.batchSize, rate, STEADY_THREAD_COUNT),
-        index -> writeBatch(startNanos + (long) (1e9 * index * options.batchSize / rate)));
+        index -> {
+          long offsetNanos = (long) (1e9 * index * options.batchSize / rate);
+          return writeBatch(
+              startNanos.accumulateAndGet(System.nanoTime() - offsetNanos, Math::min)
+                  + offsetNanos);
+        });
   }
 
   LoadRunner startPeakWrites() {

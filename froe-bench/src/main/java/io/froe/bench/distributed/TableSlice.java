@@ -1,12 +1,9 @@
 package io.froe.bench.distributed;
 
-import com.google.common.primitives.Ints;
-import java.util.stream.Collectors;
-import java.util.List;
-import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.froe.bench.cluster.FroeDriver;
 import io.froe.bench.load.DeviceSampler;
@@ -19,8 +16,11 @@ import io.froe.protocol.ServerAddress;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**

@@ -71,7 +71,7 @@ final class AdminReports {
         .addJsonField("connected", server.getIsConnected())
         .addField("draining", server.getIsDraining())
         .addJsonField("cpu_probe_micros", server.getHeartbeat().getCpuProbeMicros())
-.addJsonField("wrong_clock", server.getHasWrongClock())
+        .addJsonField("wrong_clock", server.getHasWrongClock())
         .addJsonField("operations_per_second", Math.round(server.getOperationsPerSecond()));
   }
 

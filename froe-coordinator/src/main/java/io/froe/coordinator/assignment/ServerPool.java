@@ -31,7 +31,7 @@ public final class ServerPool implements SessionListener {
   /** Assignment waits while fewer than one in this many expected servers are connected. */
   private static final int MIN_CONNECTED_DIVISOR = 3;
 
-  private static final double SLOW_FACTOR = 1.5;
+  private static final double SLOW_FACTOR = 1.3;
 
   /** At most one in this many servers counts as slow, because the others take over its share. */
   private static final int MAX_SLOW_DIVISOR = 6;

@@ -20,7 +20,7 @@ final class HeartbeatSender {
   private final CommitClient commits;
   private final LogBacklog backlog;
   private final CpuProbe cpuProbe;
-private final long reportIntervalNanos;
+  private final long reportIntervalNanos;
   private long fullReportNanos;
   private long appliedIndex;
 
@@ -40,8 +40,8 @@ private final long reportIntervalNanos;
     this.replayer = replayer;
     this.commits = commits;
     this.backlog = backlog;
-cpuProbe = new CpuProbe(environment, settings);
-cpuProbe.startSampling();
+    cpuProbe = new CpuProbe(environment, settings);
+    cpuProbe.startSampling();
     reportIntervalNanos = settings.get(HostingSettings.RANGE_REPORT_INTERVAL).toNanos();
     fullReportNanos = environment.getMonotonicNanos();
   }
@@ -67,7 +67,7 @@ cpuProbe.startSampling();
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
             .setAppliedIndex(appliedIndex)
-.setCpuProbeMicros(cpuProbe.getMeanMicros())
+            .setCpuProbeMicros(cpuProbe.getMeanMicros())
             .setWallMicros(environment.getWallMicros())
             .setFileWatermark(commits.getFileWatermark())
             .setLogFileCount(backlog.getFileCount())

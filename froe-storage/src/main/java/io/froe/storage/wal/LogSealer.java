@@ -11,6 +11,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,7 @@ public final class LogSealer {
   /** A rack's logs have 600 closed files, and each costs several round trips. */
   private static final int THREAD_COUNT = 64;
 
+  private static final int MAX_CONCURRENT_COPY_COUNT = 4;
   private static final int MAX_NOTED_DIRECTORY_COUNT = 10_000;
   private static final Duration RENAME_RETRY_DELAY = Duration.ofMillis(100);
 
@@ -37,6 +39,7 @@ public final class LogSealer {
   private final FileStore fileStore;
   private final Settings settings;
   private final Executor executor;
+  private final Semaphore copyPermits = new Semaphore(MAX_CONCURRENT_COPY_COUNT);
   private final Cache<String, Long> renameNanosByDirectory =
       CacheBuilder.newBuilder().maximumSize(MAX_NOTED_DIRECTORY_COUNT).build();
 
@@ -101,7 +104,8 @@ public final class LogSealer {
   public SealedLog sealRenamed(
       String sealedDirectory, long firstFileNumber, WriterState writerState, SealListener listener)
       throws IOException {
-    return new SealAttempt(environment, fileStore, settings, executor, sealedDirectory, listener)
+    return new SealAttempt(
+            environment, fileStore, settings, executor, copyPermits, sealedDirectory, listener)
         .sealFiles(
             Math.max(firstFileNumber, LogFileNames.FIRST_FILE_NUMBER),
             writerState,

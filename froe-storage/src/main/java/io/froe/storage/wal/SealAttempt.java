@@ -24,6 +24,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,8 @@ final class SealAttempt {
   private static final Logger logger = LoggerFactory.getLogger(SealAttempt.class);
   private static final int MAX_STEP_ATTEMPT_COUNT = 4;
   private static final Duration STEP_RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration MAX_COPY_WAIT = Duration.ofSeconds(10);
+  private static final Duration REPLICA_POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration FALLBACK_RETRY_DELAY = Duration.ofSeconds(1);
 
   /** Allows for monotonic clocks whose rates differ by up to a tenth. */
@@ -58,6 +61,7 @@ final class SealAttempt {
   private final FileStore fileStore;
   private final Settings settings;
   private final Executor executor;
+  private final Semaphore copyPermits;
   private final String directory;
   private final SealListener listener;
   private final long startNanos;
@@ -69,6 +73,7 @@ final class SealAttempt {
       new ConcurrentHashMap<>();
   private final Deque<LogExtent> extents = new ArrayDeque<>();
   private Duration fallbackDelay;
+  private boolean hasCopyPermit;
 
   /** The least time between the rename and the start of this attempt. */
   private Duration renameAge = Duration.ZERO;
@@ -78,12 +83,14 @@ final class SealAttempt {
       FileStore fileStore,
       Settings settings,
       Executor executor,
+      Semaphore copyPermits,
       String directory,
       SealListener listener) {
     this.environment = environment;
     this.fileStore = fileStore;
     this.settings = settings;
     this.executor = executor;
+    this.copyPermits = copyPermits;
     this.directory = directory;
     this.listener = listener;
     startNanos = environment.getMonotonicNanos();
@@ -114,6 +121,9 @@ final class SealAttempt {
         addLinkedFiles(lastFile.get().link(), firstFileNumber);
       }
     } finally {
+      if (hasCopyPermit) {
+        copyPermits.release();
+      }
       for (CompletableFuture<FencedFile.Preamble> closedFile : closedFiles.values()) {
         environment.await(closedFile.handle((unused, failure) -> true));
       }
@@ -281,16 +291,26 @@ final class SealAttempt {
     }
   }
 
-  /** HDFS restores the replicas of no open file, and those of a closed one only after a delay. */
+  /**
+   * HDFS restores the replicas of no open file, and those of a closed one only after a delay. Every
+   * copy passes through this process, though, so when many logs need one, as in a cold start, most
+   * wait for HDFS, which copies between DataNodes.
+   */
   private boolean needsWholeCopy(long number) throws IOException {
     if (!isClosed(number)) {
       return true;
     }
-    boolean isUnderReplicated = retryStep(getFile(number)::isUnderReplicated);
-    if (isUnderReplicated) {
-      environment.reachProbe("wal.seal-restore-replicas");
+    long deadlineNanos = environment.getMonotonicNanos() + MAX_COPY_WAIT.toNanos();
+    while (retryStep(getFile(number)::isUnderReplicated)) {
+      hasCopyPermit = hasCopyPermit || copyPermits.tryAcquire();
+      if (hasCopyPermit || environment.getMonotonicNanos() - deadlineNanos >= 0) {
+        environment.reachProbe("wal.seal-restore-replicas");
+        return true;
+      }
+      environment.reachProbe("wal.seal-awaits-replicas");
+      environment.sleep(REPLICA_POLL_INTERVAL);
     }
-    return isUnderReplicated;
+    return false;
   }
 
   private boolean isClosed(long number) {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.SealedLog;
+import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileFault;
@@ -310,6 +311,43 @@ class LogSealerTest {
     log.assertRecovered(
         first.isCompletedExceptionally() ? log.sealLog() : log.simulation.await(first));
     assertThat(log.simulation.getNowNanos()).isGreaterThan(ofSeconds(90).toNanos());
+  }
+
+  @Test
+  void leavesMostCopiesOfManyUnderReplicatedLogsToTheFileStore() throws IOException {
+    int logCount = 12;
+    FileStore writerStore = log.hdfs.connect(log.writerProcess);
+    for (int index = 0; index < logCount; index++) {
+      log.directStore.createDirectories("/log-" + index);
+      LogWriter writer =
+          LogWriter.create(log.writerProcess, writerStore, log.settings, "/log-" + index, e -> {});
+      log.simulation.await(writer.awaitDurable(writer.append(new byte[100], 0, 100)));
+    }
+    log.writerProcess.crash();
+    for (StorageNode node : log.hdfs.getNodes()) {
+      if (node.getRackIndex() == 0) {
+        node.kill();
+      } else {
+        node.setDiskDelay(ofMillis(1200));
+      }
+    }
+    SimulatedProcess process = log.simulation.createProcess("sealer");
+    LogSealer sealer = new LogSealer(process, log.hdfs.connect(process), log.settings);
+
+    List<CompletableFuture<SealedLog>> seals = new ArrayList<>();
+    for (int index = 0; index < logCount; index++) {
+      String directory = "/log-" + index;
+      seals.add(
+          process.startTask(
+              () -> sealer.seal(directory, directory + "-sealed", 1, WriterState.EXITED, e -> {})));
+    }
+
+    for (CompletableFuture<SealedLog> seal : seals) {
+      SealedLog sealed = log.simulation.await(seal);
+      assertThat(log.readRecords(sealed)).hasSize(1);
+      assertThat(sealed.getExtentsList()).allMatch(extent -> extent.getReplicaHostsCount() == 3);
+    }
+    assertThat(log.simulation.getProbeCount("wal.seal-restore-replicas")).isEqualTo(4);
   }
 
   @Test

@@ -104,7 +104,9 @@ final class AssignmentTest {
   @Test
   void keepsRecoveredRangesOffTheSlowestMachines() {
     startCluster(
-        13, 13 * 20, Map.of("balancer.enabled", "false", "assignment.recovery-size-per-owner", "1"));
+        13,
+        13 * 20,
+        Map.of("balancer.enabled", "false", "assignment.recovery-size-per-owner", "1"));
     cluster.getRunningServers().forEach(server -> server.cpuProbeMicros = 1000);
     // Three are slow, but only two of twelve may be left out.
     cluster.getServer(1).cpuProbeMicros = 1600;

@@ -69,7 +69,7 @@ final class StubServer {
   final Environment environment;
   final StubSession session;
   long logStallMillis;
-int cpuProbeMicros;
+  int cpuProbeMicros;
   long fileWatermark;
   private final Settings settings;
   private final FileStore fileStore;
@@ -340,7 +340,10 @@ int cpuProbeMicros;
 
   private void sendHeartbeat() {
     Heartbeat.Builder heartbeat =
-        Heartbeat.newBuilder().setLogStallMillis(logStallMillis).setCpuProbeMicros(cpuProbeMicros).setFileWatermark(fileWatermark);
+        Heartbeat.newBuilder()
+            .setLogStallMillis(logStallMillis)
+            .setCpuProbeMicros(cpuProbeMicros)
+            .setFileWatermark(fileWatermark);
     for (StubRange range : getRanges()) {
       if (range.reportedState != range.state) {
         range.reportedState = range.state;

@@ -1,10 +1,5 @@
 package io.froe.testing.filestore;
 
-import org.apache.hadoop.hdfs.server.protocol.BlockRecoveryCommand.RecoveringBlock;
-import org.apache.hadoop.net.NetUtils;
-import org.apache.hadoop.security.UserGroupInformation;
-import org.apache.hadoop.hdfs.protocolPB.InterDatanodeProtocolTranslatorPB;
-import java.net.InetSocketAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.cli.cluster.ClusterSpec;
@@ -25,6 +20,7 @@ import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.LogWriter;
 import io.froe.storage.wal.WriterState;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +38,10 @@ import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocolPB.InterDatanodeProtocolTranslatorPB;
+import org.apache.hadoop.hdfs.server.protocol.BlockRecoveryCommand.RecoveringBlock;
+import org.apache.hadoop.net.NetUtils;
+import org.apache.hadoop.security.UserGroupInformation;
 
 /** A real HDFS without Froe's servers, and clients of it in this JVM. */
 final class HdfsFixture implements AutoCloseable {
@@ -103,7 +103,9 @@ final class HdfsFixture implements AutoCloseable {
         .recoverLease(settings.get(HdfsSettings.ROOT) + path, inspector.getClientName());
   }
 
-  /** Does the part of a recovery that changes the replicas on {@code nodes}, and omits its commit. */
+  /**
+   * Does the part of a recovery that changes the replicas on {@code nodes}, and omits its commit.
+   */
   void finalizeReplicas(List<Node> nodes, String path) throws IOException {
     LocatedBlock last = getLastBlock(path);
     long recoveryId = last.getBlock().getGenerationStamp() + 1;
