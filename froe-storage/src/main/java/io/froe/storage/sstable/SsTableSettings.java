@@ -12,8 +12,15 @@ public final class SsTableSettings {
           128,
           1,
           "Data blocks that share one index partition and one Bloom filter.");
+
+  /**
+   * Zstandard stores about 12% less than LZ4. It is off by default because it makes a cache miss
+   * cost half as much again. Use it where the disks limit the cluster. See {@code
+   * journal/sstable-blocks.md}.
+   */
   public static final Setting<Codec> CODEC =
       Setting.defineEnum("sstable.codec", Codec.LZ4, "Compression of new blocks.");
+
   public static final Setting<Integer> FILTER_BITS_PER_ROW =
       Setting.defineInteger(
           "sstable.filter-bits-per-row", 10, 1, "Size of the Bloom filters, per row key.");

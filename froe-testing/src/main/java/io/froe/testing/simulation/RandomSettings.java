@@ -42,6 +42,7 @@ final class RandomSettings {
       log.file-size 2KB 8KB 32KB 200MB
       log.max-files 3 8 30
       log.max-sync-size 2KB 4MB
+      log.min-sync-interval 0 0 0 10ms
       log.read-lease 0 200ms 200ms 2s
       log.slow-sync-timeout 30ms 300ms 300ms
       range.auto-merge true false
@@ -64,6 +65,8 @@ final class RandomSettings {
       split.compression never always
       sstable.block-size 64B 1KB 16KB
       sstable.blocks-per-partition 1 4 128
+      sstable.codec lz4 lz4 zstd none
+      sstable.sync-size 1KB 4MB 4MB
       sstable.cache-fraction 0 1000 1000
       sstable.read-ahead 1KB 2MB
       """
