@@ -115,6 +115,8 @@ final class HdfsDaemons {
     String initialExclusions = excludedHosts.readContent();
     NameNode nameNode = new NameNode(new Configuration(configuration));
     excludedHosts.startWatching(nameNode, initialExclusions);
+    new ScheduledBlockCleaner(nameNode.getNamesystem().getBlockManager().getDatanodeManager())
+        .startCleaning();
     new CorrelatedFailureMonitor(nameNode)
         .startMonitoring(settings.get(DaemonSettings.CORRELATED_FAILURE_TIMEOUT));
     if (nameNodes.size() > 1) {

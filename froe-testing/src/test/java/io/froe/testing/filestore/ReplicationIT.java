@@ -7,17 +7,49 @@ import io.froe.cli.command.Polling;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.testing.filestore.HdfsFixture.CountingLog;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 @Tag("full")
 class ReplicationIT {
+  /** Each block takes a tenth of the free space, and a dozen are never completed. */
+  @Test
+  void keepsPlacingReplicasAfterManyUnfinishedBlocks(@TempDir Path directory) throws IOException {
+    try (HdfsFixture hdfs = new HdfsFixture(directory, 3, /* isHighlyAvailable= */ false)) {
+      long blockSize = Files.getFileStore(directory).getUsableSpace() / 10;
+      hdfs.store.createDirectories("/");
+      for (int index = 0; index < 12; index++) {
+        String prefix = "/unfinished-" + index + "-";
+        Polling.waitUntil(
+            "file=" + prefix + " has three replicas",
+            TIMEOUT,
+            () -> tryAbandonBlock(hdfs, prefix + UUID.randomUUID(), blockSize));
+      }
+    }
+  }
+
+  /** Returns whether the block had three replicas before its file was deleted. */
+  private static boolean tryAbandonBlock(HdfsFixture hdfs, String path, long blockSize) {
+    try {
+      WritableFile file = hdfs.store.createLogFile(path, blockSize, Set.of());
+      file.write(new byte[512], 0, 512);
+      file.sync();
+      hdfs.store.delete(path);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   /** HDFS's own timeouts are set beyond the test's, so only Froe's handling can pass it. */
   @Test
   void restoresThreeReplicasWhileTwoDataNodesStayDown(@TempDir Path directory) throws IOException {
