@@ -18,6 +18,11 @@ public final class Entry {
   private byte[] buffer = EMPTY;
   private int offset;
 
+  // Found on first use, and 0 until then. A read needs each several times for every cell.
+  private int rowEnd;
+  private int timestampOffset;
+  private int valueOffset;
+
   public static Entry of(byte[] buffer, int offset) {
     return new Entry().wrap(buffer, offset);
   }
@@ -30,7 +35,17 @@ public final class Entry {
       this.buffer = buffer;
     }
     this.offset = offset;
+    rowEnd = 0;
+    timestampOffset = 0;
+    valueOffset = 0;
     return this;
+  }
+
+  /** Moves this view to the entry that {@code other} shows. */
+  public void moveTo(Entry other) {
+    wrap(other.buffer, other.offset);
+    rowEnd = other.rowEnd;
+    timestampOffset = other.timestampOffset;
   }
 
   /** Returns a second view of the same bytes. */
@@ -77,7 +92,17 @@ public final class Entry {
   }
 
   private int getRowEnd() {
-    return getRowOffset() + getRowLength();
+    if (rowEnd == 0) {
+      rowEnd = getRowOffset() + getRowLength();
+    }
+    return rowEnd;
+  }
+
+  private int getTimestampOffset() {
+    if (timestampOffset == 0) {
+      timestampOffset = getQualifierOffset() + getQualifierLength();
+    }
+    return timestampOffset;
   }
 
   public EntryType getType() {
@@ -102,11 +127,11 @@ public final class Entry {
 
   /** Returns a cell's timestamp, or the exclusive end of a deleted time range. */
   public long getTimestamp() {
-    return Bytes.getLong(buffer, Entries.getTimestampOffset(buffer, offset));
+    return Bytes.getLong(buffer, getTimestampOffset());
   }
 
   private int getEpochOffset() {
-    return Entries.getTimestampOffset(buffer, offset) + Long.BYTES;
+    return getTimestampOffset() + Long.BYTES;
   }
 
   public long getEpoch() {
@@ -145,7 +170,11 @@ public final class Entry {
   }
 
   public int getValueOffset() {
-    return offset + Entries.getKeyLength(buffer, offset);
+    if (valueOffset == 0) {
+      int counterOffset = Bytes.skipVarint(buffer, getEpochOffset());
+      valueOffset = Bytes.skipVarint(buffer, Bytes.skipVarint(buffer, counterOffset));
+    }
+    return valueOffset;
   }
 
   public ByteString getValue() {

@@ -54,7 +54,7 @@ final class ColumnResolver {
 
   /** Starts the column of {@code first}, which is the walker's current entry. */
   void startColumn(Entry first, Family columnFamily, Sequence familyMask) {
-    column.wrap(first.getBuffer(), first.getOffset());
+    column.moveTo(first);
     family = columnFamily;
     mask = familyMask;
     history = null;
@@ -173,7 +173,7 @@ final class ColumnResolver {
 
   /** Consumes the newest write of a timestamp, and returns the version unless it was removed. */
   private @Nullable Entry consumeVersion(Entry newest, long timestamp) throws IOException {
-    version.wrap(newest.getBuffer(), newest.getOffset());
+    version.moveTo(newest);
     walker.advance();
     if (!version.isAfter(mask)) {
       return null;

@@ -15,9 +15,6 @@ import java.util.concurrent.CompletionException;
  * wrote them. Not thread-safe.
  */
 final class ReadRowsSource implements PacedStream.Source<ByteString> {
-  /** The response that gRPC buffers. */
-  private static final int BUFFERED_BYTES = 256 << 10;
-
   private final PageScanner scanner;
 
   ReadRowsSource(PageScanner scanner) {
@@ -49,7 +46,7 @@ final class ReadRowsSource implements PacedStream.Source<ByteString> {
                 pageBytes += response.size();
               }
               int pageCount = 1 + scanner.getPrefetchedPageCount();
-              return new PacedStream.Batch<>(responses, pageCount * pageBytes + BUFFERED_BYTES);
+              return new PacedStream.Batch<>(responses, pageCount * pageBytes);
             });
   }
 

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * fields.
  */
 public final class PacedStream<T> {
+  /** The unsent bytes in gRPC's buffers at which a call stalls. Less leaves the socket idle. */
+  private static final int BUFFERED_BYTES = 256 << 10;
+
   /** Produces the messages, in batches. It is asked for a batch when the last one is sent. */
   public interface Source<T> {
     boolean hasNextBatch();
@@ -52,6 +55,7 @@ public final class PacedStream<T> {
   public static <T> void start(
       Source<T> source, ServerCallStreamObserver<T> observer, StalledScans stalledScans) {
     PacedStream<T> stream = new PacedStream<>(source, observer, stalledScans);
+    observer.setOnReadyThreshold(BUFFERED_BYTES);
     observer.setOnCancelHandler(() -> stream.failStream(Status.CANCELLED));
     observer.setOnReadyHandler(stream::advanceStream);
     stream.advanceStream();
@@ -117,7 +121,7 @@ public final class PacedStream<T> {
     if (!isStalled) {
       isStalled = true;
       isRegistered = true;
-      stalledScans.recordStall(this, memoryBytes);
+      stalledScans.recordStall(this, memoryBytes + BUFFERED_BYTES);
     }
   }
 
