@@ -36,6 +36,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocolPB.InterDatanodeProtocolTranslatorPB;
@@ -123,8 +124,9 @@ final class HdfsFixture implements AutoCloseable {
                 .initReplicaRecovery(
                     new RecoveringBlock(last.getBlock(), last.getLocations(), recoveryId))
                 .getNumBytes();
-        dataNode.updateReplicaUnderRecovery(
-            last.getBlock(), recoveryId, last.getBlock().getBlockId(), length);
+        ExtendedBlock block = new ExtendedBlock(last.getBlock());
+        block.setNumBytes(length);
+        dataNode.updateReplicaUnderRecovery(block, recoveryId, block.getBlockId(), length);
       }
     }
   }
