@@ -49,7 +49,7 @@ public final class GuardedDatasetFactory extends FsDatasetSpi.Factory<FsDatasetS
         case "finalizeBlock", "updateReplicaUnderRecovery" -> {
           Object result = invokeMethod(dataset, method, arguments);
           ExtendedBlock block = (ExtendedBlock) arguments[0];
-          lengths.deleteLength(block.getBlockPoolId(), block.getBlockId());
+          guard.forgetReplica(block);
           return result;
         }
         case "invalidate" -> {

@@ -107,6 +107,15 @@ final class RecoveryGuard {
     }
   }
 
+  /**
+   * Discards what is known of a replica that has been finalized. A recovery may have cut its
+   * unacknowledged tail, and the next attempt must not take that for damage.
+   */
+  void forgetReplica(ExtendedBlock block) throws IOException {
+    validLengthsByBlock.invalidate(block.toString());
+    syncedLengths.deleteLength(block.getBlockPoolId(), block.getBlockId());
+  }
+
   /** Then all three replicas take part, and a corrupt one displaces no other. */
   private boolean arePeersRunning(RecoveringBlock recovery) {
     return peers.collectReports(recovery, HEALTHY_PEER_TIMEOUT_MILLIS).stream()
