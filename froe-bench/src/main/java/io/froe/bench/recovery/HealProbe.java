@@ -16,9 +16,14 @@ record HealProbe(CompletableFuture<Long> writeNanos, CompletableFuture<Long> rea
   private static final int RETRY_DELAY_MILLIS = 10;
   private static final int WRITE_INTERVAL_MILLIS = 100;
 
+  /** With large values the probes of 200 ranges would otherwise be gigabytes per second. */
+  private static final int MAX_BYTES_PER_MILLI = 1000;
+
   static HealProbe start(WriteLedger ledger, Backlog backlog, int[] devices) {
+    int intervalMillis =
+        Math.max(WRITE_INTERVAL_MILLIS, backlog.getValueBytes() / MAX_BYTES_PER_MILLI);
     return new HealProbe(
-        probeAll(devices, device -> writeUntilAcknowledged(ledger, device)),
+        probeAll(devices, device -> writeUntilAcknowledged(ledger, device, intervalMillis)),
         probeAll(devices, device -> ledger.readRow(backlog.drawKey(device))));
   }
 
@@ -30,14 +35,15 @@ record HealProbe(CompletableFuture<Long> writeNanos, CompletableFuture<Long> rea
    * Sends a new write at each interval, without waiting for the earlier ones. A write that may have
    * reached the failed server waits for the replay, even if its range accepts new writes.
    */
-  private static CompletableFuture<Integer> writeUntilAcknowledged(WriteLedger ledger, int device) {
+  private static CompletableFuture<Integer> writeUntilAcknowledged(
+      WriteLedger ledger, int device, int intervalMillis) {
     CompletableFuture<Integer> firstSuccess = new CompletableFuture<>();
-    sendWrites(ledger, device, firstSuccess);
+    sendWrites(ledger, device, intervalMillis, firstSuccess);
     return firstSuccess;
   }
 
   private static void sendWrites(
-      WriteLedger ledger, int device, CompletableFuture<Integer> firstSuccess) {
+      WriteLedger ledger, int device, int intervalMillis, CompletableFuture<Integer> firstSuccess) {
     if (!firstSuccess.isDone()) {
       ledger
           .writeRows(new int[] {device})
@@ -47,8 +53,8 @@ record HealProbe(CompletableFuture<Long> writeNanos, CompletableFuture<Long> rea
                   firstSuccess.complete(rowCount);
                 }
               });
-      CompletableFuture.delayedExecutor(WRITE_INTERVAL_MILLIS, MILLISECONDS)
-          .execute(() -> sendWrites(ledger, device, firstSuccess));
+      CompletableFuture.delayedExecutor(intervalMillis, MILLISECONDS)
+          .execute(() -> sendWrites(ledger, device, intervalMillis, firstSuccess));
     }
   }
 

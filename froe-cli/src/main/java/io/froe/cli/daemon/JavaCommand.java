@@ -50,11 +50,13 @@ public final class JavaCommand {
     // write path back to the interpreter.
     command.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
     if (role == Role.SERVER) {
-      // Background threads get nice 5. No thread is raised, which would need privileges.
+      // Background threads get nice 10, and the compiler 5. No thread is raised, which would need
+      // privileges.
       command.addAll(
           List.of(
               "-XX:ThreadPriorityPolicy=1",
-              "-XX:JavaPriority1_To_OSPriority=5",
+              "-XX:JavaPriority1_To_OSPriority=10",
+              "-XX:CompilerThreadPriority=5",
               "-XX:JavaPriority9_To_OSPriority=0",
               "-XX:JavaPriority10_To_OSPriority=0"));
     }

@@ -6,6 +6,7 @@ import io.froe.protocol.RejectOutputsRequest;
 import io.froe.protocol.SealedLog;
 import io.froe.protocol.SplitQueueServiceGrpc;
 import io.froe.protocol.SplitTask;
+import io.froe.protocol.TaskOutput;
 import io.froe.protocol.WatchOutputsRequest;
 import io.froe.protocol.WatchOutputsResponse;
 import io.froe.runtime.Environment;
@@ -44,11 +45,13 @@ final class LogReplay {
   private WatchOutputsRequest watchRequest;
   private String fetchError = "";
   private int fetchTaskCount;
+  private int maxFetchTaskCount;
   private long fetchedBytes;
 
   LogReplay(ReplayContext context, long incarnation, SealedLog log) {
     this.context = context;
     this.incarnation = incarnation;
+    maxFetchTaskCount = context.localThreadCount();
     environment = context.environment();
     planner = new FetchPlanner<>(log, environment::nextRandomLong);
     watchRequest = WatchOutputsRequest.newBuilder().setIncarnation(incarnation).build();
@@ -108,12 +111,17 @@ final class LogReplay {
             .setNextIndex(response.getOutputsCount() == 0 ? 0 : response.getNextIndex())
             .setError(response.getError())
             .build();
-    response.getOutputsList().forEach(planner::addOutput);
+    for (TaskOutput output : response.getOutputsList()) {
+      planner.addOutput(output);
+      if (context.isOnOtherHost().test(output.getWorker())) {
+        maxFetchTaskCount = context.remoteThreadCount();
+      }
+    }
     scheduleFetches();
   }
 
   private void scheduleFetches() {
-    for (; planner.hasCandidates() && fetchTaskCount < context.threadCount(); fetchTaskCount++) {
+    for (; planner.hasCandidates() && fetchTaskCount < maxFetchTaskCount; fetchTaskCount++) {
       context.executor().execute(this::runNextFetch);
     }
   }

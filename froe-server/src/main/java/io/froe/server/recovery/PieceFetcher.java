@@ -1,6 +1,5 @@
 package io.froe.server.recovery;
 
-import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.froe.protocol.FetchBlocksRequest;
 import io.froe.protocol.FetchBlocksResponse;
@@ -89,13 +88,9 @@ final class PieceFetcher {
   private boolean needsCompression(ServerAddress worker) {
     return switch (compression) {
       case NEVER -> false;
-      case BETWEEN_HOSTS -> !getHost(worker).equals(getHost(localWorker.getAddress()));
+      case BETWEEN_HOSTS -> localWorker.isOnOtherHost(worker);
       case ALWAYS -> true;
     };
-  }
-
-  private static String getHost(ServerAddress server) {
-    return HostAndPort.fromString(server.getEndpoint()).getHost();
   }
 
   private void fetchPages(String endpoint, FetchBlocksRequest request, FrameConsumer blocks)

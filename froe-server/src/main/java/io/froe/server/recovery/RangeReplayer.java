@@ -62,6 +62,7 @@ public final class RangeReplayer implements Replayer {
     catalog = rangeContext.getCatalog();
     Settings settings = rangeContext.getSettings();
     int threadCount = settings.get(SplitSettings.REPLAY_THREADS);
+    int remoteThreadCount = settings.get(SplitSettings.REMOTE_FETCH_THREADS);
     ReplayMemory memory = new ReplayMemory(environment, settings, rangeContext::getMemoryBytes);
     context =
         new ReplayContext(
@@ -69,8 +70,11 @@ public final class RangeReplayer implements Replayer {
             new QueueClient(environment, settings, transport, link),
             () -> new PieceFetcher(environment, settings, transport, worker),
             memory,
-            environment.createBackgroundExecutor("replay-fetch", threadCount),
-            threadCount);
+            environment.createBackgroundExecutor(
+                "replay-fetch", Math.max(threadCount, remoteThreadCount)),
+            threadCount,
+            remoteThreadCount,
+            worker::isOnOtherHost);
     sortExecutor =
         environment.createBackgroundExecutor(
             "replay-sort", Math.min(threadCount, environment.getProcessorCount()));

@@ -1,8 +1,10 @@
 package io.froe.server.recovery;
 
+import io.froe.protocol.ServerAddress;
 import io.froe.runtime.Environment;
 import io.froe.storage.logsplit.ReplayMemory;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** What all replays on one server share. */
@@ -12,4 +14,6 @@ record ReplayContext(
     Supplier<PieceFetcher> fetcherFactory,
     ReplayMemory memory,
     Executor executor,
-    int threadCount) {}
+    int localThreadCount,
+    int remoteThreadCount,
+    Predicate<ServerAddress> isOnOtherHost) {}

@@ -150,6 +150,12 @@ public final class SplitWorker {
     return address;
   }
 
+  boolean isOnOtherHost(ServerAddress server) {
+    return !HostAndPort.fromString(server.getEndpoint())
+        .getHost()
+        .equals(HostAndPort.fromString(address.getEndpoint()).getHost());
+  }
+
   /** Runs {@code task} on the calling thread, without a claim. Blocks. */
   TaskOutput runTask(SplitTask task) throws IOException {
     return describeOutput(runner.runTask(task));

@@ -69,13 +69,22 @@ final class RecoveryCluster implements AutoCloseable {
     settings =
         Settings.createFrom(
                 Map.of(
-                    "server.memory", "64MB",
-                    "log.file-size", "16KB",
-                    "log.batch-size", "1KB",
-                    "split.task-size", "4KB",
-                    "split.fetch-size", "1KB",
-                    "split.worker-threads", "2",
-                    "split.replay-threads", "2"))
+                    "server.memory",
+                    "64MB",
+                    "log.file-size",
+                    "16KB",
+                    "log.batch-size",
+                    "1KB",
+                    "split.task-size",
+                    "4KB",
+                    "split.fetch-size",
+                    "1KB",
+                    "split.worker-threads",
+                    "2",
+                    "split.remote-fetch-threads",
+                    "2",
+                    "split.replay-threads",
+                    "2"))
             .withValues(overrides);
     hdfs = new SimulatedHdfs(simulation);
     network = new SimulatedNetwork(simulation);

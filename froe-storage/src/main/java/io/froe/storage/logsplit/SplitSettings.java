@@ -18,7 +18,13 @@ public final class SplitSettings {
           "split.replay-threads",
           6,
           1,
-          "Fetches that a server runs at once; also sorts, up to its processor count.");
+          "Sorts that a server runs at once, up to its processor count; also fetches of a log whose workers are all on its host.");
+  public static final Setting<Integer> REMOTE_FETCH_THREADS =
+      Setting.defineInteger(
+          "split.remote-fetch-threads",
+          24,
+          1,
+          "Fetches that a server runs at once from other hosts, which mostly wait for the network.");
   public static final Setting<Long> MAX_BYTES_PER_SECOND =
       Setting.defineSize(
           "split.max-bytes-per-second",
@@ -33,7 +39,7 @@ public final class SplitSettings {
   public static final Setting<Double> REPLAY_MEMORY_FRACTION =
       Setting.defineDouble(
           "split.replay-memory-fraction",
-          0.4,
+          0.5,
           "Part of server.memory for replayed edits, within the budget that they share with"
               + " memtables. Further edits go to SSTables before their range opens.");
 

@@ -57,6 +57,7 @@ final class RandomSettings {
       split.claim-timeout 5ms 200ms 1500ms
       split.fetch-size 500B 2MB
       split.max-bytes-per-second 0 0 8KB 64KB
+      split.remote-fetch-threads 1 6 24
       split.replay-memory-fraction 0.001 0.02 0.4 0.4
       split.speculation never on-silence on-silence
       split.task-size 1KB 4KB 32MB
