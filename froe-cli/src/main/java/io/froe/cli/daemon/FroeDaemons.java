@@ -29,17 +29,19 @@ final class FroeDaemons {
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     SystemEnvironment environment = SystemEnvironment.createForProcess(registry);
     GrpcTransport transport = GrpcTransport.create(settings);
+    HdfsFileStore fileStore = HdfsFileStore.connect(settings);
     TableServer server =
         TableServer.start(
             environment,
             settings,
-            HdfsFileStore.connect(settings),
+            fileStore,
             new LocalScratchStore(directory.resolve("scratch")),
             CuratorLockService.connect(settings, transport),
             transport);
     ClassPreloader.schedulePreload(
         environment,
         List.of(GrpcTransport.class, HdfsFileStore.class, FroeClient.class, TableServer.class));
+    ServingWarmUp.scheduleWarmUp(environment, settings, fileStore, server);
     Duration stopTimeout = settings.get(DaemonSettings.SERVER_STOP_TIMEOUT);
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> finishForwardedCalls(server, transport, stopTimeout)));

@@ -37,4 +37,9 @@ public final class StorePaths {
         ? OptionalLong.of(Long.parseLong(matcher.group(1)))
         : OptionalLong.empty();
   }
+
+  /** Returns the directory that only this node uses, for files that it discards. */
+  public static String getWarmUpDirectory(String nodeName) {
+    return "/warm-up/" + nodeName.replaceAll("[^A-Za-z0-9-]", "_");
+  }
 }

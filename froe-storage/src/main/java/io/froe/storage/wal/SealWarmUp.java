@@ -1,5 +1,6 @@
 package io.froe.storage.wal;
 
+import io.froe.runtime.filestore.StorePaths;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
@@ -17,7 +18,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class SealWarmUp {
   private static final Logger logger = LoggerFactory.getLogger(SealWarmUp.class);
-  private static final String ROOT = "/warm-up";
   private static final int ROUND_COUNT = 6;
   private static final Duration START_DELAY = Duration.ofSeconds(10);
   private static final Duration SLOW_SEAL_DURATION = Duration.ofSeconds(1);
@@ -34,7 +34,7 @@ public final class SealWarmUp {
     this.fileStore = fileStore;
     this.settings = settings;
     sealer = new LogSealer(environment, fileStore, settings);
-    directory = ROOT + "/" + nodeName.replaceAll("[^A-Za-z0-9-]", "_");
+    directory = StorePaths.getWarmUpDirectory(nodeName);
   }
 
   /** Runs in the background, once the process has had time to start. A failure is only logged. */
