@@ -1,36 +1,5 @@
 package io.froe.cli.daemon;
 
-import io.froe.protocol.CommitRequest;
-import io.froe.protocol.FileId;
-import io.froe.protocol.KeyInterval;
-import io.froe.protocol.ScanRequest;
-import io.froe.protocol.TokenRun;
-import io.froe.protocol.RangeResponse;
-import io.froe.protocol.RangeRequest;
-import io.froe.protocol.WriteRowsRequest;
-import io.froe.protocol.WriteRowsResponse;
-import io.froe.protocol.TableDescriptor;
-import io.froe.protocol.RangeDescriptor;
-import io.froe.protocol.FamilyDescriptor;
-import io.froe.storage.range.FileAttempt;
-import io.froe.server.api.stream.StalledScans;
-import io.froe.server.api.direct.LocalOwner;
-import io.froe.runtime.SystemEnvironment;
-import io.froe.storage.filestore.HdfsFileStore;
-import io.froe.storage.filestore.HdfsSettings;
-import io.froe.runtime.RuntimeSettings;
-import io.froe.server.TableServer;
-import io.froe.storage.row.TableSchema;
-import io.froe.storage.sstable.BlockCache;
-import io.froe.storage.wal.LogWriter;
-import io.froe.runtime.filestore.StorePaths;
-import io.froe.runtime.filestore.FileStore;
-import io.froe.runtime.Settings;
-import io.froe.storage.range.Range;
-import io.froe.storage.range.RangeContext;
-import io.froe.runtime.Environment;
-import io.froe.storage.range.RangeCatalog;
-import io.froe.server.hosting.RangeHost;
 import com.google.bigtable.admin.v2.GcRule;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.Mutation;
@@ -38,6 +7,37 @@ import com.google.bigtable.v2.ReadModifyWriteRowRequest;
 import com.google.bigtable.v2.ReadModifyWriteRule;
 import com.google.bigtable.v2.RowFilter;
 import com.google.protobuf.ByteString;
+import io.froe.protocol.CommitRequest;
+import io.froe.protocol.FamilyDescriptor;
+import io.froe.protocol.FileId;
+import io.froe.protocol.KeyInterval;
+import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.RangeRequest;
+import io.froe.protocol.RangeResponse;
+import io.froe.protocol.ScanRequest;
+import io.froe.protocol.TableDescriptor;
+import io.froe.protocol.TokenRun;
+import io.froe.protocol.WriteRowsRequest;
+import io.froe.protocol.WriteRowsResponse;
+import io.froe.runtime.Environment;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import io.froe.runtime.SystemEnvironment;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.StorePaths;
+import io.froe.server.TableServer;
+import io.froe.server.api.direct.LocalOwner;
+import io.froe.server.api.stream.StalledScans;
+import io.froe.server.hosting.RangeHost;
+import io.froe.storage.filestore.HdfsFileStore;
+import io.froe.storage.filestore.HdfsSettings;
+import io.froe.storage.range.FileAttempt;
+import io.froe.storage.range.Range;
+import io.froe.storage.range.RangeCatalog;
+import io.froe.storage.range.RangeContext;
+import io.froe.storage.row.TableSchema;
+import io.froe.storage.sstable.BlockCache;
+import io.froe.storage.wal.LogWriter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -83,7 +83,8 @@ final class ServingWarmUp implements RangeHost, RangeCatalog {
         Range.open(
             context,
             RangeDescriptor.newBuilder().setEpoch(1).build(),
-            new TableSchema(TableDescriptor.newBuilder().setName(NAME).addFamilies(family).build()));
+            new TableSchema(
+                TableDescriptor.newBuilder().setName(NAME).addFamilies(family).build()));
   }
 
   /** Runs once {@code server} is ready, unless it has ranges by then. A failure is only logged. */
@@ -121,7 +122,10 @@ final class ServingWarmUp implements RangeHost, RangeCatalog {
   private void sendRequests() throws IOException {
     LocalOwner owner =
         new LocalOwner(
-            environment, context.getSettings(), this, new StalledScans(environment, Long.MAX_VALUE));
+            environment,
+            context.getSettings(),
+            this,
+            new StalledScans(environment, Long.MAX_VALUE));
     for (int round = 1; round <= ROUND_COUNT; round++) {
       WriteRowsResponse write = environment.await(owner.writeRows(createWrite(round)));
       if (write.getRejectedCount() > 0) {

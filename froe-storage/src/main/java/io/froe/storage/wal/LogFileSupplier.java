@@ -170,7 +170,8 @@ final class LogFileSupplier {
     }
     file.getOutput().abort();
     // HDFS replaces a lost replica only once the file is closed. Until it calls the failed node
-    // stale, it may choose that node for the copy, and then waits 10 to 20 s before it tries again.
+    // stale or dead, it may choose that node for the copy, and then waits 10 to 20 s before it
+    // tries again.
     LeaseRecovery recovery = new LeaseRecovery(environment, fileStore, settings, file.getPath());
     long startNanos = environment.getMonotonicNanos();
     environment.schedule(

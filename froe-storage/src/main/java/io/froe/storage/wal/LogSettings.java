@@ -65,8 +65,8 @@ public final class LogSettings {
   public static final Setting<Duration> FAILED_FILE_CLOSE_DELAY =
       Setting.defineDuration(
           "log.failed-file-close-delay",
-          "2s",
-          "Delay before a writer closes a log file that has lost a DataNode. Keep it at least"
+          "4s",
+          "Delay before a writer closes a log file that has lost a DataNode. Keep it well above"
               + " dfs.namenode.stale.datanode.interval, or HDFS may copy the file to that node.");
 
   private LogSettings() {}
