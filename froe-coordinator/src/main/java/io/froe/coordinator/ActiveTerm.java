@@ -43,7 +43,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMo
     Catalog catalog = log.getCatalog();
 
     SessionManager sessions = new SessionManager(environment, log);
-    Publisher publisher = new Publisher(log, sessions);
+    Publisher publisher = new Publisher(environment, log, sessions);
     LoadTracker loads = new LoadTracker(environment, settings, catalog);
     ServerPool pool = new ServerPool(environment, settings, catalog, sessions);
     RangeOperations operations =
@@ -110,6 +110,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMo
             recoveries,
             process.splitQueue())
         .startChecks();
+    publisher.startClockChecks();
     balancer.startRounds();
     collector.startScans();
     log.openBatch();

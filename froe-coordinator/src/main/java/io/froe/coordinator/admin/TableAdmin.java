@@ -93,7 +93,8 @@ public final class TableAdmin implements CatalogListener, SessionListener {
                 catalog,
                 TableDecisions.resolveTable(catalog, request.getName()),
                 request.getModificationsList(),
-                environment.getWallMicros()));
+                // What the old rule has expired by this time stays gone.
+                environment.getWallMicros() + Math.min(0, sessions.computeMedianClockOffset())));
   }
 
   CompletableFuture<TableChange> updateTable(UpdateTableRequest request) {

@@ -1,6 +1,5 @@
 package io.froe.coordinator.assignment;
 
-import com.google.common.primitives.Longs;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.session.ServerSession;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -93,14 +91,7 @@ public final class ServerPool implements SessionListener {
    * Compares each clock with the median of all, including this coordinator's, which breaks a tie.
    */
   void checkClocks() {
-    long[] offsets =
-        LongStream.concat(
-                LongStream.of(0),
-                sessions.getSessions().stream().mapToLong(ServerSession::getClockOffsetMicros))
-            .sorted()
-            .toArray();
-    long median =
-        Longs.constrainToRange(0, offsets[(offsets.length - 1) / 2], offsets[offsets.length / 2]);
+    long median = sessions.computeMedianClockOffset();
     Set<Long> incarnations = new HashSet<>();
     for (ServerSession session : sessions.getSessions()) {
       long offsetMicros = session.getClockOffsetMicros() - median;

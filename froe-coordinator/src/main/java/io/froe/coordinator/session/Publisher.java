@@ -10,6 +10,8 @@ import io.froe.protocol.CoordinatorMessage;
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeAssignment;
 import io.froe.protocol.RangeDescriptor;
+import io.froe.runtime.Environment;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -30,6 +32,10 @@ public final class Publisher implements CatalogListener, SessionListener {
     CLOSE
   }
 
+  private static final Duration CLOCK_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final long MAX_CLOCK_STEP_MICROS = 5_000_000;
+
+  private final Environment environment;
   private final CatalogLog log;
   private final Catalog catalog;
   private final SessionManager sessions;
@@ -37,10 +43,40 @@ public final class Publisher implements CatalogListener, SessionListener {
   private final Set<ServerSession> changedSessions = new LinkedHashSet<>();
   private long publishedRoutingIndex;
 
-  public Publisher(CatalogLog log, SessionManager sessions) {
+  /** The cluster's time minus the monotonic time, as the servers know it. */
+  private long clusterOffsetMicros;
+
+  public Publisher(Environment environment, CatalogLog log, SessionManager sessions) {
+    this.environment = environment;
     this.log = log;
     this.sessions = sessions;
     catalog = log.getCatalog();
+    clusterOffsetMicros = computeClusterOffset();
+  }
+
+  /** Starts to follow the cluster's time, and to publish it again after each step. */
+  public void startClockChecks() {
+    log.getLoop()
+        .scheduleRepeatedly(
+            CLOCK_CHECK_INTERVAL,
+            () -> {
+              long offsetMicros = computeClusterOffset();
+              if (Math.abs(offsetMicros - clusterOffsetMicros) > MAX_CLOCK_STEP_MICROS) {
+                clusterOffsetMicros = offsetMicros;
+                sessions.getSessions().forEach(this::markChanged);
+              }
+            });
+  }
+
+  /** Returns the median of the clocks, within a few seconds. */
+  private long getClusterTimeMicros() {
+    return environment.getMonotonicNanos() / 1000 + clusterOffsetMicros;
+  }
+
+  private long computeClusterOffset() {
+    return environment.getWallMicros()
+        + sessions.computeMedianClockOffset()
+        - environment.getMonotonicNanos() / 1000;
   }
 
   /** Sets the directive of an assigned range, until its epoch ends. */
@@ -102,8 +138,10 @@ public final class Publisher implements CatalogListener, SessionListener {
         session.needsSnapshot = false;
         session.changedRangeIds.clear();
         session.revokedEpochs.clear();
-        CoordinatorMessage message = builder.build();
-        log.runWhenDurable(() -> session.stream.sendMessage(message));
+        log.runWhenDurable(
+            () ->
+                session.stream.sendMessage(
+                    builder.setClusterTimeMicros(getClusterTimeMicros()).build()));
       }
     }
     changedSessions.clear();

@@ -1,5 +1,6 @@
 package io.froe.coordinator.session;
 
+import com.google.common.primitives.Longs;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogListener;
 import io.froe.coordinator.catalog.CatalogServer;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +51,21 @@ public final class SessionManager implements CatalogListener {
 
   public void addListener(SessionListener listener) {
     listeners.add(listener);
+  }
+
+  /**
+   * Returns the median of all clocks minus this coordinator's clock, which breaks a tie. The cost
+   * grows with the number of servers.
+   */
+  public long computeMedianClockOffset() {
+    long[] offsets =
+        LongStream.concat(
+                LongStream.of(0),
+                getSessions().stream().mapToLong(ServerSession::getClockOffsetMicros))
+            .sorted()
+            .toArray();
+    return Longs.constrainToRange(
+        0, offsets[(offsets.length - 1) / 2], offsets[offsets.length / 2]);
   }
 
   /** Returns a view of the sessions in incarnation order. */

@@ -15,6 +15,7 @@ import io.froe.storage.cell.EntryType;
 import io.froe.storage.row.Family;
 import io.froe.storage.row.TableSchema;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** Validates Bigtable mutations against a schema, and adds them to an edit. Thread-safe. */
 public final class MutationTranslator {
@@ -22,10 +23,13 @@ public final class MutationTranslator {
   private static final int MAX_QUOTED_NAME_LENGTH = 80;
 
   private final Environment environment;
+  private final LongSupplier deleteClock;
   private final TableSchema schema;
   private final long granularityMicros;
 
-  public MutationTranslator(Environment environment, TableSchema schema) {
+  /** {@code deleteClock} gives the time at which a delete evaluates max-age rules. */
+  public MutationTranslator(Environment environment, LongSupplier deleteClock, TableSchema schema) {
+    this.deleteClock = deleteClock;
     this.environment = environment;
     this.schema = schema;
     granularityMicros =
@@ -137,7 +141,7 @@ public final class MutationTranslator {
     }
     byte[] value = new byte[2 * Long.BYTES];
     Bytes.putLong(value, 0, startMicros);
-    long wallMicros = environment.getWallMicros();
+    long wallMicros = deleteClock.getAsLong();
     Bytes.putLong(value, Long.BYTES, wallMicros);
     edit.setDeleteTime(wallMicros);
     edit.addMutation(

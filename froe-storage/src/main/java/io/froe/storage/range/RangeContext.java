@@ -9,9 +9,13 @@ import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.LogWriter;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The services, parsed settings and memory counters that a server's ranges share. Thread-safe. */
 public final class RangeContext {
+  /** Covers the delay of the cluster's time, and ordinary differences between clocks. */
+  private static final long MAX_CLOCK_LEAD_MICROS = 10_000_000;
+
   final Environment environment;
   final Settings settings;
   final FileStore fileStore;
@@ -28,6 +32,9 @@ public final class RangeContext {
   final AtomicLong tokenBytes = new AtomicLong();
   final AtomicLong watermarkedTokenBytes = new AtomicLong();
   final AtomicLong earlyWriteBytes = new AtomicLong();
+
+  /** The cluster's time minus the monotonic time; null until a coordinator has sent it. */
+  private volatile @Nullable Long clusterOffsetMicros;
 
   public RangeContext(
       Environment environment,
@@ -62,6 +69,22 @@ public final class RangeContext {
   /** Returns the memory of all memtables and recovered runs. */
   public long getMemoryBytes() {
     return memoryBytes.get();
+  }
+
+  /** Accepts the coordinator's present estimate of the time. */
+  public void setClusterTime(long clusterMicros) {
+    clusterOffsetMicros = clusterMicros - environment.getMonotonicNanos() / 1000;
+  }
+
+  /** Returns the wall time, limited by the cluster's. Every final effect of max-age uses it. */
+  long getConfirmedWallMicros() {
+    Long offsetMicros = clusterOffsetMicros;
+    long wallMicros = environment.getWallMicros();
+    return offsetMicros == null
+        ? wallMicros
+        : Math.min(
+            wallMicros,
+            environment.getMonotonicNanos() / 1000 + offsetMicros + MAX_CLOCK_LEAD_MICROS);
   }
 
   public Environment getEnvironment() {

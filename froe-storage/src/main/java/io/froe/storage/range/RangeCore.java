@@ -54,9 +54,10 @@ final class RangeCore {
     epoch = descriptor.getEpoch();
     bounds = new KeyBounds(descriptor.getStartKey(), descriptor.getEndKey());
     layers = new RangeLayers(context, descriptor.getFilesList());
-    retentionClock = new RetentionClock(context.environment);
+    retentionClock = new RetentionClock(context);
     state = descriptor.getPendingLogsCount() == 0 ? RangeState.SERVING : RangeState.RECOVERING;
-    translator = new MutationTranslator(context.environment, schema);
+    translator =
+        new MutationTranslator(context.environment, context::getConfirmedWallMicros, schema);
     maxServerTimestamp = descriptor.getMaxServerTimestamp();
   }
 

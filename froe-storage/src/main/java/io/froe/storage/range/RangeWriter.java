@@ -110,7 +110,9 @@ final class RangeWriter {
     EditWorkspace workspace = new EditWorkspace();
     synchronized (core) {
       if (schema.getVersion() >= core.getSchema().getVersion()) {
-        core.translator = new MutationTranslator(core.context.environment, schema);
+        core.translator =
+            new MutationTranslator(
+                core.context.environment, core.context::getConfirmedWallMicros, schema);
       }
       if (core.isStopped() || !hasUnloggedRuleChange(schema)) {
         return CompletableFuture.completedFuture(null);

@@ -3,18 +3,21 @@ package io.froe.storage.range;
 import io.froe.runtime.Environment;
 
 /**
- * The time by which a range discards cells and tokens. It is the wall time, but follows a forward
- * jump only gradually: discarding is final, and the jump may be a fault. Thread-safe.
+ * The time by which a range discards cells and tokens. Discarding is final, so one wrong clock must
+ * not cause it: this is the wall time, but never far ahead of the cluster's time, and it follows a
+ * forward jump only gradually. Thread-safe.
  */
 final class RetentionClock {
   private static final int MAX_RATE = 2;
 
+  private final RangeContext context;
   private final Environment environment;
   private long clockMicros;
   private long updateNanos;
 
-  RetentionClock(Environment environment) {
-    this.environment = environment;
+  RetentionClock(RangeContext context) {
+    this.context = context;
+    environment = context.environment;
     updateNanos = environment.getMonotonicNanos();
     clockMicros = environment.getWallMicros();
   }
@@ -26,6 +29,6 @@ final class RetentionClock {
     // A backward jump is not followed, so that its correction is not taken for a forward one.
     clockMicros += Math.max(0, Math.min(wallMicros - clockMicros, maxAdvanceMicros));
     updateNanos = nowNanos;
-    return Math.min(wallMicros, clockMicros);
+    return Math.min(context.getConfirmedWallMicros(), clockMicros);
   }
 }

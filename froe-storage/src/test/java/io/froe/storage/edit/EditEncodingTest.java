@@ -174,7 +174,8 @@ class EditEncodingTest {
     for (String text : texts) {
       mutations.add(TextFormat.parse(text, Mutation.class));
     }
-    new MutationTranslator(simulation.createProcess("server"), new TableSchema(table))
+    new MutationTranslator(
+            simulation.createProcess("server"), simulation::getWallMicros, new TableSchema(table))
         .addMutations(mutations, edit);
   }
 
