@@ -30,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  * Reads the rows of one ReadRows request, in order, as pages.
  *
  * <p>The request is cut into segments at range boundaries. A few segments each have one page
- * requested ahead, which bounds memory. Servers keep no state between pages, so a scan continues
- * across moves and recoveries, and a consumer that is slow or stops costs them nothing.
+ * requested ahead, which bounds memory. A segment of many pages is cut further, into slices.
+ * Servers keep no state between pages, so a scan continues across moves and recoveries, and a
+ * consumer that is slow or stops costs them nothing.
  *
  * <p>Not thread-safe: the next call may start when the previous future has completed.
  */
@@ -40,12 +41,19 @@ public final class PageScanner {
   private static final int MAX_SEGMENTS_AHEAD = 16;
   // Segments of single rows usually fill far less than a page; the others fill it.
   private static final int MAX_MULTI_ROW_SEGMENTS_AHEAD = 2;
+  private static final int MAX_SLICES_AHEAD = 2;
 
   private final Dispatcher dispatcher;
   private final ReadRowsRequest request;
   private final LongSupplier deadlineSupplier;
   private final Deque<KeyInterval> unstartedIntervals;
   private final Deque<Segment> segments = new ArrayDeque<>();
+
+  // The requested slices of one segment, and then the cutter's rest, precede all of the segments.
+  // There is a cutter only while there are slices.
+  private final Deque<Segment> slices = new ArrayDeque<>(0);
+  private @Nullable IntervalCutter cutter;
+
   private final int maxSegmentCount;
   private long remainingRowCount;
 
@@ -85,11 +93,11 @@ public final class PageScanner {
 
   /** Returns the number of pages that are requested and not yet consumed. */
   public int getPrefetchedPageCount() {
-    return segments.size();
+    return slices.size() + segments.size();
   }
 
   public boolean hasNextPage() {
-    return remainingRowCount > 0 && !(segments.isEmpty() && unstartedIntervals.isEmpty());
+    return remainingRowCount > 0 && (getPrefetchedPageCount() > 0 || !unstartedIntervals.isEmpty());
   }
 
   /**
@@ -106,7 +114,8 @@ public final class PageScanner {
     try {
       while (hasNextPage()) {
         startSegments();
-        CompletableFuture<RangeResponse> response = segments.element().response;
+        CompletableFuture<RangeResponse> response =
+            (slices.isEmpty() ? segments : slices).element().response;
         if (!response.isDone()) {
           response.whenComplete((unused, failure) -> continueConsuming(consumer, result));
           return;
@@ -122,25 +131,48 @@ public final class PageScanner {
   }
 
   private ScanPage advanceScan(ScanPage page) {
-    Segment segment = segments.remove();
+    boolean isSlice = !slices.isEmpty();
+    Deque<Segment> queue = isSlice ? slices : segments;
+    List<KeyInterval> intervals = queue.remove().intervals;
     remainingRowCount -= page.getRowCount();
-    if (remainingRowCount > 0 && !page.getResumeKey().isEmpty()) {
-      List<KeyInterval> remainder =
-          segment.intervals.stream()
-              .map(interval -> clipRemainder(interval, page.getResumeKey(), request.getReversed()))
-              .filter(Objects::nonNull)
-              .toList();
-      if (!remainder.isEmpty()) {
-        segments.addFirst(requestPage(remainder));
+    List<KeyInterval> remainder =
+        remainingRowCount <= 0 || page.getResumeKey().isEmpty()
+            ? List.of()
+            : intervals.stream()
+                .map(
+                    interval -> clipRemainder(interval, page.getResumeKey(), request.getReversed()))
+                .filter(Objects::nonNull)
+                .toList();
+    if (remainder.isEmpty()) {
+      if (cutter != null) {
+        cutter.recordSlice(page.getRowCount());
       }
+    } else if (isSlice || intervals.size() > 1 || maxSegmentCount == 1 || request.getReversed()) {
+      queue.addFirst(requestPage(remainder));
+    } else {
+      cutter =
+          new IntervalCutter(intervals.get(0).getStartKey(), page.getRowCount(), remainder.get(0));
     }
+    startSlices();
     startSegments();
     return page;
   }
 
+  private void startSlices() {
+    while (cutter != null && slices.size() < MAX_SLICES_AHEAD) {
+      KeyInterval slice = cutter.cutSlice();
+      if (slice == null) {
+        segments.addFirst(requestPage(List.of(cutter.getRest())));
+        cutter = null;
+      } else {
+        slices.add(requestPage(List.of(slice)));
+      }
+    }
+  }
+
   private void startSegments() {
     while (remainingRowCount > 0
-        && segments.size() < maxSegmentCount
+        && getPrefetchedPageCount() < maxSegmentCount
         && !unstartedIntervals.isEmpty()) {
       segments.add(requestPage(takeSegmentIntervals()));
     }

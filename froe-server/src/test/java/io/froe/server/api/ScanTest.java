@@ -65,6 +65,34 @@ final class ScanTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"h%s", "h%s-suffix", "hhhhhhhhhhhh%s"})
+  void returnsEachRowOfSlicedRangeOnce(String keyFormat) throws IOException {
+    try (ApiCluster cluster = new ApiCluster(Map.of("api.page-size", "500B"))) {
+      FroeClient client = cluster.createClient(0);
+      NavigableSet<String> keys = new TreeSet<>();
+      while (keys.size() < 500) {
+        keys.add(
+            String.format(keyFormat, "" + (char) random.nextInt(128) + (char) random.nextInt(128)));
+      }
+      cluster.simulation.await(client.mutateRows(ApiCluster.createBatch(List.copyOf(keys))));
+      RowRange.Builder range =
+          RowRange.newBuilder()
+              .setStartKeyClosed(toBytes(keys.first()))
+              .setEndKeyOpen(toBytes("i"));
+      ReadRowsRequest.Builder request =
+          ReadRowsRequest.newBuilder()
+              .setTableName(TABLE)
+              .setRows(RowSet.newBuilder().addRowRanges(range));
+
+      List<Row> rows = cluster.simulation.await(client.readRows(request.build()));
+
+      assertThat(rows)
+          .extracting(Row::getKey)
+          .containsExactlyElementsOf(keys.stream().map(ApiCluster::toBytes).toList());
+    }
+  }
+
   @Test
   void visitsTheSameCellsAsItReturnsInRows() throws IOException {
     try (ApiCluster cluster = new ApiCluster(Map.of("api.page-size", "20KB"))) {
