@@ -132,7 +132,7 @@ class LogWriterTest {
     log.hdfs.injectFault(FileOperation.SYNC, LogFixture.getPath(1), fault);
     log.hdfs.injectFault(FileOperation.SYNC, LogFixture.getPath(2), fault);
     log.writeRecords(30, 100);
-    log.simulation.runFor(ofSeconds(4));
+    log.simulation.runFor(log.settings.get(LogSettings.FAILED_FILE_CLOSE_DELAY).plusSeconds(4));
 
     assertThat(log.writer.getCurrentFileNumber()).isEqualTo(3);
     assertThat(log.directStore.isFileClosed(LogFixture.getPath(1))).isTrue();
