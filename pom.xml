@@ -30,6 +30,8 @@
     <micrometer.version>1.18.0</micrometer.version>
     <slf4j.version>2.0.17</slf4j.version>
     <excludedGroups>full</excludedGroups>
+    <!-- Leaves the processors to the clusters under test. The load tests of the full profile need the optimizing compiler. -->
+    <integration.jvm.options>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</integration.jvm.options>
     <!-- Callback registration returns a future that is rarely needed, and records hold byte arrays to avoid copies. -->
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-(test-)?sources/.* -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF</errorprone.options>
     <errorprone.main>${errorprone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.froe -XepOpt:NullAway:UnannotatedSubPackages=io.froe.protocol</errorprone.main>
@@ -408,7 +410,7 @@
         <version>3.6.1</version>
         <configuration>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
-          <argLine>-Xmx3g</argLine>
+          <argLine>-Xmx3g -XX:+UseParallelGC</argLine>
         </configuration>
       </plugin>
       <plugin>
@@ -416,7 +418,7 @@
         <version>3.6.1</version>
         <configuration>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
-          <argLine>-Xmx3g</argLine>
+          <argLine>-Xmx3g ${integration.jvm.options}</argLine>
         </configuration>
         <executions>
           <execution>
@@ -456,6 +458,7 @@
       <id>full</id>
       <properties>
         <excludedGroups />
+        <integration.jvm.options />
       </properties>
       <modules>
         <module>froe-testing/src/test/dependent-project</module>

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ObjectArrays;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
@@ -12,6 +13,7 @@ import io.froe.cli.Main;
 import io.froe.cli.cluster.PortRange;
 import io.froe.cli.command.ExitCodes;
 import io.froe.cli.command.Polling;
+import io.froe.testing.compatibility.ClientTools;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -20,7 +22,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -36,15 +37,13 @@ class CommandLineIT {
   static void startCluster() throws IOException {
     directory = TestClusters.createDirectory(CommandLineIT.class);
     ports = PortRange.reservePorts(40);
-    String settings =
-        TestClusters.SMALL_MACHINE_SETTINGS.entrySet().stream()
-            .map(entry -> " --set " + entry)
-            .collect(Collectors.joining());
     runCommand(
         "cluster up --dir DIR --base-port %d --servers 2 --datanodes 3 --coordinators 1 --racks 3"
                 .formatted(ports.getFirstPort())
-            + " --set balancer.enabled=false"
-            + settings);
+            + " --set balancer.enabled=false",
+        TestClusters.SMALL_MACHINE_SETTINGS.entrySet().stream()
+            .map(entry -> "--set=" + entry)
+            .toArray(String[]::new));
   }
 
   @AfterAll
@@ -193,6 +192,23 @@ class CommandLineIT {
         .isEqualTo(runCommand("read source ENDPOINT"));
   }
 
+  @Test
+  void endsQuietlyWhenTheReaderOfItsOutputHasExited() throws Exception {
+    runCommand("table create piped --family f ENDPOINT");
+    runCommand("set piped row f:q=1 ENDPOINT");
+    Process process =
+        new ProcessBuilder(
+                ClientTools.createTestCommand(
+                    Main.class,
+                    List.of("read", "piped", "--endpoint=127.0.0.1:" + ports.getFirstPort())))
+            .start();
+
+    process.getInputStream().close();
+
+    assertThat(process.getErrorStream()).asString(UTF_8).doesNotContain("froe:", "Exception");
+    assertThat(process.waitFor()).isEqualTo(ExitCodes.CLOSED_PIPE);
+  }
+
   /** Returns the latest incarnation. */
   private static JsonObject findServer(String name) {
     return runList("admin servers --json ENDPOINT", "servers").stream()
@@ -209,13 +225,13 @@ class CommandLineIT {
   }
 
   /** Returns the standard output of a command that must succeed. */
-  private static String runCommand(String commandLine) {
-    Result result = executeCommand(commandLine);
+  private static String runCommand(String commandLine, String... moreArguments) {
+    Result result = executeCommand(commandLine, moreArguments);
     assertThat(result.exitCode).as("%s: %s", commandLine, result.errors).isZero();
     return result.output;
   }
 
-  private static Result executeCommand(String commandLine) {
+  private static Result executeCommand(String commandLine, String... moreArguments) {
     String[] arguments =
         Splitter.on(' ')
             .splitToStream(
@@ -229,7 +245,10 @@ class CommandLineIT {
     System.setOut(new PrintStream(output, true, UTF_8));
     System.setErr(new PrintStream(errors, true, UTF_8));
     try {
-      return new Result(Main.runCommand(arguments), output.toString(UTF_8), errors.toString(UTF_8));
+      return new Result(
+          Main.runCommand(ObjectArrays.concat(arguments, moreArguments, String.class)),
+          output.toString(UTF_8),
+          errors.toString(UTF_8));
     } finally {
       System.setOut(originalOutput);
       System.setErr(originalErrors);

@@ -13,10 +13,13 @@ public final class TestClusters {
   /** Bounds every wait. It is no promise of speed: the machine may have two loaded cores. */
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-  /** The optimizing compiler would cost these short-lived processes more than it gains. */
+  /** The optimizing compiler and the verifier cost short-lived processes more than they gain. */
+  public static final String JVM_OPTIONS =
+      "-XX:TieredStopAtLevel=1 -XX:-BytecodeVerificationRemote";
+
   public static final ImmutableMap<String, String> SMALL_MACHINE_SETTINGS =
       ImmutableMap.of(
-          "jvm.options", "-XX:TieredStopAtLevel=1",
+          "jvm.options", JVM_OPTIONS,
           "server.memory", "256MB",
           "coordinator.memory", "256MB",
           "namenode.memory", "256MB",

@@ -54,8 +54,8 @@ public final class ClientTools {
         .toList();
   }
 
-  /** Returns the command of a program in the test sources. */
-  static List<String> createTestCommand(Class<?> mainClass, List<String> arguments) {
+  /** Returns the command of a program on the class path of the tests. */
+  public static List<String> createTestCommand(Class<?> mainClass, List<String> arguments) {
     return createJavaCommand(
         System.getProperty("java.class.path"),
         Stream.concat(Stream.of(mainClass.getName()), arguments.stream()).toArray(String[]::new));

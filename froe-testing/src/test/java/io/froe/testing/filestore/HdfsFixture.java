@@ -19,6 +19,7 @@ import io.froe.storage.wal.LogSealer;
 import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.LogWriter;
 import io.froe.storage.wal.WriterState;
+import io.froe.testing.cluster.TestClusters;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -69,6 +70,7 @@ final class HdfsFixture implements AutoCloseable {
                 .setCoordinatorCount(0)
                 .setDataNodeCount(dataNodeCount)
                 .setHighAvailability(isHighlyAvailable)
+                .putSetting("jvm.options", TestClusters.JVM_OPTIONS)
                 .putSettings(overrides)
                 .build());
     settings = cluster.getSettings().withValue(HdfsSettings.DATA_BLOCK_SIZE, "64MB");

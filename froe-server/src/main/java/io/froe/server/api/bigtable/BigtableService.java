@@ -1,5 +1,7 @@
 package io.froe.server.api.bigtable;
 
+import static io.froe.storage.edit.ApiLimits.MAX_MUTATION_COUNT;
+
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.CheckAndMutateRowRequest;
 import com.google.bigtable.v2.CheckAndMutateRowResponse;
@@ -41,7 +43,6 @@ import java.util.function.Function;
  * Google's clients give up after a few quick retries. Runs on network threads and never blocks.
  */
 public final class BigtableService extends BigtableGrpc.BigtableImplBase {
-  private static final int MAX_MUTATION_COUNT = 100_000;
 
   private final Environment environment;
   private final Dispatcher dispatcher;
