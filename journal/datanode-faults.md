@@ -62,7 +62,7 @@ had made one copy, in the same rack, and later logged a timeout for the other.
 
 | Cause | Fix |
 |---|---|
-| The writer had the failed file closed within 0.2 s. The NameNode did not yet call the killed nodes stale, and chose them as targets. Such a copy is repeated only after 10 to 20 s | The writer waits 2 s before it closes the file. The cost: if its server dies meanwhile, the sealer has one more open file |
+| The writer had the failed file closed within 0.2 s. The NameNode did not yet call the killed nodes stale, and chose them as targets. Such a copy is repeated only after 10 to 20 s | The writer waits 4 s before it closes the file. We first chose 2 s, the stale interval, and seed 622 failed again in one of two runs, with the same timeout of one copy. The cost: if its server dies meanwhile, the sealer has one more open file |
 | From HDFS's design: closed files are not copied until a node is dead, or returns empty. With two racks hit, a quarter of the blocks have one replica until then | The NameNode declares silent nodes dead after 3 s if they span two racks. A general 3 s timeout would copy a node's whole disk at each restart |
 | Each round schedules two to four copies per DataNode | Rounds run every 200 ms, not every second |
 
@@ -72,6 +72,18 @@ because its data is small.
 An early death makes the NameNode list fewer replicas. The sealer's check for a lost unsynced tail
 took the listed replicas for all of them, so one truncated replica could have shortened a log. It now
 needs three. A file that has both lost its tail and never had three replicas needs `admin accept-loss`.
+
+## The NameNode took every DataNode for full
+
+After some twenty kills, pauses and full disks in four minutes, new log files got one or two replicas.
+A server was fenced for it, and then no coordinator could take over. The NameNode's `blockScheduled`
+count only grew, to 41 for one node in 90 s: it keeps a block whose pipeline failed for 10 to 20 minutes,
+and subtracts a whole block for each from the free space. A log block is at least 260 MB, and the disk
+had 32 GB. Each file with a short pipeline then added to the count of the remaining nodes.
+
+Smaller log blocks would not hold the largest record. `bin/froe namenode` clears the count every second
+instead, since DataNodes reserve the space of open replicas themselves. The same seed then passed
+with 50 faults.
 
 ## A lost catalog file
 

@@ -21,14 +21,28 @@ With the first fix and the hedge, `--seed 2 --faults kill-datanode,pause-datanod
 
 - "Half of the DataNode *kills* take over 1 s." The 18 of 40 faults were kills and pauses together. Eight kills on the old code gave 1.07 s at most, in the cluster's first seconds.
 - Client backoff, head-of-line blocking and flushes that hold a range did not appear in any timeline.
-- Moves onto a restarted server take 0.4 to 0.9 s, so we planned to warm up its serving code. `-Xlog:class+load` showed that it loads nine classes during such a move: forwarding has loaded the rest.
+- We first dismissed a warm-up of the serving code, because `-Xlog:class+load` showed nine classes during a move onto a restarted server. That server had replayed another's ranges in between. One that had not loaded over 800.
 
-## What remains
+## Moves onto a restarted server
 
-Most pauses near 1 s are not caused by the fault that they are counted for. They are the balancer's
-moves after the *previous* fault's restart, or they fall in the cluster's first seconds, when 14 new
-JVMs compile at once and pauses reach 1.3 s with no fault at all. The VMs are 50 to 95% busy. In one
-sample during a restart, the compilers took 1.8 cores.
+Most remaining pauses are not caused by the fault that they are counted for. Five seconds after the
+*previous* fault's server has restarted, the balancer moves ranges to it, where they run in the
+interpreter with an empty cache. The VMs are 50 to 95% busy, and a restarting DataNode takes the rest.
+In a cluster's first seconds, pauses reach 1.3 s with no fault at all.
+
+A server without ranges now writes, flushes and reads a private range at its start (`ServingWarmUp`).
+
+| Single runs | Without | With |
+|---|---|---|
+| One such move, on a loaded 32-core machine | 0.84 s | 0.39 s |
+| `--seed 21`, `kill-datanode`: median, longest, over 1 s | 2.08 s, 3.25 s, 9 of 11 | 1.03 s, 2.25 s, 6 of 11 |
+| The same run, `pause-datanode` | 0.38 s, 3.05 s, 3 of 10 | 0.35 s, 0.81 s, 0 of 10 |
+
+So the target is still missed there. Not tried: moving one range at a time to a new server, and
+letting the destination open a range's files before the close.
+
+The first version left its files behind when a DataNode failed during the warm-up. Its open log file
+then stayed below three replicas, and chaos skipped the faults that destroy replicas.
 
 ## Hedged reads
 

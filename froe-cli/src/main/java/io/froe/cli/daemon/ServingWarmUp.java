@@ -95,27 +95,37 @@ final class ServingWarmUp implements RangeHost, RangeCatalog {
         () -> {
           if (!server.isReady()) {
             scheduleWarmUp(environment, settings, fileStore, server);
-          } else if (!server.hasRanges()) {
-            DaemonThreads.startThread("froe-serving-warm-up", () -> runWarmUp(settings, fileStore));
+          } else {
+            DaemonThreads.startThread(
+                "froe-serving-warm-up", () -> runWarmUp(settings, fileStore, server));
           }
         });
   }
 
-  private static void runWarmUp(Settings settings, FileStore serverStore) {
+  private static void runWarmUp(Settings settings, FileStore serverStore, TableServer server) {
     String directory = StorePaths.getWarmUpDirectory(RuntimeSettings.getNodeName(settings));
-    Settings privateSettings =
-        settings.withValue(
-            HdfsSettings.ROOT, settings.get(HdfsSettings.ROOT).replaceFirst("/+$", "") + directory);
     try {
+      // An earlier process may have died during its warm-up.
       serverStore.delete(directory);
-      try (HdfsFileStore fileStore = HdfsFileStore.connect(privateSettings);
-          SystemEnvironment environment = SystemEnvironment.createEmbedded()) {
-        new ServingWarmUp(environment, settings, fileStore).sendRequests();
+      if (!server.hasRanges()) {
+        try {
+          servePrivateRange(settings, directory);
+        } finally {
+          serverStore.delete(directory);
+        }
+        logger.info("Warmed up reads and writes");
       }
-      serverStore.delete(directory);
-      logger.info("Warmed up reads and writes");
     } catch (IOException e) {
       logger.info("Abandoned the warm-up in directory={}: {}", directory, e.toString());
+    }
+  }
+
+  private static void servePrivateRange(Settings settings, String directory) throws IOException {
+    String root = settings.get(HdfsSettings.ROOT).replaceFirst("/+$", "") + directory;
+    try (HdfsFileStore fileStore =
+            HdfsFileStore.connect(settings.withValue(HdfsSettings.ROOT, root));
+        SystemEnvironment environment = SystemEnvironment.createEmbedded()) {
+      new ServingWarmUp(environment, settings, fileStore).sendRequests();
     }
   }
 
