@@ -1,5 +1,7 @@
 package io.froe.server.hosting;
 
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
 import io.froe.runtime.Setting;
 import java.time.Duration;
 
@@ -54,6 +56,12 @@ public final class HostingSettings {
           "flush.throttle-memory-fraction",
           0.65,
           "Part of server.memory in memtables and replayed edits at which writes are refused.");
+  public static final Setting<Long> RESERVED_MEMORY =
+      Setting.defineSize(
+          "flush.reserved-memory",
+          "128MB",
+          "Heap for classes, connections and the buffers of flushes and compactions. Both flush memory"
+              + " fractions apply to server.memory without it, or to half if that is more.");
   public static final Setting<Integer> FLUSH_THREADS =
       Setting.defineInteger("flush.threads", 8, 1, "Most ranges that are flushed at once.");
   public static final Setting<Integer> RECOVERED_FLUSH_THREADS =
@@ -90,4 +98,11 @@ public final class HostingSettings {
               + " machines get no ranges to recover. 0: no measurement.");
 
   private HostingSettings() {}
+
+  /** Returns the bytes that {@code fraction}, one of the two flush memory fractions, allows. */
+  static long getMemtableBytes(Settings settings, Setting<Double> fraction) {
+    long heapBytes = settings.get(RuntimeSettings.SERVER_MEMORY);
+    long usableBytes = Math.max(heapBytes / 2, heapBytes - settings.get(RESERVED_MEMORY));
+    return (long) (usableBytes * settings.get(fraction));
+  }
 }

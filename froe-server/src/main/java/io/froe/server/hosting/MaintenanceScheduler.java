@@ -72,10 +72,7 @@ final class MaintenanceScheduler {
             "compaction",
             settings.get(HostingSettings.COMPACTION_THREADS));
     flushSize = settings.get(HostingSettings.FLUSH_SIZE);
-    flushMemoryBytes =
-        (long)
-            (settings.get(RuntimeSettings.SERVER_MEMORY)
-                * settings.get(HostingSettings.FLUSH_MEMORY_FRACTION));
+    flushMemoryBytes = HostingSettings.getMemtableBytes(settings, HostingSettings.FLUSH_MEMORY_FRACTION);
     recoveredFlushLimit = settings.get(HostingSettings.RECOVERED_FLUSH_THREADS);
     recoveredFlushRate = settings.get(HostingSettings.RECOVERED_FLUSH_RATE);
     recoveredDeferralNanos = settings.get(HostingSettings.RECOVERED_FLUSH_DEFERRAL).toNanos();

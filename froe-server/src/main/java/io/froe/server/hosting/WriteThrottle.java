@@ -36,7 +36,7 @@ final class WriteThrottle {
     maxMemoryBytes =
         Math.max(
             scheduler.getFlushMemoryBytes(),
-            (long) (heapBytes * settings.get(HostingSettings.THROTTLE_MEMORY_FRACTION)));
+            HostingSettings.getMemtableBytes(settings, HostingSettings.THROTTLE_MEMORY_FRACTION));
     maxBufferedBytes = (long) (heapBytes * settings.get(HostingSettings.LOG_BUFFER_FRACTION));
     maxFileCount = settings.get(HostingSettings.THROTTLE_FILE_COUNT);
   }

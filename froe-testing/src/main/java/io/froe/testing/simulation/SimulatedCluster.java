@@ -53,28 +53,19 @@ public final class SimulatedCluster implements AutoCloseable {
 
   /** The shipped timeouts, with small sizes. Nothing moves, splits or merges by itself. */
   private static final Map<String, String> DEFAULT_SETTINGS =
-      Map.of(
-          "server.memory",
-          "8MB",
-          "server.cpu-probe-length",
-          "0",
-          "log.file-size",
-          "16KB",
-          "split.task-size",
-          "4KB",
-          "assignment.recovery-size-per-owner",
-          "8KB",
-          "sstable.block-size",
-          "512B",
+      Map.ofEntries(
+          Map.entry("flush.reserved-memory", "0"),
+          Map.entry("server.memory", "8MB"),
+          Map.entry("server.cpu-probe-length", "0"),
+          Map.entry("log.file-size", "16KB"),
+          Map.entry("split.task-size", "4KB"),
+          Map.entry("assignment.recovery-size-per-owner", "8KB"),
+          Map.entry("sstable.block-size", "512B"),
           // Eviction from the block cache is random, so the cache is empty or never full.
-          "sstable.cache-fraction",
-          "0",
-          "balancer.enabled",
-          "false",
-          "range.auto-split",
-          "false",
-          "range.auto-merge",
-          "false");
+          Map.entry("sstable.cache-fraction", "0"),
+          Map.entry("balancer.enabled", "false"),
+          Map.entry("range.auto-split", "false"),
+          Map.entry("range.auto-merge", "false"));
 
   private record Node(
       SimulatedProcess process, SimulatedScratchStore scratch, @Nullable Coordinator coordinator) {}
