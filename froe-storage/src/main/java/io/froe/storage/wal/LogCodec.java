@@ -1,5 +1,7 @@
 package io.froe.storage.wal;
 
+import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.Zstd;
 import java.util.Arrays;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
@@ -8,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 /** The compression of a batch's payload. */
 public enum LogCodec {
   NONE(0),
-  LZ4(1);
+  LZ4(1),
+  ZSTD(2);
 
+  private static final int ZSTD_LEVEL = 1;
   private static final LZ4Factory LZ4_FACTORY = LZ4Factory.fastestInstance();
 
   private final byte storedId;
@@ -33,6 +37,7 @@ public enum LogCodec {
     return switch (this) {
       case NONE -> source;
       case LZ4 -> LZ4_FACTORY.fastCompressor().compress(source);
+      case ZSTD -> Zstd.compress(source, ZSTD_LEVEL);
     };
   }
 
@@ -48,8 +53,9 @@ public enum LogCodec {
             LZ4_FACTORY
                 .safeDecompressor()
                 .decompress(source, 0, sourceLength, output, 0, maxOutputLength);
+        case ZSTD -> Zstd.decompressByteArray(output, 0, maxOutputLength, source, 0, sourceLength);
       };
-    } catch (LZ4Exception e) {
+    } catch (LZ4Exception | ZstdException e) {
       return -1;
     }
   }

@@ -36,7 +36,7 @@ final class RandomSettings {
       liveness.unresponsive-timeout 3s 15s
       lock.session-timeout 1s 4s 4s
       log.batch-size 300B 2KB 128KB
-      log.codec lz4 none
+      log.codec lz4 zstd none
       log.directory-check-interval 200ms 500ms
       log.directory-check-validity 2s 5s 20s
       log.file-size 2KB 8KB 32KB 200MB
