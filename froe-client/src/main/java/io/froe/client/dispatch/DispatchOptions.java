@@ -10,6 +10,5 @@ public record DispatchOptions(
     long batchBytes,
     int maxConcurrentBatches,
     int readConnectionCount,
-    int writeConnectionCount,
     boolean usesTokens,
     Duration unknownTableTimeout) {}

@@ -382,7 +382,8 @@ public final class Dispatcher implements AutoCloseable {
     }
     OwnerConnection connection =
         connectionSelector.apply(
-            server, new RemoteConnection(transport, server.getEndpoint(), options));
+            server,
+            new RemoteConnection(transport, server.getEndpoint(), options.readConnectionCount()));
     return destinationsByIncarnation.computeIfAbsent(
         incarnation, unused -> new Destination(this, environment, options, server, connection));
   }

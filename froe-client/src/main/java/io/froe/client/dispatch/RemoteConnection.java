@@ -32,13 +32,11 @@ public final class RemoteConnection implements OwnerConnection {
   private final Transport transport;
   private final String endpoint;
   private final ReadConnections reads;
-  private final WriteConnections writes;
 
-  RemoteConnection(Transport transport, String endpoint, DispatchOptions options) {
+  RemoteConnection(Transport transport, String endpoint, int readConnectionCount) {
     this.transport = transport;
     this.endpoint = endpoint;
-    reads = new ReadConnections(transport, endpoint, options.readConnectionCount());
-    writes = new WriteConnections(transport, endpoint, options.writeConnectionCount());
+    reads = new ReadConnections(transport, endpoint, readConnectionCount);
   }
 
   /** Returns whether {@code failure} proves that its request never left this process. */
@@ -62,7 +60,7 @@ public final class RemoteConnection implements OwnerConnection {
 
   @Override
   public CompletableFuture<WriteRowsResponse> writeRows(WriteRowsRequest request) {
-    return writes.writeRows(request);
+    return startCall(DirectServiceGrpc.getWriteRowsMethod(), request);
   }
 
   @Override

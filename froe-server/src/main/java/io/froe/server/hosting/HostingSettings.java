@@ -1,8 +1,8 @@
 package io.froe.server.hosting;
 
 import io.froe.runtime.RuntimeSettings;
-import io.froe.runtime.Settings;
 import io.froe.runtime.Setting;
+import io.froe.runtime.Settings;
 import java.time.Duration;
 
 /** The settings of a server's link to the coordinator, its flushes and its back pressure. */

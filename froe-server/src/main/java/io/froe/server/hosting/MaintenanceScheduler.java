@@ -2,7 +2,6 @@ package io.froe.server.hosting;
 
 import io.froe.protocol.RangeState;
 import io.froe.runtime.Environment;
-import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.server.hosting.FlushPacer.OverdueRange;
 import io.froe.storage.range.RangeContext;
@@ -72,7 +71,8 @@ final class MaintenanceScheduler {
             "compaction",
             settings.get(HostingSettings.COMPACTION_THREADS));
     flushSize = settings.get(HostingSettings.FLUSH_SIZE);
-    flushMemoryBytes = HostingSettings.getMemtableBytes(settings, HostingSettings.FLUSH_MEMORY_FRACTION);
+    flushMemoryBytes =
+        HostingSettings.getMemtableBytes(settings, HostingSettings.FLUSH_MEMORY_FRACTION);
     recoveredFlushLimit = settings.get(HostingSettings.RECOVERED_FLUSH_THREADS);
     recoveredFlushRate = settings.get(HostingSettings.RECOVERED_FLUSH_RATE);
     recoveredDeferralNanos = settings.get(HostingSettings.RECOVERED_FLUSH_DEFERRAL).toNanos();

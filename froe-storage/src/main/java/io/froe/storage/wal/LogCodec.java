@@ -1,7 +1,7 @@
 package io.froe.storage.wal;
 
-import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import java.util.Arrays;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;

@@ -28,10 +28,13 @@ public final class LogSettings {
 
   /**
    * Zstandard stores 15% less than LZ4. It is off by default because a recovery decodes it at half
-   * the speed. Use it where the disks limit the write rate. See {@code journal/log-group-commit.md}.
+   * the speed. Use it where the disks limit the write rate. See {@code
+   * journal/log-group-commit.md}.
    */
   public static final Setting<LogCodec> CODEC =
-      Setting.defineEnum("log.codec", LogCodec.LZ4, "Compression of log batches: lz4, zstd or none.");
+      Setting.defineEnum(
+          "log.codec", LogCodec.LZ4, "Compression of log batches: lz4, zstd or none.");
+
   public static final Setting<Duration> READ_LEASE =
       Setting.defineDuration(
           "log.read-lease",
