@@ -5,6 +5,7 @@ Several documented procedures had never been run. Each of these failed when it w
 | Procedure | Failure | Fix |
 |---|---|---|
 | Depend on `froe-client` | `NoClassDefFoundError`. Our builds pin protobuf 4 in the parent POM, which a user's project does not inherit, so it got gRPC's protobuf 3 | A direct dependency, and a test module without a parent |
+| `mvn package` on JDK 25 | The formatter check refuses that JDK | It is skipped there |
 | Kerberos | A NameNode formatted its journals before any login. A JournalNode's login ignored the pass-through settings. Servers had no keytab setting | Log in first, in each role |
 | Kerberos, found by reading | With block tokens, a DataNode refuses a peer's question about a replica's length, so the recovery guard would have found every peer silent | The asking DataNode issues itself a token |
 | The status page at 400 servers | Quick enough, but the tiles filled four screens, and a selected server's ranges appeared below them | Small tiles, and updates in place: browser CPU per refresh fell from 170 to 32 ms |

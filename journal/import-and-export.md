@@ -35,3 +35,20 @@ spellings) were imported and exported again.
 An exported field that starts with `=`, `+`, `-` or `@`, and is not a number, gets an apostrophe. To
 keep the round trip exact, so does a field that is apostrophes followed by such a start, and the import
 removes one.
+
+## Small and large files
+
+CPU seconds of the command (user and system), one figure for each run. The 32-core machine was loaded,
+so even these vary by a third. The large files have 2 million rows of three cells.
+
+| Command | 100 rows | Large, before | Large, after |
+|---|---|---|---|
+| `import` of CSV | 4.1 to 5.0 | 30.7 | 26.3 |
+| `import` of JSON Lines | 4.0 | 35.8 | 37.4 |
+| `export` to CSV | 3.9 to 4.3 | 27.5 and 41.9 | 16.9 and 23.8 |
+| `export` to JSON Lines | 3.7 | 23.8 and 32.5 | 20.9 and 22.1 |
+
+The exports were the worst gap: `count` scans the same rows in 4.8. The CSV export built each column's
+name and matched two regular expressions for every cell, in both passes. Replacing Gson's object tree
+by its streaming writer first gained nothing, because `Writer`'s default methods lock and copy for
+each token. A small file's time is the JVM's start.
