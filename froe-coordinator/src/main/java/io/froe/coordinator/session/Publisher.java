@@ -7,6 +7,7 @@ import io.froe.coordinator.catalog.CatalogListener;
 import io.froe.coordinator.catalog.RoutingHistory;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.protocol.CoordinatorMessage;
+import io.froe.protocol.Heartbeat;
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeAssignment;
 import io.froe.protocol.RangeDescriptor;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -32,10 +34,11 @@ public final class Publisher implements CatalogListener, SessionListener {
     CLOSE
   }
 
-  private static final Duration CLOCK_CHECK_INTERVAL = Duration.ofSeconds(1);
-  private static final long MAX_CLOCK_STEP_MICROS = 5_000_000;
+  private static final Duration CLOCK_CHECK_INTERVAL = Duration.ofMillis(200);
+  private static final long MAX_CLOCK_STEP_MICROS = 2_000_000;
 
   private final Environment environment;
+  private final ClockQuorum clockQuorum;
   private final CatalogLog log;
   private final Catalog catalog;
   private final SessionManager sessions;
@@ -44,39 +47,46 @@ public final class Publisher implements CatalogListener, SessionListener {
   private long publishedRoutingIndex;
 
   /** The cluster's time minus the monotonic time, as the servers know it. */
-  private long clusterOffsetMicros;
+  private OptionalLong clusterOffsetMicros = OptionalLong.empty();
 
   public Publisher(Environment environment, CatalogLog log, SessionManager sessions) {
     this.environment = environment;
     this.log = log;
     this.sessions = sessions;
     catalog = log.getCatalog();
-    clusterOffsetMicros = computeClusterOffset();
+    clockQuorum = new ClockQuorum(environment, catalog, sessions);
   }
 
   /** Starts to follow the cluster's time, and to publish it again after each step. */
   public void startClockChecks() {
-    log.getLoop()
-        .scheduleRepeatedly(
-            CLOCK_CHECK_INTERVAL,
-            () -> {
-              long offsetMicros = computeClusterOffset();
-              if (Math.abs(offsetMicros - clusterOffsetMicros) > MAX_CLOCK_STEP_MICROS) {
-                clusterOffsetMicros = offsetMicros;
-                sessions.getSessions().forEach(this::markChanged);
-              }
-            });
+    log.getLoop().scheduleRepeatedly(CLOCK_CHECK_INTERVAL, this::updateClusterTime);
   }
 
-  /** Returns the median of the clocks, within a few seconds. */
+  private void updateClusterTime() {
+    OptionalLong offset = clockQuorum.findOffsetMicros();
+    if (offset.isEmpty()) {
+      return;
+    }
+    if (clusterOffsetMicros.isEmpty()) {
+      clusterOffsetMicros = offset;
+    } else if (Math.abs(offset.getAsLong() - clusterOffsetMicros.getAsLong())
+        > MAX_CLOCK_STEP_MICROS) {
+      clusterOffsetMicros = offset;
+      sessions.getSessions().forEach(this::markChanged);
+    }
+  }
+
   private long getClusterTimeMicros() {
-    return environment.getMonotonicNanos() / 1000 + clusterOffsetMicros;
+    return clusterOffsetMicros.isEmpty()
+        ? 0
+        : environment.getMonotonicNanos() / 1000 + clusterOffsetMicros.getAsLong();
   }
 
-  private long computeClusterOffset() {
-    return environment.getWallMicros()
-        + sessions.computeMedianClockOffset()
-        - environment.getMonotonicNanos() / 1000;
+  @Override
+  public void onHeartbeat(ServerSession session, Heartbeat heartbeat) {
+    if (heartbeat.getLacksClusterTime() && clusterOffsetMicros.isPresent()) {
+      markChanged(session);
+    }
   }
 
   /** Sets the directive of an assigned range, until its epoch ends. */

@@ -20,6 +20,8 @@ public final class ServerSession {
   Heartbeat heartbeat = Heartbeat.getDefaultInstance();
   long lastMessageNanos;
   long clockOffsetMicros;
+  // The server's wall time minus this process's monotonic time.
+  long wallMinusMonotonicMicros;
 
   ServerSession(CatalogServer server, SessionStream stream, long routingIndex, long nowNanos) {
     this.server = server;

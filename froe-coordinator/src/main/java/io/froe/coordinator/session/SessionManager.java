@@ -140,6 +140,7 @@ public final class SessionManager implements CatalogListener {
   private void receiveHeartbeat(ServerSession session, Heartbeat heartbeat) {
     session.lastMessageNanos = environment.getMonotonicNanos();
     session.clockOffsetMicros = heartbeat.getWallMicros() - environment.getWallMicros();
+    session.wallMinusMonotonicMicros = heartbeat.getWallMicros() - session.lastMessageNanos / 1000;
     session.heartbeat = heartbeat.toBuilder().clearRanges().build();
     if (heartbeat.getFileWatermark() > session.getServer().getFileWatermark()) {
       log.appendRecord(

@@ -69,6 +69,7 @@ final class HeartbeatSender {
             .setAppliedIndex(appliedIndex)
             .setCpuProbeMicros(cpuProbe.getMeanMicros())
             .setWallMicros(environment.getWallMicros())
+            .setLacksClusterTime(context.getClock().isUnconfirmed())
             .setFileWatermark(commits.getFileWatermark())
             .setLogFileCount(backlog.getFileCount())
             .setLogStallMillis(context.getLog().getStallDuration().toMillis())

@@ -143,7 +143,7 @@ public final class RangeHosting implements RangeHost {
   }
 
   private void applyMessage(CoordinatorMessage message) {
-    context.setClusterTime(message.getClusterTimeMicros());
+    context.getClock().setClusterTime(message.getClusterTimeMicros());
     if (message.getAssignmentsList().stream()
         .anyMatch(assignment -> ranges.findEpoch(assignment.getRange().getEpoch()) == null)) {
       clockWatch.acceptClock();

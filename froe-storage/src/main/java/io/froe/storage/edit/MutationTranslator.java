@@ -9,7 +9,6 @@ import com.google.bigtable.v2.Value;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
-import io.froe.runtime.Environment;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.EntryType;
 import io.froe.storage.row.Family;
@@ -22,15 +21,16 @@ public final class MutationTranslator {
   private static final long SERVER_TIME = -1;
   private static final int MAX_QUOTED_NAME_LENGTH = 80;
 
-  private final Environment environment;
+  private final LongSupplier timestampClock;
   private final LongSupplier deleteClock;
   private final TableSchema schema;
   private final long granularityMicros;
 
   /** {@code deleteClock} gives the time at which a delete evaluates max-age rules. */
-  public MutationTranslator(Environment environment, LongSupplier deleteClock, TableSchema schema) {
+  public MutationTranslator(
+      LongSupplier timestampClock, LongSupplier deleteClock, TableSchema schema) {
     this.deleteClock = deleteClock;
-    this.environment = environment;
+    this.timestampClock = timestampClock;
     this.schema = schema;
     granularityMicros =
         schema.getDescriptor().getGranularity() == TimestampGranularity.MICROS ? 1 : 1000;
@@ -42,7 +42,7 @@ public final class MutationTranslator {
 
   /** Returns the wall time at the table's granularity. */
   public long getServerTimestamp() {
-    long wallMicros = environment.getWallMicros();
+    long wallMicros = timestampClock.getAsLong();
     return wallMicros - wallMicros % granularityMicros;
   }
 

@@ -101,7 +101,7 @@ final class RangeCompactor {
 
   /** Returns a time that precedes every time-range delete that is not in the committed files. */
   private long getCompactionTime() {
-    long timeMicros = core.retentionClock.getMicros() - CLOCK_MARGIN_MICROS;
+    long timeMicros = core.retentionClock.getCellMicros() - CLOCK_MARGIN_MICROS;
     for (WriteBuffer buffer : core.layers.getUnflushedBuffers()) {
       timeMicros = Math.min(timeMicros, buffer.earliestDeleteMicros);
     }

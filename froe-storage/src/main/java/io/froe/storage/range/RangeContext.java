@@ -9,14 +9,11 @@ import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.LogWriter;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /** The services, parsed settings and memory counters that a server's ranges share. Thread-safe. */
 public final class RangeContext {
-  /** Covers the delay of the cluster's time, and ordinary differences between clocks. */
-  private static final long MAX_CLOCK_LEAD_MICROS = 10_000_000;
-
   final Environment environment;
+  final ClusterClock clock;
   final Settings settings;
   final FileStore fileStore;
   final LogWriter log;
@@ -33,9 +30,6 @@ public final class RangeContext {
   final AtomicLong watermarkedTokenBytes = new AtomicLong();
   final AtomicLong earlyWriteBytes = new AtomicLong();
 
-  /** The cluster's time minus the monotonic time; null until a coordinator has sent it. */
-  private volatile @Nullable Long clusterOffsetMicros;
-
   public RangeContext(
       Environment environment,
       Settings settings,
@@ -44,6 +38,7 @@ public final class RangeContext {
       BlockCache blockCache,
       RangeCatalog catalog) {
     this.environment = environment;
+    clock = new ClusterClock(environment);
     this.settings = settings;
     this.fileStore = fileStore;
     this.log = log;
@@ -71,20 +66,8 @@ public final class RangeContext {
     return memoryBytes.get();
   }
 
-  /** Accepts the coordinator's present estimate of the time. */
-  public void setClusterTime(long clusterMicros) {
-    clusterOffsetMicros = clusterMicros - environment.getMonotonicNanos() / 1000;
-  }
-
-  /** Returns the wall time, limited by the cluster's. Every final effect of max-age uses it. */
-  long getConfirmedWallMicros() {
-    Long offsetMicros = clusterOffsetMicros;
-    long wallMicros = environment.getWallMicros();
-    return offsetMicros == null
-        ? wallMicros
-        : Math.min(
-            wallMicros,
-            environment.getMonotonicNanos() / 1000 + offsetMicros + MAX_CLOCK_LEAD_MICROS);
+  public ClusterClock getClock() {
+    return clock;
   }
 
   public Environment getEnvironment() {

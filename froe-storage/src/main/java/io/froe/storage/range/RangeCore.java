@@ -54,11 +54,14 @@ final class RangeCore {
     epoch = descriptor.getEpoch();
     bounds = new KeyBounds(descriptor.getStartKey(), descriptor.getEndKey());
     layers = new RangeLayers(context, descriptor.getFilesList());
-    retentionClock = new RetentionClock(context);
+    retentionClock = new RetentionClock(context.environment, context.clock);
     state = descriptor.getPendingLogsCount() == 0 ? RangeState.SERVING : RangeState.RECOVERING;
-    translator =
-        new MutationTranslator(context.environment, context::getConfirmedWallMicros, schema);
+    translator = createTranslator(context, schema);
     maxServerTimestamp = descriptor.getMaxServerTimestamp();
+  }
+
+  static MutationTranslator createTranslator(RangeContext context, TableSchema schema) {
+    return new MutationTranslator(context.clock::getMicros, context.clock::getPassedMicros, schema);
   }
 
   TableSchema getSchema() {

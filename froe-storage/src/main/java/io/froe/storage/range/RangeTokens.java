@@ -178,7 +178,8 @@ final class RangeTokens {
   }
 
   private static long getCutoffSeconds(RangeCore core) {
-    return (core.retentionClock.getMicros() - core.context.tokenWindowMicros) / MICROS_PER_SECOND;
+    return (core.retentionClock.getTokenMicros() - core.context.tokenWindowMicros)
+        / MICROS_PER_SECOND;
   }
 
   private void loadHistory(CompletableFuture<Void> load) {
@@ -230,7 +231,7 @@ final class RangeTokens {
       } else if (!hasRoomForClients()) {
         context.environment.reachProbe("token.expire-idle-clients");
         table.expireIdleClients(
-            core.retentionClock.getMicros() / MICROS_PER_SECOND - IDLE_CLIENT_AGE.toSeconds());
+            core.retentionClock.getTokenMicros() / MICROS_PER_SECOND - IDLE_CLIENT_AGE.toSeconds());
       }
       updateAccounting();
     }

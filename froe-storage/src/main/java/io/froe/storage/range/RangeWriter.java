@@ -8,13 +8,13 @@ import io.froe.storage.edit.ApiLimits;
 import io.froe.storage.edit.EditEncoder;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.edit.InvalidRequestException;
-import io.froe.storage.edit.MutationTranslator;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.WriteToken;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * order in the log is therefore the order that reads see. Thread-safe; never blocks.
  */
 final class RangeWriter {
+  private static final long MICROS_PER_MILLI = 1000;
+
   private final RangeCore core;
   private final RangeTokens tokens;
   private final EarlyWrites earlyWrites;
@@ -40,6 +42,11 @@ final class RangeWriter {
 
   /** The schema version whose GC rules are in force. Guarded by the range lock. */
   private long loggedSchemaVersion;
+
+  /** The first timestamp that was ahead of the clock, or 0, and its time. Guarded by the lock. */
+  private long leadTimestamp;
+
+  private long leadNanos;
 
   RangeWriter(RangeCore core, RangeTokens tokens, EarlyWrites earlyWrites) {
     this.core = core;
@@ -110,9 +117,7 @@ final class RangeWriter {
     EditWorkspace workspace = new EditWorkspace();
     synchronized (core) {
       if (schema.getVersion() >= core.getSchema().getVersion()) {
-        core.translator =
-            new MutationTranslator(
-                core.context.environment, core.context::getConfirmedWallMicros, schema);
+        core.translator = RangeCore.createTranslator(core.context, schema);
       }
       if (core.isStopped() || !hasUnloggedRuleChange(schema)) {
         return CompletableFuture.completedFuture(null);
@@ -126,7 +131,20 @@ final class RangeWriter {
 
   /** Returns a timestamp that is not below any assigned before. Needs the range lock. */
   long getServerTimestamp() {
-    return Math.max(core.maxServerTimestamp, core.translator.getServerTimestamp());
+    long clockTimestamp = core.translator.getServerTimestamp();
+    if (clockTimestamp >= core.maxServerTimestamp) {
+      leadTimestamp = 0;
+      return clockTimestamp;
+    }
+    // An earlier clock was ahead. Equal timestamps would replace versions until this one caught up,
+    // so they advance at half speed.
+    long nowNanos = core.context.environment.getMonotonicNanos();
+    if (leadTimestamp == 0) {
+      leadTimestamp = core.maxServerTimestamp + MICROS_PER_MILLI;
+      leadNanos = nowNanos;
+    }
+    long advanceMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - leadNanos) / 2;
+    return Math.max(core.maxServerTimestamp, leadTimestamp + advanceMillis * MICROS_PER_MILLI);
   }
 
   /** Gives {@code edit} the next counter and applies it. Needs the range lock. */

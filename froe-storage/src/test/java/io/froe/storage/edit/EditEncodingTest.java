@@ -175,7 +175,7 @@ class EditEncodingTest {
       mutations.add(TextFormat.parse(text, Mutation.class));
     }
     new MutationTranslator(
-            simulation.createProcess("server"), simulation::getWallMicros, new TableSchema(table))
+            simulation::getWallMicros, simulation::getWallMicros, new TableSchema(table))
         .addMutations(mutations, edit);
   }
 

@@ -92,7 +92,9 @@ class RangeWriteTest extends RangeTestBase {
 
     assertThat(firstTimestamp % 1000).isZero();
     assertThat(readCells(successor, "a"))
-        .containsExactly(new Cell("data", ByteString.EMPTY, firstTimestamp, toBytes("new")));
+        .containsExactly(
+            new Cell("data", ByteString.EMPTY, firstTimestamp + 1000, toBytes("new")),
+            new Cell("data", ByteString.EMPTY, firstTimestamp, toBytes("old")));
   }
 
   @Test

@@ -1,0 +1,53 @@
+package io.froe.storage.range;
+
+import io.froe.runtime.Environment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This server's wall clock, checked against the time that most servers confirm. It keeps one wrong
+ * clock from stamping or discarding cells. Thread-safe.
+ */
+public final class ClusterClock {
+  /** Covers the delay of the cluster's time, and ordinary differences between clocks. */
+  private static final long TOLERANCE_MICROS = 10_000_000;
+
+  private final Environment environment;
+
+  /** The last confirmed time minus the monotonic time. */
+  private volatile @Nullable Long offsetMicros;
+
+  private volatile boolean isUnconfirmed;
+
+  ClusterClock(Environment environment) {
+    this.environment = environment;
+  }
+
+  /** Accepts the time of a coordinator's message, which is 0 if too few servers confirm one. */
+  public void setClusterTime(long clusterMicros) {
+    if (clusterMicros != 0) {
+      offsetMicros = clusterMicros - environment.getMonotonicNanos() / 1000;
+    }
+    isUnconfirmed = offsetMicros == null;
+  }
+
+  /** Returns whether coordinators have sent messages, but none with a time. */
+  public boolean isUnconfirmed() {
+    return isUnconfirmed;
+  }
+
+  /** Returns the wall time, or the cluster's time if they are far apart. */
+  long getMicros() {
+    long wallMicros = environment.getWallMicros();
+    Long offset = offsetMicros;
+    if (offset == null) {
+      return wallMicros;
+    }
+    long clusterMicros = environment.getMonotonicNanos() / 1000 + offset;
+    return Math.abs(wallMicros - clusterMicros) > TOLERANCE_MICROS ? clusterMicros : wallMicros;
+  }
+
+  /** Returns a time that has surely passed, by which cells may expire for good. */
+  long getPassedMicros() {
+    return isUnconfirmed ? 0 : Math.min(environment.getWallMicros(), getMicros());
+  }
+}
