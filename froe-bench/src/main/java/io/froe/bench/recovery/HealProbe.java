@@ -3,7 +3,6 @@ package io.froe.bench.recovery;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.froe.bench.load.WriteLedger;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -13,71 +12,66 @@ import java.util.function.Supplier;
  * of the backlog. Each future completes with that {@link System#nanoTime}.
  */
 record HealProbe(CompletableFuture<Long> writeNanos, CompletableFuture<Long> readNanos) {
-  private static final int RETRY_DELAY_MILLIS = 10;
-  private static final int WRITE_INTERVAL_MILLIS = 100;
+  private static final long MIN_WRITE_INTERVAL_MILLIS = 100;
+  private static final long MIN_READ_INTERVAL_MILLIS = 1000;
 
   /** With large values the probes of 200 ranges would otherwise be gigabytes per second. */
   private static final int MAX_BYTES_PER_MILLI = 1000;
 
+  /** Intervals grow with the outage, so that waiting probes do not slow the recovery. */
+  private static final int INTERVALS_PER_OUTAGE = 40;
+
   static HealProbe start(WriteLedger ledger, Backlog backlog, int[] devices) {
-    int intervalMillis =
-        Math.max(WRITE_INTERVAL_MILLIS, backlog.getValueBytes() / MAX_BYTES_PER_MILLI);
+    long writeIntervalMillis =
+        Math.max(MIN_WRITE_INTERVAL_MILLIS, backlog.getValueBytes() / MAX_BYTES_PER_MILLI);
     return new HealProbe(
-        probeAll(devices, device -> writeUntilAcknowledged(ledger, device, intervalMillis)),
-        probeAll(devices, device -> ledger.readRow(backlog.drawKey(device))));
+        probeAll(devices, writeIntervalMillis, device -> ledger.writeRows(new int[] {device})),
+        probeAll(
+            devices, MIN_READ_INTERVAL_MILLIS, device -> ledger.readRow(backlog.drawKey(device))));
   }
 
   CompletableFuture<Long> getHealNanos() {
     return writeNanos.thenCombine(readNanos, Math::max);
   }
 
-  /**
-   * Sends a new write at each interval, without waiting for the earlier ones. A write that may have
-   * reached the failed server waits for the replay, even if its range accepts new writes.
-   */
-  private static CompletableFuture<Integer> writeUntilAcknowledged(
-      WriteLedger ledger, int device, int intervalMillis) {
-    CompletableFuture<Integer> firstSuccess = new CompletableFuture<>();
-    sendWrites(ledger, device, intervalMillis, firstSuccess);
-    return firstSuccess;
-  }
-
-  private static void sendWrites(
-      WriteLedger ledger, int device, int intervalMillis, CompletableFuture<Integer> firstSuccess) {
-    if (!firstSuccess.isDone()) {
-      ledger
-          .writeRows(new int[] {device})
-          .thenAccept(
-              rowCount -> {
-                if (rowCount > 0) {
-                  firstSuccess.complete(rowCount);
-                }
-              });
-      CompletableFuture.delayedExecutor(intervalMillis, MILLISECONDS)
-          .execute(() -> sendWrites(ledger, device, intervalMillis, firstSuccess));
-    }
-  }
-
   private static CompletableFuture<Long> probeAll(
-      int[] devices, IntFunction<CompletableFuture<Integer>> sendRequest) {
-    return CompletableFuture.allOf(
-            Arrays.stream(devices)
-                .mapToObj(device -> repeatUntilSuccess(() -> sendRequest.apply(device)))
-                .toArray(CompletableFuture[]::new))
-        .thenApply(result -> System.nanoTime());
+      int[] devices, long minIntervalMillis, IntFunction<CompletableFuture<Integer>> sendRequest) {
+    CompletableFuture<?>[] successes = new CompletableFuture<?>[devices.length];
+    for (int index = 0; index < devices.length; index++) {
+      int device = devices[index];
+      CompletableFuture<Void> success = new CompletableFuture<>();
+      successes[index] = success;
+      sendUntilSuccess(() -> sendRequest.apply(device), minIntervalMillis, 0, success);
+    }
+    return CompletableFuture.allOf(successes).thenApply(result -> System.nanoTime());
   }
 
-  private static CompletableFuture<Integer> repeatUntilSuccess(
-      Supplier<CompletableFuture<Integer>> sendRequest) {
-    return sendRequest
+  /**
+   * Sends a new request at each interval, without waiting for the earlier ones. A write that may
+   * have reached the failed server waits for the replay, even if its range accepts new writes, and
+   * HBase's client waits up to 4 s between the attempts of one request.
+   */
+  private static void sendUntilSuccess(
+      Supplier<CompletableFuture<Integer>> sendRequest,
+      long minIntervalMillis,
+      long elapsedMillis,
+      CompletableFuture<Void> success) {
+    if (success.isDone()) {
+      return;
+    }
+    sendRequest
         .get()
-        .thenCompose(
-            rowCount ->
-                rowCount > 0
-                    ? CompletableFuture.completedFuture(rowCount)
-                    : CompletableFuture.completedFuture(0)
-                        .thenComposeAsync(
-                            ignored -> repeatUntilSuccess(sendRequest),
-                            CompletableFuture.delayedExecutor(RETRY_DELAY_MILLIS, MILLISECONDS)));
+        .thenAccept(
+            rowCount -> {
+              if (rowCount > 0) {
+                success.complete(null);
+              }
+            });
+    long delayMillis = Math.max(minIntervalMillis, elapsedMillis / INTERVALS_PER_OUTAGE);
+    CompletableFuture.delayedExecutor(delayMillis, MILLISECONDS)
+        .execute(
+            () ->
+                sendUntilSuccess(
+                    sendRequest, minIntervalMillis, elapsedMillis + delayMillis, success));
   }
 }
