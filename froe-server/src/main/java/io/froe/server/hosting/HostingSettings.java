@@ -73,7 +73,7 @@ public final class HostingSettings {
   public static final Setting<Long> RECOVERED_FLUSH_RATE =
       Setting.defineSize(
           "flush.recovered-bytes-per-second",
-          "24MB",
+          "16MB",
           "Rate of each such flush, while neither memory nor log space is short. 0: no limit.");
   public static final Setting<Duration> RECOVERED_FLUSH_DEFERRAL =
       Setting.defineDuration(

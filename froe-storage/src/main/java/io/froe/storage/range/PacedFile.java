@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * close would put the whole file in the disks' queues, ahead of every log sync. Not thread-safe.
  */
 final class PacedFile implements WritableFile {
-  private static final int SYNCS_PER_SECOND = 16;
+  private static final int SYNCS_PER_SECOND = 32;
 
   private final Environment environment;
   private final WritableFile file;
