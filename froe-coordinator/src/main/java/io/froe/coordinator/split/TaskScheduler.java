@@ -109,7 +109,9 @@ final class TaskScheduler {
     hostsByWorker.remove(worker);
     awaitedWorkers.remove(worker);
     for (LogSplit log : logs.values()) {
-      removeOutputs(log, output -> output.getWorker().getIncarnation() == worker);
+      removeOutputs(
+          log,
+          output -> output.getWorker().getIncarnation() == worker && output.getPath().isEmpty());
       for (Task task : log.getTasks()) {
         if (task.state == State.CLAIMED && task.lastWorker == worker) {
           environment.reachProbe("split.claim-of-removed-worker");

@@ -75,7 +75,9 @@ final class PieceFetcher {
             ? new BlockCompressor(decodeBlock)::decompressBlock
             : decodeBlock::acceptRecord;
     BulkStreams streams = transport.getBulkStreams();
-    if (isLocal) {
+    if (!output.getPath().isEmpty()) {
+      DurablePieces.readBlocks(localWorker.getFileStore(), output, task, decodeBlock);
+    } else if (isLocal) {
       localWorker.readAllBlocks(request, blocks);
     } else if (streams != null && !output.getBulkEndpoint().isEmpty()) {
       streams.readResponse(output.getBulkEndpoint(), request.toByteArray(), fetchTimeout, blocks);

@@ -18,6 +18,7 @@ final class PieceBlock {
   static final int HEADER_LENGTH = 5;
   static final int MAX_RECORD_PREFIX_LENGTH = 5;
 
+  static final int SORTED_VERSION = 2;
   private static final int VERSION = 1;
   private static final int VERSION_OFFSET = 4;
 
@@ -25,7 +26,15 @@ final class PieceBlock {
 
   /** Fills in the header of the block in {@code block[0, length)}. */
   static void writeHeader(byte[] block, int length) {
-    block[VERSION_OFFSET] = VERSION;
+    writeHeader(block, length, VERSION);
+  }
+
+  static boolean isSorted(byte[] buffer, int offset) {
+    return buffer[offset + VERSION_OFFSET] == SORTED_VERSION;
+  }
+
+  static void writeHeader(byte[] block, int length, int version) {
+    block[VERSION_OFFSET] = (byte) version;
     Bytes.putInt(block, 0, computeChecksum(block, 0, length));
   }
 
@@ -42,7 +51,7 @@ final class PieceBlock {
               length, expectedChecksum, actualChecksum));
     }
     int version = buffer[offset + VERSION_OFFSET];
-    if (version != VERSION) {
+    if (version != VERSION && version != SORTED_VERSION) {
       throw new IOException("piece block has version=" + version + ", expected version=" + VERSION);
     }
   }

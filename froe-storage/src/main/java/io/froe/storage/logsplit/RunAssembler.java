@@ -1,7 +1,5 @@
 package io.froe.storage.logsplit;
 
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeDescriptor;
@@ -216,14 +214,7 @@ public final class RunAssembler {
 
   /** Records the decoder's counters, after it drops known ones. Returns whether any is new. */
   private boolean addCounters(BlockDecoder decoder) throws IOException {
-    RangeSet<Long> known = counters.getCounters(decoder.getEpoch());
-    for (Range<Long> interval : decoder.getCounters().asRanges()) {
-      if (known.intersects(interval)) {
-        decoder.decodeExcept(known);
-        break;
-      }
-    }
-    known.addAll(decoder.getCounters());
+    decoder.addNewCounters(counters.getCounters(decoder.getEpoch()));
     return !decoder.getCounters().isEmpty();
   }
 

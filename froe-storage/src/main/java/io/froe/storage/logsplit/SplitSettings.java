@@ -78,6 +78,32 @@ public final class SplitSettings {
           "split.speculation",
           Speculation.ON_SILENCE,
           "When a live server's closed log files are split: never, on-silence (after a missed heartbeat) or always.");
+
+  /** Where a worker puts its pieces. */
+  public enum Placement {
+    WORKER,
+    STREAM,
+    FILE_STORE
+  }
+
+  public static final Setting<Placement> PLACEMENT =
+      Setting.defineEnum(
+          "split.placement",
+          Placement.WORKER,
+          "Where pieces go: worker, file-store, or stream (needs bulk streams, and a replay thread for each running task).");
+
+  /** Who sorts the edits. */
+  public enum Sort {
+    OWNER,
+    WORKER_MERGED,
+    WORKER_UNMERGED
+  }
+
+  public static final Setting<Sort> SORT =
+      Setting.defineEnum(
+          "split.sort",
+          Sort.OWNER,
+          "Who sorts: owner, worker-merged (the owner merges before it serves) or worker-unmerged.");
   public static final Setting<Long> FETCH_SIZE =
       Setting.defineSize("split.fetch-size", "2MB", "Piece bytes in one gRPC response.");
   public static final Setting<Long> WARM_UP_SIZE =

@@ -64,6 +64,8 @@ final class RandomSettings {
       split.worker-memory-fraction 0.002 0.1
       split.worker-threads 1 2 4
       split.compression never always
+      split.sort owner worker-merged worker-unmerged
+      split.placement worker file-store
       sstable.block-size 64B 1KB 16KB
       sstable.blocks-per-partition 1 4 128
       sstable.codec lz4 lz4 zstd none
