@@ -43,7 +43,6 @@ public final class Assigner {
   private final LoadTracker loads;
   private final LongPredicate isReserved;
   private final long bytesPerOwner;
-  private final int maxOwnerCount;
   private @Nullable Long delayStartNanos;
   private boolean isRetryScheduled;
 
@@ -60,7 +59,6 @@ public final class Assigner {
     this.pool = pool;
     this.loads = loads;
     this.isReserved = isReserved;
-    maxOwnerCount = settings.get(AssignmentSettings.MAX_RECOVERY_OWNERS);
     catalog = log.getCatalog();
     bytesPerOwner = Math.max(1, settings.get(AssignmentSettings.RECOVERY_SIZE_PER_OWNER));
   }
@@ -197,8 +195,7 @@ public final class Assigner {
         Math.min(
             LongMath.divide(logBytes, bytesPerOwner, RoundingMode.UP),
             LongMath.divide((long) SHARES_PER_SURVIVOR * survivorCount, logCount, RoundingMode.UP));
-    return (int)
-        Math.min(Math.max(size, MIN_RECOVERY_GROUP_SIZE), Math.min(survivorCount, maxOwnerCount));
+    return (int) Math.min(Math.max(size, MIN_RECOVERY_GROUP_SIZE), survivorCount);
   }
 
   private static PendingLog getNewestLog(RangeDescriptor range) {

@@ -59,9 +59,5 @@ public final class AssignmentSettings {
       Setting.defineDuration(
           "range.merge-delay", "10m", "Time without a write after which emptied ranges merge.");
 
-  public static final Setting<Integer> MAX_RECOVERY_OWNERS =
-      Setting.defineInteger(
-          "assignment.max-recovery-owners", 1000, 1, "Most servers that replay one log.");
-
   private AssignmentSettings() {}
 }

@@ -43,7 +43,7 @@ public final class SpeculativeSplitter {
   private final RecoveryManager recoveries;
   private final SplitTaskQueue splitQueue;
   private final Duration heartbeatInterval;
-  private final SplitSettings.Speculation mode;
+  private final boolean isEnabled;
   private final Map<Long, CatalogServer> serversByIncarnation = new LinkedHashMap<>();
 
   public SpeculativeSplitter(
@@ -63,23 +63,15 @@ public final class SpeculativeSplitter {
     this.recoveries = recoveries;
     this.splitQueue = splitQueue;
     heartbeatInterval = settings.get(RuntimeSettings.HEARTBEAT_INTERVAL);
-    mode = settings.get(SplitSettings.SPECULATION);
+    isEnabled = settings.get(SplitSettings.SPECULATION);
   }
 
   public void startChecks() {
-    switch (mode) {
-      case NEVER -> {}
-      case ON_SILENCE ->
-          log.getLoop()
-              .scheduleRepeatedly(
-                  heartbeatInterval.dividedBy(CHECKS_PER_HEARTBEAT), this::checkServers);
-      case ALWAYS ->
-          log.getLoop().scheduleRepeatedly(heartbeatInterval.multipliedBy(4), this::splitAllLogs);
+    if (isEnabled) {
+      log.getLoop()
+          .scheduleRepeatedly(
+              heartbeatInterval.dividedBy(CHECKS_PER_HEARTBEAT), this::checkServers);
     }
-  }
-
-  private void splitAllLogs() {
-    log.getCatalog().getServers().stream().filter(CatalogServer::isLive).forEach(this::startSplit);
   }
 
   private void checkServers() {

@@ -109,9 +109,7 @@ final class TaskScheduler {
     hostsByWorker.remove(worker);
     awaitedWorkers.remove(worker);
     for (LogSplit log : logs.values()) {
-      removeOutputs(
-          log,
-          output -> output.getWorker().getIncarnation() == worker && output.getPath().isEmpty());
+      removeOutputs(log, output -> output.getWorker().getIncarnation() == worker);
       for (Task task : log.getTasks()) {
         if (task.state == State.CLAIMED && task.lastWorker == worker) {
           environment.reachProbe("split.claim-of-removed-worker");

@@ -75,9 +75,7 @@ final class PieceFetcher {
             ? new BlockCompressor(decodeBlock)::decompressBlock
             : decodeBlock::acceptRecord;
     BulkStreams streams = transport.getBulkStreams();
-    if (!output.getPath().isEmpty()) {
-      DurablePieces.readBlocks(localWorker.getFileStore(), output, task, decodeBlock);
-    } else if (isLocal) {
+    if (isLocal) {
       localWorker.readAllBlocks(request, blocks);
     } else if (streams != null && !output.getBulkEndpoint().isEmpty()) {
       streams.readResponse(output.getBulkEndpoint(), request.toByteArray(), fetchTimeout, blocks);

@@ -18,7 +18,6 @@ import io.froe.storage.range.RangeCatalog;
 import io.froe.storage.range.RangeContext;
 import io.froe.transport.Transport;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -39,13 +38,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class RangeReplayer implements Replayer {
   private static final Logger logger = LoggerFactory.getLogger(RangeReplayer.class);
-  private static final Duration STREAM_DELAY = Duration.ofMillis(100);
 
   private final Environment environment;
   private final RangeCatalog catalog;
   private final ReplayContext context;
   private final Executor sortExecutor;
-  private final boolean isStreamed;
   private final Map<Long, RangeReplay> replaysByEpoch = new LinkedHashMap<>();
   private final Map<LogKey, LogReplay> logReplays = new LinkedHashMap<>();
 
@@ -64,7 +61,6 @@ public final class RangeReplayer implements Replayer {
     environment = rangeContext.getEnvironment();
     catalog = rangeContext.getCatalog();
     Settings settings = rangeContext.getSettings();
-    isStreamed = settings.get(SplitSettings.PLACEMENT) == SplitSettings.Placement.STREAM;
     int threadCount = settings.get(SplitSettings.REPLAY_THREADS);
     int remoteThreadCount = settings.get(SplitSettings.REMOTE_FETCH_THREADS);
     ReplayMemory memory = new ReplayMemory(environment, settings, rangeContext::getMemoryBytes);
@@ -125,12 +121,7 @@ public final class RangeReplayer implements Replayer {
         log.addRange(replay, pendingLog.getEpoch());
       }
     }
-    if (isStreamed) {
-      // A fetch holds its thread until all ranges have one, so it must ask for all at once.
-      newLogs.forEach(log -> environment.schedule(STREAM_DELAY, log::restartWatch));
-    } else {
-      newLogs.forEach(LogReplay::restartWatch);
-    }
+    newLogs.forEach(LogReplay::restartWatch);
     replay.finishLog();
   }
 

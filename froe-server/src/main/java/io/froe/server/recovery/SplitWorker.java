@@ -37,9 +37,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,9 +65,6 @@ public final class SplitWorker {
   private final QueueClient queue;
   private final QueueClient.PollLoop claimLoop;
   private final OutputStore outputs;
-  private final FileStore fileStore;
-  private final SplitSettings.Placement placement;
-  private final Map<Long, StreamedOutput> streamsById = new ConcurrentHashMap<>();
   private final TaskRunner runner;
   private final int threadCount;
   private final Executor taskExecutor;
@@ -92,8 +87,6 @@ public final class SplitWorker {
       CoordinatorLink link) {
     this.environment = environment;
     this.link = link;
-    this.fileStore = fileStore;
-    placement = settings.get(SplitSettings.PLACEMENT);
     threadCount =
         Math.min(settings.get(SplitSettings.WORKER_THREADS), environment.getProcessorCount());
     long memoryBudget =
@@ -170,11 +163,6 @@ public final class SplitWorker {
 
   /** Blocks. */
   void readAllBlocks(FetchBlocksRequest request, FrameConsumer consumer) throws IOException {
-    StreamedOutput stream = streamsById.get(request.getOutputId());
-    if (stream != null) {
-      stream.readBlocks(request.getTask(), encodeBlocks(request, consumer));
-      return;
-    }
     getOutput(request)
         .readBlocks(request.getTask(), 0, Long.MAX_VALUE, encodeBlocks(request, consumer));
   }
@@ -276,14 +264,7 @@ public final class SplitWorker {
     ReportAttemptsRequest.Builder report = ReportAttemptsRequest.newBuilder();
     long startNanos = environment.getMonotonicNanos();
     try {
-      switch (placement) {
-        case WORKER -> report.addOutputs(runTask(task));
-        case STREAM -> streamTask(task);
-        case FILE_STORE -> {
-          SplitOutput output = runner.runTask(task);
-          report.addOutputs(DurablePieces.writeOutput(fileStore, output, describeOutput(output)));
-        }
-      }
+      report.addOutputs(runTask(task));
       if (logger.isDebugEnabled()) {
         long millis = (environment.getMonotonicNanos() - startNanos) / 1_000_000;
         logger.debug("Split {} in {} ms", describeSpan(task.getSpan()), millis);
@@ -304,30 +285,6 @@ public final class SplitWorker {
       freeSlot = new CompletableFuture<>();
     }
     slot.complete(null);
-  }
-
-  /** Announces the output before it exists, so that the owners connect. */
-  private void streamTask(SplitTask task) throws IOException {
-    long id = environment.nextRandomLong();
-    StreamedOutput stream = new StreamedOutput(environment, task);
-    streamsById.put(id, stream);
-    reportAttempts(
-        ReportAttemptsRequest.newBuilder()
-            .addOutputs(
-                TaskOutput.newBuilder()
-                    .setId(id)
-                    .setSpan(task.getSpan())
-                    .setWorker(address)
-                    .setBulkEndpoint(bulkEndpoint)));
-    try {
-      stream.runAttempt(runner);
-    } finally {
-      streamsById.remove(id);
-    }
-  }
-
-  FileStore getFileStore() {
-    return fileStore;
   }
 
   private CompletableFuture<?> reportAttempts(ReportAttemptsRequest.Builder report) {

@@ -6,7 +6,6 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.storage.logsplit.LogPartitioner;
 import io.froe.storage.logsplit.OutputStore;
-import io.froe.storage.logsplit.PieceSorter;
 import io.froe.storage.logsplit.SplitOutput;
 import io.froe.storage.logsplit.SplitSettings;
 import io.micrometer.core.instrument.Counter;
@@ -24,8 +23,6 @@ final class TaskRunner {
   private final long maxBytesPerSecond;
   private final Counter splitBytes;
   private final Deque<LogPartitioner> idlePartitioners = new ArrayDeque<>();
-  private final Deque<PieceSorter> idleSorters = new ArrayDeque<>();
-  private final boolean sortsPieces;
   private long rateLimitEndNanos;
 
   TaskRunner(
@@ -37,7 +34,6 @@ final class TaskRunner {
     this.environment = environment;
     this.fileStore = fileStore;
     this.outputs = outputs;
-    sortsPieces = settings.get(SplitSettings.SORT) != SplitSettings.Sort.OWNER;
     this.bufferBytesPerTask = bufferBytesPerTask;
     maxBytesPerSecond = settings.get(SplitSettings.MAX_BYTES_PER_SECOND);
     splitBytes = environment.getMeterRegistry().counter("froe.split.bytes");
@@ -46,27 +42,8 @@ final class TaskRunner {
 
   /** Returns the output, which is then in the store. Blocks. */
   SplitOutput runTask(SplitTask task) throws IOException {
-    try (OutputStore.Writer writer = outputs.createWriter(environment.nextRandomLong(), task)) {
-      if (sortsPieces) {
-        PieceSorter sorter = takeSorter();
-        sorter.startAttempt();
-        partitionSpan(task, sorter);
-        sorter.emitPieces(writer);
-        synchronized (this) {
-          idleSorters.push(sorter);
-        }
-      } else {
-        partitionSpan(task, writer);
-      }
-      environment.reachProbe("split.attempt-written");
-      return writer.commitOutput();
-    }
-  }
-
-  /** Blocks. */
-  void partitionSpan(SplitTask task, LogPartitioner.BlockSink sink) throws IOException {
     LogPartitioner partitioner = takePartitioner();
-    try {
+    try (OutputStore.Writer writer = outputs.createWriter(environment.nextRandomLong(), task)) {
       environment.reachProbe("split.attempt-started");
       partitioner.runTask(
           task,
@@ -75,8 +52,10 @@ final class TaskRunner {
             if (maxBytesPerSecond > 0) {
               environment.sleep(reserveRate(length));
             }
-            sink.addBlock(epoch, block, length);
+            writer.addBlock(epoch, block, length);
           });
+      environment.reachProbe("split.attempt-written");
+      return writer.commitOutput();
     } finally {
       synchronized (this) {
         idlePartitioners.push(partitioner);
@@ -84,13 +63,8 @@ final class TaskRunner {
     }
   }
 
-  private synchronized PieceSorter takeSorter() {
-    return idleSorters.isEmpty() ? new PieceSorter() : idleSorters.pop();
-  }
-
   synchronized void releaseBuffers() {
     idlePartitioners.clear();
-    idleSorters.clear();
   }
 
   private synchronized LogPartitioner takePartitioner() {

@@ -42,13 +42,6 @@ public final class EntryEncoder {
     length = 0;
   }
 
-  /** Appends encoded entries. */
-  public void addEncoded(byte[] entries, int offset, int byteCount) {
-    reserve(byteCount);
-    System.arraycopy(entries, offset, buffer, length, byteCount);
-    length += byteCount;
-  }
-
   /** Sets the row key of later entries. The bytes are read at each add, not copied here. */
   @CanIgnoreReturnValue
   public EntryEncoder setRow(byte[] row, int rowOffset, int rowLength) {

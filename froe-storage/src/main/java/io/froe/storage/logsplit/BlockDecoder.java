@@ -4,10 +4,7 @@ import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import com.google.protobuf.ByteString;
 import io.froe.storage.cell.Bytes;
-import io.froe.storage.cell.Entries;
-import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.EntryEncoder;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.token.TokenTable;
@@ -24,8 +21,6 @@ public final class BlockDecoder {
   private byte[] block = {};
   private int recordsStart;
   private int blockEnd;
-  private boolean isSorted;
-  private int headerPosition;
   private long epoch;
   private int entryCount;
   private long maxServerTimestamp;
@@ -38,7 +33,6 @@ public final class BlockDecoder {
   public void decodeBlock(byte[] buffer, int offset, int length) throws IOException {
     PieceBlock.verifyBlock(buffer, offset, length);
     block = buffer;
-    isSorted = PieceBlock.isSorted(buffer, offset);
     recordsStart = offset + PieceBlock.HEADER_LENGTH;
     blockEnd = offset + length;
     decodeExcept(ImmutableRangeSet.of());
@@ -51,10 +45,6 @@ public final class BlockDecoder {
     entryCount = 0;
     maxServerTimestamp = 0;
     tokens = new TokenTable();
-    if (isSorted) {
-      decodeSorted(skipped);
-      return;
-    }
     try {
       epoch = EditReader.getEpoch(block, Bytes.skipVarint(block, recordsStart));
       for (int position = recordsStart; position < blockEnd; ) {
@@ -63,53 +53,6 @@ public final class BlockDecoder {
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw new IOException("piece block of epoch=" + epoch + " has a malformed edit: " + e, e);
     }
-  }
-
-  /** Adds the block's counters to {@code known}, after it drops the records that are in it. */
-  void addNewCounters(RangeSet<Long> known) throws IOException {
-    for (Range<Long> interval : counters.asRanges()) {
-      if (known.intersects(interval)) {
-        decodeExcept(known);
-        break;
-      }
-    }
-    known.addAll(counters);
-  }
-
-  /** Reads a block of {@link PieceSorter}. */
-  private void decodeSorted(RangeSet<Long> skipped) throws IOException {
-    headerPosition = recordsStart;
-    epoch = readHeaderField();
-    maxServerTimestamp = readHeaderField();
-    for (long count = readHeaderField(); count > 0; count--) {
-      counters.add(Range.closedOpen(readHeaderField(), readHeaderField()));
-    }
-    counters.removeAll(skipped);
-    int tokenLength = (int) readHeaderField();
-    tokens = TokenTable.parseFrom(ByteString.copyFrom(block, headerPosition, tokenLength));
-    tokens.markChanged();
-    int start = headerPosition + tokenLength;
-    for (int offset = start; offset < blockEnd; offset += Entries.getLength(block, offset)) {
-      if (skipped.isEmpty()) {
-        entryCount++;
-      } else if (!skipped.contains(Entry.of(block, offset).getCounter())) {
-        entries.addEncoded(block, offset, Entries.getLength(block, offset));
-        entryCount++;
-      }
-    }
-    if (skipped.isEmpty()) {
-      entries.addEncoded(block, start, blockEnd - start);
-    }
-  }
-
-  private long readHeaderField() {
-    long value = Bytes.getVarint(block, headerPosition);
-    headerPosition = Bytes.skipVarint(block, headerPosition);
-    return value;
-  }
-
-  boolean isSorted() {
-    return isSorted;
   }
 
   /**

@@ -18,7 +18,6 @@ final class PieceBlock {
   static final int HEADER_LENGTH = 5;
   static final int MAX_RECORD_PREFIX_LENGTH = 5;
 
-  static final int SORTED_VERSION = 2;
   private static final int VERSION = 1;
   private static final int VERSION_OFFSET = 4;
 
@@ -26,15 +25,7 @@ final class PieceBlock {
 
   /** Fills in the header of the block in {@code block[0, length)}. */
   static void writeHeader(byte[] block, int length) {
-    writeHeader(block, length, VERSION);
-  }
-
-  static boolean isSorted(byte[] buffer, int offset) {
-    return buffer[offset + VERSION_OFFSET] == SORTED_VERSION;
-  }
-
-  static void writeHeader(byte[] block, int length, int version) {
-    block[VERSION_OFFSET] = (byte) version;
+    block[VERSION_OFFSET] = VERSION;
     Bytes.putInt(block, 0, computeChecksum(block, 0, length));
   }
 
@@ -51,7 +42,7 @@ final class PieceBlock {
               length, expectedChecksum, actualChecksum));
     }
     int version = buffer[offset + VERSION_OFFSET];
-    if (version != VERSION && version != SORTED_VERSION) {
+    if (version != VERSION) {
       throw new IOException("piece block has version=" + version + ", expected version=" + VERSION);
     }
   }

@@ -33,7 +33,6 @@ public final class ReplayMemory {
   private final long maxBudget;
   private final long minBudget;
   private final long maxSegmentBytes;
-  private final boolean mergesPieces;
   private final AtomicLong usedBytes = new AtomicLong();
   private final Set<RunAssembler> assemblers = new LinkedHashSet<>();
 
@@ -42,7 +41,6 @@ public final class ReplayMemory {
     this.environment = environment;
     this.rangeMemoryBytes = rangeMemoryBytes;
     retryDelay = settings.get(SplitSettings.RETRY_DELAY);
-    mergesPieces = settings.get(SplitSettings.SORT) != SplitSettings.Sort.WORKER_UNMERGED;
     long heapBytes = settings.get(RuntimeSettings.SERVER_MEMORY);
     sharedBudget = (long) (SHARED_FRACTION * heapBytes);
     maxBudget = (long) (settings.get(SplitSettings.REPLAY_MEMORY_FRACTION) * heapBytes);
@@ -83,7 +81,7 @@ public final class ReplayMemory {
   }
 
   Segment createSegment() {
-    return new Segment(maxBudget / 4, mergesPieces);
+    return new Segment(maxBudget / 4);
   }
 
   long getMaxSegmentBytes() {

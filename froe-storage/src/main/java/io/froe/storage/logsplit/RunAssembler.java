@@ -1,5 +1,7 @@
 package io.froe.storage.logsplit;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeDescriptor;
@@ -214,7 +216,14 @@ public final class RunAssembler {
 
   /** Records the decoder's counters, after it drops known ones. Returns whether any is new. */
   private boolean addCounters(BlockDecoder decoder) throws IOException {
-    decoder.addNewCounters(counters.getCounters(decoder.getEpoch()));
+    RangeSet<Long> known = counters.getCounters(decoder.getEpoch());
+    for (Range<Long> interval : decoder.getCounters().asRanges()) {
+      if (known.intersects(interval)) {
+        decoder.decodeExcept(known);
+        break;
+      }
+    }
+    known.addAll(decoder.getCounters());
     return !decoder.getCounters().isEmpty();
   }
 

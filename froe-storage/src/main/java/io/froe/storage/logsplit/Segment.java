@@ -21,19 +21,12 @@ public final class Segment {
   private final List<Batch> batches = new ArrayList<>();
   private int entryCount;
   private Sequence lastSequence = Sequence.MIN;
-  private final List<SortedSegment> sortedPieces = new ArrayList<>();
-  private final boolean mergesPieces;
-  private @Nullable CellSource sorted;
+  private @Nullable SortedSegment sorted;
 
   /** The entries of one block. */
   private record Batch(Sequence lastSequence, Slice slice) {}
 
   Segment(long memoryBudget) {
-    this(memoryBudget, /* mergesPieces= */ true);
-  }
-
-  Segment(long memoryBudget, boolean mergesPieces) {
-    this.mergesPieces = mergesPieces;
     allocator = new SlabAllocator(memoryBudget);
   }
 
@@ -44,9 +37,6 @@ public final class Segment {
     Sequence sequence =
         Sequence.afterEdit(decoder.getEpoch(), decoder.getCounters().span().upperEndpoint() - 1);
     batches.add(new Batch(sequence, slice));
-    if (decoder.isSorted()) {
-      sortedPieces.add(SortedPieces.indexPiece(slice, decoder.getEntryCount()));
-    }
     entryCount += decoder.getEntryCount();
     lastSequence = Sequence.max(lastSequence, sequence);
   }
@@ -75,11 +65,6 @@ public final class Segment {
         }
       }
       byte[][] slabs = slabList.toArray(byte[][]::new);
-      if (!batches.isEmpty() && sortedPieces.size() == batches.size()) {
-        SortedPieces pieces = new SortedPieces(sortedPieces);
-        sorted = mergesPieces ? pieces.mergePieces(slabs, entryCount) : pieces;
-        return sorted;
-      }
       EntrySorter sorter = new EntrySorter(slabs, entryCount);
       batches.sort(Comparator.comparing(Batch::lastSequence));
       for (Batch batch : batches) {

@@ -66,44 +66,11 @@ public final class SplitSettings {
           Compression.BETWEEN_HOSTS,
           "Which pieces travel compressed: never, between-hosts or always.");
 
-  /** When the closed files of a live server's log are split. */
-  public enum Speculation {
-    NEVER,
-    ON_SILENCE,
-    ALWAYS
-  }
-
-  public static final Setting<Speculation> SPECULATION =
-      Setting.defineEnum(
+  public static final Setting<Boolean> SPECULATION =
+      Setting.defineBoolean(
           "split.speculation",
-          Speculation.ON_SILENCE,
-          "When a live server's closed log files are split: never, on-silence (after a missed heartbeat) or always.");
-
-  /** Where a worker puts its pieces. */
-  public enum Placement {
-    WORKER,
-    STREAM,
-    FILE_STORE
-  }
-
-  public static final Setting<Placement> PLACEMENT =
-      Setting.defineEnum(
-          "split.placement",
-          Placement.WORKER,
-          "Where pieces go: worker, file-store, or stream (needs bulk streams, and a replay thread for each running task).");
-
-  /** Who sorts the edits. */
-  public enum Sort {
-    OWNER,
-    WORKER_MERGED,
-    WORKER_UNMERGED
-  }
-
-  public static final Setting<Sort> SORT =
-      Setting.defineEnum(
-          "split.sort",
-          Sort.OWNER,
-          "Who sorts: owner, worker-merged (the owner merges before it serves) or worker-unmerged.");
+          true,
+          "Split the closed log files of a server that has missed a heartbeat, before its lock expires.");
   public static final Setting<Long> FETCH_SIZE =
       Setting.defineSize("split.fetch-size", "2MB", "Piece bytes in one gRPC response.");
   public static final Setting<Long> WARM_UP_SIZE =

@@ -120,12 +120,6 @@ final class StandaloneTokens {
     }
   }
 
-  void markChanged() {
-    for (int slot = 0; slot < times.length; slot++) {
-      dirtySlots.set(slot, times[slot] != 0);
-    }
-  }
-
   private long getCreatedSeconds(int slot) {
     return Integer.toUnsignedLong(times[slot]) - 1;
   }

@@ -145,12 +145,6 @@ public final class TokenTable {
     return watermarkedBytes;
   }
 
-  /** Makes the next {@link #takeChanges} return every token. */
-  public void markChanged() {
-    historiesByClient.values().forEach(history -> history.isDirty = true);
-    standaloneTokens.markChanged();
-  }
-
   /** Returns a copy of what was added since the previous call, for the next data file. */
   public TokenTable takeChanges() {
     TokenTable changes = new TokenTable();

@@ -59,13 +59,11 @@ final class RandomSettings {
       split.max-bytes-per-second 0 0 8KB 64KB
       split.remote-fetch-threads 1 6 24
       split.replay-memory-fraction 0.001 0.02 0.4 0.4
-      split.speculation never on-silence on-silence
+      split.speculation false true true
       split.task-size 1KB 4KB 32MB
       split.worker-memory-fraction 0.002 0.1
       split.worker-threads 1 2 4
       split.compression never always
-      split.sort owner worker-merged worker-unmerged
-      split.placement worker file-store
       sstable.block-size 64B 1KB 16KB
       sstable.blocks-per-partition 1 4 128
       sstable.codec lz4 lz4 zstd none

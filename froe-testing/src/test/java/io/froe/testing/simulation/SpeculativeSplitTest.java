@@ -19,7 +19,6 @@ class SpeculativeSplitTest {
           .putSetting("log.file-size", "2KB")
           .putSetting("log.max-files", "100")
           .putSetting("lock.session-timeout", "8s")
-          .putSetting("split.speculation", "on-silence")
           .startCluster();
   private final Simulation simulation = cluster.getSimulation();
   private final SimulatedProcess victim = cluster.getProcess(VICTIM);
