@@ -11,6 +11,7 @@ import io.froe.protocol.CommitResponse;
 import io.froe.protocol.CoordinatorMessage;
 import io.froe.protocol.ServerMessage;
 import io.froe.runtime.Environment;
+import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
@@ -54,6 +55,12 @@ public final class ServerRequests {
   CompletableFuture<CommitResponse> commitChange(CommitRequest request) {
     return log.submitRequest(
         () -> {
+          if (catalog.getAllocatedIncarnations().contains(request.getIncarnation())) {
+            // A new server may trim its log while it still waits for a coordinator to accept it.
+            throw Status.UNAVAILABLE
+                .withDescription("incarnation=" + request.getIncarnation() + " has not registered")
+                .asRuntimeException();
+          }
           CommitDecision decision = CommitDecision.decideCommit(catalog, request);
           if (decision.outcome() == Outcome.APPLY) {
             log.appendRecord(CatalogRecord.newBuilder().setCommitted(request));

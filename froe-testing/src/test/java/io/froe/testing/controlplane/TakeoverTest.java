@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.bigtable.admin.v2.DeleteTableRequest;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.AllocateIncarnationRequest;
+import io.froe.protocol.CommitRequest;
 import io.froe.protocol.CommitResponse;
 import io.froe.protocol.CoordinatorServiceGrpc;
 import io.froe.protocol.RangeStatus;
@@ -99,6 +100,23 @@ final class TakeoverTest {
 
     assertThat(crash).isDone();
     assertFileCount(40);
+  }
+
+  @Test
+  void doesNotFenceAServerWhoseCommitPrecedesItsRegistration() {
+    try (ControlPlane plane = ControlPlane.startCluster(1, 1, 1, Map.of())) {
+      long incarnation =
+          plane
+              .callAdmin(
+                  CoordinatorServiceGrpc.getAllocateIncarnationMethod(),
+                  AllocateIncarnationRequest.getDefaultInstance())
+              .getIncarnation();
+      CommitRequest request = CommitRequest.newBuilder().setIncarnation(incarnation).build();
+
+      assertThatThrownBy(() -> plane.callAdmin(CoordinatorServiceGrpc.getCommitMethod(), request))
+          .hasMessageContaining("UNAVAILABLE")
+          .hasMessageContaining("has not registered");
+    }
   }
 
   @Test
