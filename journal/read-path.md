@@ -17,7 +17,7 @@ Joining several reads into one message would save more, and was not tried: the b
 
 A shared stream lets one read delay others. So a client falls back to unary calls when a stream has 256 unanswered reads, and a response over 1 MB is refused and fetched on a further connection.
 
-That does not isolate them fully. At 20,000 reads/s, with four readers of a 100 MB row in the same client (`bench read --rate 20000 --large-row-mb 100`), p50 went from 0.36 to 0.46 ms, but p99 from 4.5 to 126 ms. The cause was not found; collector pauses from the 100 MB arrays, in the client or the server, are the guess.
+[Large rows](large-rows.md) needed more than that.
 
 ## Cache misses
 
@@ -49,4 +49,53 @@ Afterwards, three alternating runs at a load average of 90 to 146 gave rates too
 | scan of 100 rows | 275, 149, 219 | 349, 344, 402 |
 | full scan by 16, per row | 1.73, 1.39, 1.51 | 2.71, 2.65, 3.42 |
 
-So twice HBase's rate is not shown for scans. The server still builds six objects for each row before it serializes them. Writing entries straight into the page is the next step.
+The server still built six objects for each row before it serialized them.
+
+## Scans, second round
+
+Writing entries straight into the page came with the [new page format](large-rows.md), so the two were not timed apart. The profile of an idle machine afterwards (6 servers, one run, 144,000 device scans/s):
+
+| server, 100 µs per scan of 100 rows | % | client, 67 µs | % |
+|---|---|---|---|
+| seeks in three files and a memtable, mostly cache misses | 20 | system calls | 24 |
+| merging and resolving cells | 19 | decoding | 23 |
+| writing chunks, with the allocation | 16 | the benchmark's check | 12 |
+| gRPC's copy, and the socket write | 20 | sending the request | 11 |
+
+Outside the system calls no method has more than 6%. A single thread on the same data, without a network, takes 27 to 34 µs for that scan, and 110 to 130 µs for YCSB's 50 rows of 10 cells. With all cores busy the same code takes about twice as long.
+
+The roofline is the machine's CPU: every load levels off with about 25 of 32 cores charged to the cluster and the client. So the ratio to HBase is the inverse ratio of CPU per request, client included. What the client's application does with a row counts against both systems, and pulls the ratio towards 1. In YCSB C, parking and waking 512 threads is 40% of the client.
+
+Unless a row says otherwise, these are from the loaded machine, where differences under 15% are noise.
+
+| change | effect | kept |
+|---|---|---|
+| compare the last bytes of a key as one masked word; build a seek key only when a skip seeks | wide rows 144 to 128 µs in one thread; narrow rows unchanged | yes |
+| cache an entry's offsets in its view | wide rows 168 and 186 to 117 and 130 µs; narrow rows unchanged. Without `-XX:PerMethodTrapLimit=0`, which the servers use for [heal time](heal-time.md), the old code took 120 and 156 µs | yes |
+| stay on the network thread for 256 KB instead of 64 KB | half of YCSB E's scans had moved to a pool and sought again; not timed by itself | yes |
+| skip the filter when hints replace it | no benchmark has a filter; not timed | yes |
+| long scans on the shared streams | setting up a call for each page was about a sixth of a server's profile; not timed by itself | yes |
+| a decoder of our own instead of `CodedInputStream` | 7.6 and 9.2 to 6.1 and 6.7 µs per 100 rows: 1% of a scan, for one more class | no |
+| the default inlining limits | none in one thread (37 against 34 µs, 145 against 144) | no |
+| 8 connections, each busy from 16 or 32 reads | idle machine, noisy host: YCSB E 41,300/s with 8 and 41,300 with 4; device scans 103,000 and 106,000; cached reads 260,000 and 375,000 | no |
+| YCSB's binding checks each field as it arrives, for both systems | it had built a second map, and walked it on another thread: 40% of the client in workload E | yes |
+
+*Wrong guess:* that 25 busy cores came from 24 connections, on each of which the two ends take turns. Twice the connections used the same 25.
+
+### One scan at a time
+
+A single scan waited for each page in turn, about 2.5 ms of which the owner read for 1.5. The client now cuts the rest of a range at keys that it extrapolates from the last full page, and keeps two slices in flight.
+
+| option | outcome |
+|---|---|
+| the owner reads ahead | not built: a page read before its request could be stale |
+| more pages ahead in later ranges | not built: it helps only ranges of a few pages |
+| boundaries from the SSTable index | not built: right for any keys, but needs a further call into storage for each page |
+| cut the rest in two after each full page | 1.11 to 1.20 million rows/s: the next pair waited for the decoding of the first page |
+| **a sliding window of slices** | see `docs/performance.md` |
+
+Keys that are far from uniform within a page gain nothing, and pay two small requests for each full page.
+
+## Google's client
+
+The forwarding server no longer parses pages. What remains is Google's client itself, and a call for each read at both ends: on the idle machine it took 279 µs of CPU for a scan of 100 rows, against 67 µs for Froe's client, and the cluster 215 against 100. Even with a forwarding server that cost nothing, that is 2.3 times the CPU, so half of `froe-client`'s rate is out of reach for small requests on one machine. The client's session protocol would share streams as Froe's does; Froe does not implement it.
