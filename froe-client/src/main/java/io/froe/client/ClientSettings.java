@@ -41,7 +41,7 @@ public final class ClientSettings {
   public static final Setting<Integer> READ_CONNECTIONS =
       Setting.defineInteger(
           "client.read-connections",
-          4,
+          8,
           1,
           "Connections to one server that reads may use. Each opens when those before it are busy.");
   public static final Setting<Boolean> IDEMPOTENCY_TOKENS =

@@ -37,7 +37,7 @@ final class ReadStreamTest {
 
   @BeforeEach
   void startCluster() throws IOException {
-    cluster = new ApiCluster(Map.of());
+    cluster = new ApiCluster(Map.of("client.read-connections", "4"));
     client = cluster.createClient(1);
     cluster.simulation.await(client.mutateRows(ApiCluster.createBatch(KEYS)));
   }
