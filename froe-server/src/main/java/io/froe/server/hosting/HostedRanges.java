@@ -32,8 +32,9 @@ final class HostedRanges {
     return index == null ? null : index.findRange(key);
   }
 
-  boolean hasPublishedRanges() {
-    return !indexesByTableId.isEmpty();
+  /** Ignores closed ranges, whose revocation may arrive after a drain has been reported as done. */
+  boolean hasOpenRanges() {
+    return indexesByTableId.values().stream().anyMatch(RangeIndex::hasOpenRange);
   }
 
   /** Returns whether any table changed. */

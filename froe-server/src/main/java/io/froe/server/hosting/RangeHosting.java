@@ -71,7 +71,7 @@ public final class RangeHosting implements RangeHost {
   }
 
   public boolean hasRanges() {
-    return ranges.hasPublishedRanges();
+    return ranges.hasOpenRanges();
   }
 
   public ServerServiceDefinition createMaintenanceService() {

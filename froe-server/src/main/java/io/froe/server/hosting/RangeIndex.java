@@ -1,6 +1,7 @@
 package io.froe.server.hosting;
 
 import com.google.protobuf.ByteString;
+import io.froe.protocol.RangeState;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.range.Range;
 import java.util.Arrays;
@@ -38,6 +39,12 @@ final class RangeIndex {
         Arrays.stream(endKeys)
             .mapToLong(key -> key.length == 0 ? Long.MAX_VALUE : getPrefix(key))
             .toArray();
+  }
+
+  boolean hasOpenRange() {
+    return Arrays.stream(ranges)
+        .map(Range::getState)
+        .anyMatch(state -> state == RangeState.SERVING || state == RangeState.RECOVERING);
   }
 
   @Nullable Range findRange(ByteString key) {
