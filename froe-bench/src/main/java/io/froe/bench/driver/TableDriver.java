@@ -73,4 +73,12 @@ public interface TableDriver extends AutoCloseable {
 
   @Override
   void close() throws IOException;
+
+  /**
+   * Returns the client with which to find the end of an outage. It is closed with this one, and
+   * need not retry.
+   */
+  default TableDriver getProbeDriver() {
+    return this;
+  }
 }

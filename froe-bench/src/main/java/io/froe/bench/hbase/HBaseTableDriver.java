@@ -47,12 +47,20 @@ public final class HBaseTableDriver implements TableDriver {
   private final AsyncConnection connection;
   private final AsyncTable<AdvancedScanResultConsumer> table;
   private final List<ServerName> servers;
+  private final List<HBaseTableDriver> probeDrivers = new ArrayList<>();
 
   public HBaseTableDriver() {
+    this(/* isProbe= */ false);
+  }
+
+  private HBaseTableDriver(boolean isProbe) {
     // The client logs a stack trace for each retry, which would slow it down during a recovery.
     LogManager.getRootLogger().setLevel(Level.ERROR);
     connection = ConnectionFactory.createAsyncConnection(configuration).join();
-    table = connection.getTable(TABLE);
+    table =
+        isProbe
+            ? connection.getTableBuilder(TABLE).setMaxAttempts(1).build()
+            : connection.getTable(TABLE);
     servers = new ArrayList<>(connection.getAdmin().getRegionServers().join());
     servers.sort(Comparator.comparingInt(ServerName::getPort));
   }
@@ -214,8 +222,19 @@ public final class HBaseTableDriver implements TableDriver {
         fileSystem.listStatus(directory).length);
   }
 
+  /** A connection of its own keeps the probes from waiting for the load's region locator. */
+  @Override
+  public TableDriver getProbeDriver() {
+    HBaseTableDriver driver = new HBaseTableDriver(/* isProbe= */ true);
+    probeDrivers.add(driver);
+    return driver;
+  }
+
   @Override
   public void close() throws IOException {
+    for (HBaseTableDriver driver : probeDrivers) {
+      driver.close();
+    }
     connection.close();
   }
 

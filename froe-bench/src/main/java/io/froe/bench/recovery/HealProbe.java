@@ -2,7 +2,9 @@ package io.froe.bench.recovery;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.froe.bench.driver.TableDriver;
 import io.froe.bench.load.WriteLedger;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -21,17 +23,35 @@ record HealProbe(CompletableFuture<Long> writeNanos, CompletableFuture<Long> rea
   /** Intervals grow with the outage, so that waiting probes do not slow the recovery. */
   private static final int INTERVALS_PER_OUTAGE = 40;
 
-  static HealProbe start(WriteLedger ledger, Backlog backlog, int[] devices) {
+  static HealProbe start(TableDriver driver, WriteLedger ledger, Backlog backlog, int[] devices) {
     long writeIntervalMillis =
         Math.max(MIN_WRITE_INTERVAL_MILLIS, backlog.getValueBytes() / MAX_BYTES_PER_MILLI);
     return new HealProbe(
-        probeAll(devices, writeIntervalMillis, device -> ledger.writeRows(new int[] {device})),
         probeAll(
-            devices, MIN_READ_INTERVAL_MILLIS, device -> ledger.readRow(backlog.drawKey(device))));
+            devices,
+            writeIntervalMillis,
+            device ->
+                ledger.writeRows(
+                    new int[] {device},
+                    ledger.reserveTimes(1),
+                    (keys, values) ->
+                        driver.writeRow(keys[0], values[0]).thenApply(response -> new BitSet()))),
+        probeAll(
+            devices,
+            MIN_READ_INTERVAL_MILLIS,
+            device -> readRow(driver, ledger, backlog.drawKey(device))));
   }
 
   CompletableFuture<Long> getHealNanos() {
     return writeNanos.thenCombine(readNanos, Math::max);
+  }
+
+  private static CompletableFuture<Integer> readRow(
+      TableDriver driver, WriteLedger ledger, byte[] key) {
+    return driver
+        .readRow(key)
+        .thenAccept(value -> ledger.checkRow(key, value))
+        .thenApply(unused -> 1);
   }
 
   private static CompletableFuture<Long> probeAll(
@@ -48,8 +68,7 @@ record HealProbe(CompletableFuture<Long> writeNanos, CompletableFuture<Long> rea
 
   /**
    * Sends a new request at each interval, without waiting for the earlier ones. A write that may
-   * have reached the failed server waits for the replay, even if its range accepts new writes, and
-   * HBase's client waits up to 4 s between the attempts of one request.
+   * have reached the failed server waits for the replay, even if its range accepts new writes.
    */
   private static void sendUntilSuccess(
       Supplier<CompletableFuture<Integer>> sendRequest,

@@ -3,6 +3,7 @@ package io.froe.bench.recovery;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static io.froe.bench.load.Progress.getSecondsBetween;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import io.froe.bench.cluster.BenchCluster;
@@ -99,13 +100,17 @@ public final class RecoveryBenchmark {
     // Another tool's fault does not wait for this query.
     TableDriver.Backlog earlyBacklog =
         options.faultTimeFile == null ? null : sumVictimBacklogs(driver);
+    TableDriver probeDriver = driver.getProbeDriver();
     faults.waitForSchedule();
     progress.printStep(
         "Starting skewed load: %,d writes/s and %,d reads/s", options.writeRate, options.readRate);
+    int maxWaitingCount = requireNonNullElse(options.maxWaitingCount, 0);
     ForegroundLoad affected =
-        ForegroundLoad.start(options, driver, ledger, backlog, affectedDevices, affectedShare);
+        ForegroundLoad.start(
+            options, driver, ledger, backlog, affectedDevices, affectedShare, maxWaitingCount);
     ForegroundLoad healthy =
-        ForegroundLoad.start(options, driver, ledger, backlog, healthyDevices, 1 - affectedShare);
+        ForegroundLoad.start(
+            options, driver, ledger, backlog, healthyDevices, 1 - affectedShare, maxWaitingCount);
     faults.pauseVictim();
     Duration halfTimeBefore = options.getTimeBefore().dividedBy(2);
     sleepUninterruptibly(halfTimeBefore);
@@ -120,7 +125,7 @@ public final class RecoveryBenchmark {
         new MemoryMonitor(cluster, options.watchesMemory ? survivors : new int[0]);
     double cpuAtFault = cpuMeter.readCpuSeconds();
     long faultNanos = faults.failVictims(unflushed);
-    HealProbe probe = HealProbe.start(ledger, backlog, probeDevices);
+    HealProbe probe = HealProbe.start(probeDriver, ledger, backlog, probeDevices);
     long healNanos = faults.waitForHeal(probe.getHealNanos());
     double cpuAtHeal = cpuMeter.readCpuSeconds();
     progress.printStep(

@@ -24,6 +24,8 @@ import picocli.CommandLine.Mixin;
     })
 public class RecoveryCommand implements Callable<Integer> {
 
+  private static final int HBASE_MAX_WAITING_COUNT = 64;
+
   @Mixin final ClusterOptions clusterOptions = new ClusterOptions();
   @Mixin private final DataOptions dataOptions = new DataOptions();
   @Mixin private final RecoveryOptions options = new RecoveryOptions();
@@ -47,6 +49,10 @@ public class RecoveryCommand implements Callable<Integer> {
       // HBase logs one entry for each region of a batch. With 5 cells in each it would load slowly,
       // and have a larger log than the definition's 6 GB.
       options.isBacklogByRange = clusterOptions.isSystem(HBASE);
+    }
+    if (options.maxWaitingCount == null) {
+      // With all waiting rows in its region locator, HBase's client misses the end of the recovery.
+      options.maxWaitingCount = clusterOptions.isSystem(HBASE) ? HBASE_MAX_WAITING_COUNT : 0;
     }
     RecoveryResult result =
         new RecoveryBenchmark(clusterOptions, dataOptions, options, output.createProgress()).run();

@@ -46,6 +46,12 @@ public final class RecoveryOptions {
   int readRate = 5_000;
 
   @Option(
+      names = "--max-waiting",
+      description =
+          "Most unanswered batches of each foreground load; later ones are sent late. 0: no limit (default: 64 for HBase, otherwise 0).")
+  @Nullable Integer maxWaitingCount;
+
+  @Option(
       names = "--fault",
       description =
           "crash: SIGKILL; rack: also of the first rack's DataNodes; silent: SIGSTOP, with one DataNode.")
