@@ -19,9 +19,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a table server or a coordinator on the real file store, lock service and network. */
 final class FroeDaemons {
+  private static final Logger logger = LoggerFactory.getLogger(FroeDaemons.class);
+
   private FroeDaemons() {}
 
   static void runServer(Settings settings) throws IOException, InterruptedException {
@@ -56,7 +60,9 @@ final class FroeDaemons {
   private static void finishForwardedCalls(
       TableServer server, GrpcTransport transport, Duration timeout) {
     try {
-      if (!server.hasRanges()) {
+      boolean hasRanges = server.hasRanges();
+      logger.info("Stopping after a signal: hasRanges={}", hasRanges);
+      if (!hasRanges) {
         transport.finishIncomingCalls(timeout);
       }
     } catch (InterruptedException e) {

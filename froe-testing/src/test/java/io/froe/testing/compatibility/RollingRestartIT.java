@@ -27,6 +27,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -39,7 +40,9 @@ final class RollingRestartIT {
       "projects/froe/instances/examples/tables/" + IncrementProgram.TABLE_ID;
   private static final List<String> ROW_KEYS = List.of("a", "b", "c", "d", "e", "f");
 
-  @TempDir Path directory;
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
   private final AtomicBoolean isFinished = new AtomicBoolean();
 
   @Test
