@@ -1,6 +1,7 @@
 package io.froe.testing.filestore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
@@ -77,6 +78,9 @@ final class HdfsFixture implements AutoCloseable {
     store = HdfsFileStore.connect(settings);
     Configuration configuration = HdfsDefaults.createConfiguration(settings);
     inspector = new DFSClient(FileSystem.getDefaultUri(configuration), configuration);
+    // Hadoop may still hold a connection to an earlier fixture's NameNode on the same port.
+    Polling.waitUntil(
+        "the NameNode answers", TIMEOUT, () -> catchThrowable(() -> inspector.exists("/")) == null);
   }
 
   /** Returns the DataNodes that the NameNode lists for the file's last block. */
