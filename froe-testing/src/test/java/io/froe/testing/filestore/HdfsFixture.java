@@ -37,6 +37,7 @@ import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
@@ -139,6 +140,24 @@ final class HdfsFixture implements AutoCloseable {
 
   void setReplicaCount(String path, int count) throws IOException {
     inspector.setReplication(settings.get(HdfsSettings.ROOT) + path, (short) count);
+  }
+
+  /**
+   * Syncs a new block, then breaks its pipeline, so that the DataNodes release the space that they
+   * reserved. Returns whether the block had three replicas.
+   */
+  boolean tryAbandonBlock(String path, long blockSize) {
+    try {
+      DFSOutputStream stream =
+          (DFSOutputStream) inspector.create(path, /* overwrite= */ false, (short) 3, blockSize);
+      stream.write(new byte[512]);
+      stream.hsync();
+      return stream.getPipeline().length == 3;
+    } catch (IOException e) {
+      return false;
+    } finally {
+      inspector.closeAllFilesBeingWritten(/* abort= */ true);
+    }
   }
 
   void killNodes(List<Node> nodes) throws IOException {

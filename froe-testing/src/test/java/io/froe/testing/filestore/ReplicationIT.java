@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -25,28 +24,14 @@ class ReplicationIT {
   @Test
   void keepsPlacingReplicasAfterManyUnfinishedBlocks(@TempDir Path directory) throws IOException {
     try (HdfsFixture hdfs = new HdfsFixture(directory, 3, /* isHighlyAvailable= */ false)) {
-      long blockSize = Files.getFileStore(directory).getUsableSpace() / 10;
-      hdfs.store.createDirectories("/");
+      long blockSize = Files.getFileStore(directory).getUsableSpace() / 10 / 512 * 512;
       for (int index = 0; index < 12; index++) {
         String prefix = "/unfinished-" + index + "-";
         Polling.waitUntil(
             "file=" + prefix + " has three replicas",
             TIMEOUT,
-            () -> tryAbandonBlock(hdfs, prefix + UUID.randomUUID(), blockSize));
+            () -> hdfs.tryAbandonBlock(prefix + UUID.randomUUID(), blockSize));
       }
-    }
-  }
-
-  /** Returns whether the block had three replicas before its file was deleted. */
-  private static boolean tryAbandonBlock(HdfsFixture hdfs, String path, long blockSize) {
-    try {
-      WritableFile file = hdfs.store.createLogFile(path, blockSize, Set.of());
-      file.write(new byte[512], 0, 512);
-      file.sync();
-      hdfs.store.delete(path);
-      return true;
-    } catch (IOException e) {
-      return false;
     }
   }
 
