@@ -25,6 +25,10 @@ in flight, and Google's clients never retry an increment. Two options:
 - **GOAWAY on SIGTERM.** gRPC clients move by themselves, behind any TCP balancer. Chosen. A server with
   ranges skips it, because its recovery should start at once.
 
+The first version failed twice on a loaded machine. By reading, a drain returns before the server hears
+that its closed ranges are gone, so SIGTERM could still find them. Only open ranges count now, and six
+runs at a load average above 100 passed.
+
 ## The cost of TLS in a recovery
 
 TLS added about 55 CPU s to a full recovery. A loopback loop over `BulkStreams`, on a loaded machine,
