@@ -29,10 +29,23 @@ The first 10 ms run was the first in that machine, and we do not know why it cos
 ## Choices
 
 - **Sync at once.** A minimum interval saves HDFS CPU, but delays every write, and a closed-loop client loses throughput in proportion. It stays as `log.min-sync-interval`, off by default.
-- **LZ4.** It halves the bytes on disk and lowers the writer's CPU, because HDFS's client copies and checksums half as much. Zstandard saved 2% more for a fifth more writer CPU: the other half of a record is random. It worked in `ee8b141` and was removed in `9003286`.
+- **LZ4.** It halves the bytes on disk and lowers the writer's CPU, because HDFS's client copies and checksums half as much. Zstandard saved 2% more for a fifth more writer CPU: the other half of a record is random. It worked in `ee8b141` and was removed in `9003286`. That figure was misleading: on real edit records, whose headers are not constant, it saves [15%](write-throughput.md). It is back as `log.codec=zstd`, off by default because a recovery decodes it at half the speed.
 - **64 KB packets.** 1 MB packets help data files, but a log sync rarely fills one, and they showed no gain.
 - **One sync outstanding.** Measured before the project and not repeated: four overlapping syncs doubled the latency, because a DataNode fsyncs one stream serially, and they make lease recovery drop replicas.
 - **Compression during the previous sync** is kept, though its gain is within the noise here. It matters only when more than 128 KB arrives per sync.
+
+## The two fsyncs of a replica
+
+A DataNode fsyncs a block's checksum file and then its data file. A C program that does the same for three replicas of each log, on an idle VM, took these ms per sync:
+
+| logs, bytes per sync | one after the other | concurrently | data file only |
+|---|---|---|---|
+| 1, 512 B | 0.72 | 0.55 | 0.49 |
+| 6, 4 KB | 1.84 | 1.48 | 1.15 |
+| 6, 128 KB | 2.90 | 2.36 | 1.88 |
+| 6, 1 MB | 7.33 | 7.11 | 6.06 |
+
+Froe's DataNode now runs them concurrently. In single runs on one VM, that took a lone write's p50 from 2.22 and 2.54 ms to 1.72 ms, and 512 single-row callers from 67,200 and 65,700 to 71,400 writes/s; that run also had other collector settings. Skipping the checksum file is not safe: after a power loss, HDFS cuts a replica to the length that its checksums cover.
 
 ## Reading
 
