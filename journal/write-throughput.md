@@ -48,17 +48,17 @@ Each figure is a single run on an idle VM, unless it says otherwise. Different c
 
 The thread count was the wrong control: two threads still flushed about nine times as fast as the log grew. `FlushPacer` gives credit for flushed bytes per appended byte instead. The first round needs a ratio of 1 / ln(1.8) = 1.7, because the ranges grow while they wait; after it they are staggered, and 1.2 brings the backlog back to the limit. Files are synced every 4 MB, and merges are paced too.
 
-**By itself that gained nothing:** p50 56 ms, p99 405 ms. The bursts had hidden the next cause.
+**By itself that gained nothing:** p50 56 ms, p99 405 ms, on a VM whose host was busy.
 
 ### DataNodes paused
 
 Their GC logs, on a loaded machine, showed the serial collector stopping each DataNode for 50 to 250 ms every second or two, from the first flush on. A DataNode keeps the packet buffer of each file for seconds after it is closed (48 MB of them in one profile), so every buffer was promoted. Each batch waits for all six logs, and so for every DataNode.
 
-| DataNode JVM, side by side on a loaded machine | pauses in the 15 s of flushes |
+| DataNode JVM, side by side on a loaded machine | pauses in the last 12 s |
 |---|---|
-| serial, growing heap | 7 young of 4 to 63 ms, and 5 full of 51 to 89 ms |
-| serial, fixed heap | 3 young of 374 to 435 ms, and 1 full of 76 ms |
-| **G1** | 2, of 26 and 29 ms |
+| serial, growing heap | 9 young of 4 to 63 ms, and 5 full of 51 to 89 ms |
+| serial, fixed heap | 2 young of 374 and 435 ms, which touched new memory, and 1 full of 76 ms |
+| **G1** | 1 of 26 ms |
 
 With G1 and packets of 256 KB instead of 1 MB, which were not timed separately, the DataNodes' longest pause was 32 ms, and:
 
@@ -80,7 +80,7 @@ Closed loops fell to 0.7 to 1.0 million writes/s for 15 s at a time, with idle C
 
 **Wrong guess: deletions.** The slow intervals coincided with the deletion of logs, the disk is mounted with `discard`, and it spent 0.35 to 0.6 s of each second on discards. Deleting a file of 100 MB takes about 30 ms in a few requests, against 0.5 to 1.4 ms for each step of 2 MB, so `GradualDeleter` truncates deleted block files in steps. The slow intervals stayed, and the first came before any deletion. Discards had looked slow because they waited in the same queue. The deleter is kept, since a round of flushes frees about 90 replicas at once, but its gain is unmeasured; `datanode.deletion-period=0` turns it off.
 
-**The cause.** A C program with 18 threads that append 1 MB and fsync, on a VM of the same type, wrote these MB/s in successive 2 s:
+**The cause.** A C program with 18 threads that append 1 MB and fsync, on a VM of the same type that other jobs shared, wrote these MB/s in successive 2 s:
 
 ```
 1578 1470 814 832 831 926 871 890 1169 881 889 1137 538 355 365 384 756
@@ -103,4 +103,4 @@ About 60 bytes of each are random. Zstandard for both would save 14%, which by e
 
 ### Single rows
 
-A write waits for 1.5 syncs on average, and six logs on one disk sync in about 3 ms, so 512 callers cannot exceed about 80,000 writes/s with either system. The rate follows the calls in flight: 80,000, 212,000 and 353,000/s for 512, 2,048 and 8,192 in one run. The bare fsyncs of six logs take 1.5 ms, which would allow 230,000/s for 512 callers if nothing else took any time.
+A write waits for the running sync and then for its own. With six logs on one disk that takes 6 to 7 ms in both Froe and HBase, which holds 512 callers to 60,000 to 80,000 writes/s. The rate follows the calls in flight: 80,000, 212,000 and 353,000/s for 512, 2,048 and 8,192 in one run. The bare fsyncs of six logs take 1.5 ms, which would allow 230,000/s for 512 callers if nothing else took any time.
