@@ -80,3 +80,62 @@ and backlogs of full size. Scans over several rows were checked only after the f
 
 ## Repeat on commit `0763cbf`
 Seed 5, 4 minutes: 14 faults, 586,876 operations checked for linearizability and 1,482,600 batch writes, with no violation. Three later fixes were not covered: the takeover's directory retry, tokens after a clock jump, and the NOT_FOUND race.
+
+## Final check on commit `700c7ee`
+
+Another model that wrote none of the store reviewed the changes since `d59a8b9`, and wrote a new
+recorder and checker. [Testing](../docs/testing.md#results) has the figures of Froe's own harness.
+
+### Review
+
+| Suspicion | Result |
+|---|---|
+| A range that opens under a wrong clock starts its `RetentionClock` there | **Data loss.** A server that booted a year ahead deleted unexpired max-age cells in 5 of 6 scripted cases. Fixed in `b25d09d` |
+| That fix takes the coordinator's clock as a vote, and a server shares its machine | **Data loss** in 3 of 6 cases. Fixed in `d7df305`: the time needs most of the expected servers |
+| Server timestamps never go back, so one write under a wrong clock stops them | **Data loss.** Five writes a minute apart left one version. Fixed in `d7df305`. `WrongClockTest` has all three |
+| A speculative split filters by a flushed counter that is not durable yet | Wrong guess: each fetch compares the output's filter with the owner's counters |
+| A coordinator with a shorter `catalog.directory-check-validity` seals too early | Wrong guess: the file header has the writer's value |
+| Early token expiry applies a retry twice | No: the horizon rises with each forgotten client, so the retry is refused |
+| `RecoveryGuard`, concurrent fsyncs, gradual deletion, write suspension, hedged reads, streamed and sliced pages, early death of DataNodes | No way to lose or misread data was found by reading |
+
+No random test could find the three losses: their tables have no max-age rule or server timestamp
+that a check depends on. Two limits remain, found by reading. While a server has never had a
+confirmed time, because most servers are missing, it stamps cells by its own clock. Its time-range
+deletes then use time 0, so an intersection rule can show a pushed-out version again.
+
+No changed assertion is weaker. The availability check is stricter: a range in a handover is no longer
+exempt from `HEALTHY_RANGE_PAUSED`. The `term-check` patch had stopped applying, and was repaired; on
+`d7df305` the tests detect all 12 removed safeguards.
+
+### Recorder
+
+It keeps the marker cells of the first one. It adds scans (forward, reversed, limited, key lists) whose
+present and absent rows all join the linearizability search, values of up to 11 MB, and a sender that
+never waits, so that a paused server has a backlog. Its own faults add old, truncated, corrupt and
+destroyed disks on two DataNodes at once, and reboots that erase the synced lengths.
+
+| Run | Faults | Acknowledged writes | Unknown and applied | Row reads | Sent to a dead server | Sent with two DataNodes | Violations |
+|---|---|---|---|---|---|---|---|
+| Seeds 9001 and 9002, on `4da054b` and `47dfbff` | 19 | 441,468 | 116 | 455,384 | 581 | 492 | 0 |
+| Seeds 9156 to 9159, one machine each | 53 | 1,253,760 | 137 | 1,373,605 | 694 | 759 | 0 |
+| Separate machines, short faults | 52 | 437,470 | 1,641 | 416,035 | | | 0 |
+| Separate machines, 65 s faults | 18 | 453,070 | 8,801 | 383,443 | | | 0, but four slow heals |
+
+With one read changed to an overwritten value, the search rejected all 7,285 histories that it was
+given on `700c7ee`.
+
+### Short faults hid a slow heal
+
+The 52 short faults passed, but some outages ended only with the repair, which proves nothing about
+60 s. Five kinds were therefore repeated for 65 s each. Ten faults that came about 20 s after the end of
+another host's partition stopped the whole cluster for 50 to 79 s, four of them for over 60 s.
+
+The NameNode's failover was the first guess, but it only waited for ZooKeeper. The member that had been
+cut off kept its election connections, on which nothing arrived until about 110 s after the partition
+began; that fits the kernel's retransmission backoff. So it had not rejoined when the next member
+failed. The new leader then waited a whole `initLimit` (20 s) for it. The second guess, the election's
+own backoff, was wrong too: with `zookeeper.fastleader.maxNotificationInterval=1000` on one of the two
+clusters, the outages were 52 and 64 s, against 57 and 66 s without.
+
+Not covered: TLS and Kerberos, Google's client libraries, backlogs of full size, and P5 on separate
+machines by this recorder (Froe's checks it there).
