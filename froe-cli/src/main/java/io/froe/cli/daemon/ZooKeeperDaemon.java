@@ -19,7 +19,6 @@ import java.util.Map;
 import org.apache.zookeeper.metrics.prometheus.PrometheusMetricsProvider;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
-import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +40,8 @@ final class ZooKeeperDaemon {
     values.put("clientPort", settings.get(RuntimeSettings.NODE_PORT).toString());
     // Sessions expire on a tick, so a short tick keeps failure detection close to the timeout.
     values.put("tickTime", "200");
-    values.put("initLimit", "100");
+    // A new leader waits this many ticks for a follower that has already left its election.
+    values.put("initLimit", "25");
     values.put("syncLimit", "10");
     values.put("maxSessionTimeout", "3600000");
     values.put("maxClientCnxns", "0");
@@ -84,7 +84,7 @@ final class ZooKeeperDaemon {
     String snapshotDirectory = values.getOrDefault("dataDir", directory.toString());
     discardUnloadableDatabase(
         Path.of(values.getOrDefault("dataLogDir", snapshotDirectory)), Path.of(snapshotDirectory));
-    QuorumPeerMain.main(new String[] {configFile.toString()});
+    new ReconnectingQuorumPeer().runServer(configFile);
   }
 
   /**
