@@ -64,7 +64,7 @@ Writing entries straight into the page came with the [new page format](large-row
 
 Outside the system calls no method has more than 6%. A single thread on the same data, without a network, takes 27 to 34 µs for that scan, and 110 to 130 µs for YCSB's 50 rows of 10 cells. With all cores busy the same code takes about twice as long.
 
-The roofline is the machine's CPU: every load levels off with about 25 of 32 cores charged to the cluster and the client. So the ratio to HBase is the inverse ratio of CPU per request, client included. What the client's application does with a row counts against both systems, and pulls the ratio towards 1. In YCSB C, parking and waking 512 threads is 40% of the client.
+The roofline is the machine's CPU, so the ratio to HBase is at best the inverse ratio of CPU per request, client included. That is 366 against 173 µs for a device scan (2.1), 1,005 against 660 µs for YCSB E (1.5), and 229 against 119 µs for YCSB C (1.9). What the client's application does with a row counts against both systems, and pulls the ratio towards 1. In YCSB C, parking and waking 512 threads is 40% of the client.
 
 Unless a row says otherwise, these are from the loaded machine, where differences under 15% are noise.
 
@@ -77,10 +77,13 @@ Unless a row says otherwise, these are from the loaded machine, where difference
 | long scans on the shared streams | setting up a call for each page was about a sixth of a server's profile; not timed by itself | yes |
 | a decoder of our own instead of `CodedInputStream` | 7.6 and 9.2 to 6.1 and 6.7 µs per 100 rows: 1% of a scan, for one more class | no |
 | the default inlining limits | none in one thread (37 against 34 µs, 145 against 144) | no |
-| 8 connections, each busy from 16 or 32 reads | idle machine, noisy host: YCSB E 41,300/s with 8 and 41,300 with 4; device scans 103,000 and 106,000; cached reads 260,000 and 375,000 | no |
+| 8 connections instead of 4, each busy from 16 reads instead of 32 | idle machine on a noisy host: cached reads 260,000/s against 375,000; device scans 103,000 against 106,000 | no |
+| 8 connections, each busy from 32 reads | see below | yes |
 | YCSB's binding checks each field as it arrives, for both systems | it had built a second map, and walked it on another thread: 40% of the client in workload E | yes |
 
-*Wrong guess:* that 25 busy cores came from 24 connections, on each of which the two ends take turns. Twice the connections used the same 25.
+With four connections, device scans kept 24 cores busy where HBase kept 29, and reached 141,000/s. That is one core for each connection, on which the two ends seem to take turns with a batch. With eight they reached 163,000 and 172,000/s in undisturbed phases on another VM, and 85,000 to 122,000/s in phases whose CPU per scan was up to 2.6 times as high. The two settings were not compared on one quiet machine. YCSB E gained nothing (41,300/s with both, on different machines).
+
+The disturbed phases are most likely page faults on untouched heap, which that VM makes expensive: with `AlwaysPreTouch`, uncached reads there took 77 µs of CPU instead of 234 (one run).
 
 ### One scan at a time
 
@@ -92,7 +95,7 @@ A single scan waited for each page in turn, about 2.5 ms of which the owner read
 | more pages ahead in later ranges | not built: it helps only ranges of a few pages |
 | boundaries from the SSTable index | not built: right for any keys, but needs a further call into storage for each page |
 | cut the rest in two after each full page | 1.11 to 1.20 million rows/s: the next pair waited for the decoding of the first page |
-| **a sliding window of slices** | see `docs/performance.md` |
+| **a sliding window of slices** | 1.67 million rows/s on an idle machine, against 1.27 million on another one before this and the shared streams |
 
 Keys that are far from uniform within a page gain nothing, and pay two small requests for each full page.
 
