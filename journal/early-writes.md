@@ -19,3 +19,7 @@ The first version limited these records only by a share of the heap. With small 
 ## Evidence for the default
 
 1,000 simulation seeds with early writes on gave no lost, repeated or misordered write. 241 of the first 300 had an early write. Ten seeds failed for other reasons: nine missed a liveness limit, with early writes off as well, and in one a dead server forwarded a write. Only one of the 300 appended early writes again, so `EditOrderFailureTest` scripts that case with a second crash.
+
+## Gain
+
+With a full backlog all ranges accept writes after 1.03 to 1.11 s, and heal after 2.96 to 3.13 s. With `range.early-writes=false` the two times are equal (1.33 s in one run with a fifth of the backlog, where the default gave 0.66 and 1.00 s). The chaos test runs with the default, which is on.

@@ -30,11 +30,48 @@ The first run on a new VM also pays for the host's page faults: in E the virtual
 - **Less inlining** (`MaxInlineLevel=8`, `InlineSmallCode=1000`, `FreqInlineSize=150`). Kept. It did not slow the load of the backlog measurably (100 s in B, 104 s in D). Fewer compiler threads gained about the same, but only delay the work.
 - **Plain sockets for pieces.** Kept, with gRPC as the switch `split.bulk-streams=false`, which the simulation uses. They cost a third port. An earlier attempt, parsing gRPC responses into reused buffers, was dropped unmeasured: it would have removed garbage, but not the recompilation.
 - **`AlwaysPreTouch`.** Not the default, because six servers on one machine would take 96 GB at the start. The warm-up touches a quarter of the heap instead. Clearing pages took 11 CPU s in E. On a dedicated machine, add the flag to `jvm.options`.
-- **No uncommon traps** (`PerMethodTrapLimit=0`). No gain; dropped.
+- **No uncommon traps** (`PerMethodTrapLimit=0`). Seemed to gain nothing, and was dropped. That was wrong: see below.
 - **Four split threads** healed as fast as six, and the longest gap in healthy writes fell from 665 to 179 ms (with the other changes of G). Kept.
 - **Second key word copied in the sequential pass.** Random loads of it were 3.5 of the sort's 6.8 CPU s in F. Not measured by itself.
 
-With all kept changes, and without the profiler, three runs healed in 2.67, 2.89 and 3.14 s. Writes to healthy ranges still stall for about half a second, while their reads take under 80 ms; the cause was not found.
+With all kept changes, and without the profiler, three runs healed in 2.67, 2.89 and 3.14 s. Writes to healthy ranges still stalled for about half a second.
+
+## The stall of healthy ranges
+
+It had four causes.
+
+1. **Class loading on network threads.** The first rejected write called `hashCode` on a protobuf message, which loads the descriptors of the whole Bigtable API: 75 ms of CPU on each server. Classes are now preloaded. In the profile, loading on those threads fell from 450 to 30 ms in total; its effect on latency was not measured alone.
+2. **Deoptimization.** A recovering range takes branches that C2 had left out of the write path. Step G had shown it (the gap fell from 665 to 179 ms), but I credited the thread counts, changed in the same run.
+3. **No priorities.** About 70 threads were runnable on 32 cores.
+4. **The flush** after the recovery.
+
+Single runs with half the backlog on the idle VM, all with preloading; the first two had the profiler attached. The load generator got the same flags.
+
+| change | heal s | writes accepted, s | CPU s | C2 on servers, s | healthy write p99, ms |
+|---|---|---|---|---|---|
+| none | 2.94 | 1.41 | 54 | 14.5 | 461 |
+| `PerMethodTrapLimit=0` alone | 2.01 | 1.30 | 43 | 6.3 | 239 |
+| low priority for split, replay and compiler threads alone | 2.80 | 1.14 | 53 | | 236 |
+| both | 1.90 | 0.91 | 41 | | 98 |
+
+The trap limit cost no visible CPU in loading the backlog, but about 30% in a microbenchmark of wide-row scans, until that code was changed.
+
+**The flush.** Unpaced, it held the write p99 at about 50 ms for 7 s. My first pace, 32 MB/s on each of five owners, made that worse: 60 to 170 ms for 20 s. I blamed the size of the syncs. In fact this disk sustains only about 400 MB/s after its first 20 GB, and three replicas reached that. At 16 MB/s the p99 during the flush is the usual one. The price: the log is deleted after 39 s instead of 12, and a second crash in that time replays it again. The longer window also dilutes the reported p99, so the docs give the worst half second too.
+
+**Reads of recovered ranges** had a p99 of 12 ms throughout the flush. I assumed that more than 1% of them opened a new file, so the flush now opens it first. Together with the pace this gave 4 ms; the two were not separated.
+
+## What bounds the rest
+
+Of 70 CPU s in a full recovery, fetching and decoding take 16.6, splitting 10.9, sorting 4.6, sending 3.0, the servers' compilers 11, and the foreground load about 11. The processors are about 87% busy. In a single-process benchmark an edit costs 177 ns to partition, 160 through a loopback socket, 222 to decode and 71 to sort, with no item above a tenth. Blocks of 16 KB saved 25 ns in the partition and lost 66 later. Default inlining saved about 10%, but brings back the compile time.
+
+- **Blind writes, 1.03 to 1.11 s.** Ranges are reassigned at 0.7 s: 0.1 to notice the exit, 0.3 for HDFS to recover the lease, 0.22 for the read lease. The rest passes while the split fills the processors and each server has a collection of 20 to 80 ms. With a tenth of the backlog it is 0.80 s. Delaying the split would meet this target at the expense of the heal time; that was not tried.
+- **Silent loss, 7.02 s:** 4.08 for the lock, 1.0 to seal, and 1.9 to fetch and sort. A shorter lock timeout would meet the target, with less slack for pauses.
+- **One range, 7.17 s.** One owner decodes everything, and spilled about 2 GB. The replay budget has since risen from 0.4 to 0.5 of the heap; that was not measured again.
+- **One cell.** At full size, loading the 42 million overwrites did not finish within the run's 170 s, so there is no figure.
+
+## Measuring HBase
+
+Under the open-loop load its client never saw the heal, although the master had finished in 19 s. It held 3.5 million rows, and 31 threads waited for the lock of its region locator. I first blamed the heap, then only the failed server's load. All loads are now bounded for HBase, and the probe has its own connection without retries.
 
 ## Wrong guesses
 
@@ -42,8 +79,4 @@ With all kept changes, and without the profiler, three runs healed in 2.67, 2.89
 - Early writes seemed to do nothing, since writes were accepted only at the heal. The probe sent one write while the killed process still had its socket, so that write's outcome was unknown and it rightly waited for the replay. The probe now sends new writes.
 - With 1 MB values the benchmark never saw the heal, though the ranges served after 3.6 s: its own scans of 100 rows asked for 10 GB a second.
 
-## Not built
-
-- **Splitting before the failure is certain.** For a silent loss it would overlap the split, about half of the work, with the 4 s lock timeout. The task queue already accepts files before the seal.
-- **Splitting ahead of any failure** would add the split's 15 CPU s for each 42 million writes, and a second copy of every backlog.
-- **Other task sizes and fewer new owners** were not compared.
+[Speculative splitting](speculative-splitting.md), [piece placement](piece-placement.md) and [early writes](early-writes.md) have their own pages.
