@@ -20,3 +20,23 @@ These were reasoned and then checked in simulation (`AssignmentTest`); the alter
 - **Examine a range when its report arrives.** No timer scans all ranges.
 - **Merge only ranges that once had a write.** An empty range of a pre-split table looks like an emptied
   one, and merging it would undo the user's splits before the load arrives.
+
+## On real processes
+
+`bench balance` puts all hot devices on one server, because hashed keys would spread them by
+themselves. Its first version took the first load ratio under 1.5 as the result, which was the
+load average still rising; it now takes the last ratio above it.
+
+The parts of a range's pause, from probes in 13 handovers at 60,000 writes/s on a busy machine:
+
+| Step | Milliseconds |
+|---|---|
+| Create the last flush's file | 7 to 15 |
+| Write, sync and close it | 26 to 47 |
+| Commit the flush | 7 to 14 |
+| Commit the close, assign and open | 9 to 23 |
+| Read the token history, if a write needs it | 9 to 33 |
+
+No step dominates, and the sum is about half of the 200 ms target. The pauses of up to 446 ms at
+300,000 writes/s were on a VM that waited for its host, and were not traced. Creating the file before
+the pause, and one record for the flush and the close, would save about 20 ms; neither was built.
