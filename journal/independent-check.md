@@ -120,6 +120,7 @@ destroyed disks on two DataNodes at once, and reboots that erase the synced leng
 | Seeds 9156 to 9159, one machine each | 53 | 1,253,760 | 137 | 1,373,605 | 694 | 759 | 0 |
 | Separate machines, short faults | 52 | 437,470 | 1,641 | 416,035 | | | 0 |
 | Separate machines, 65 s faults | 18 | 453,070 | 8,801 | 383,443 | | | 0, but four slow heals |
+| The same sequence on `0d52251` | 14 | 350,462 | 2,269 | 359,505 | | | 0 |
 
 With one read changed to an overwritten value, the search rejected all 7,285 histories that it was
 given on `700c7ee`.
@@ -136,6 +137,18 @@ began; that fits the kernel's retransmission backoff. So it had not rejoined whe
 failed. The new leader then waited a whole `initLimit` (20 s) for it. The second guess, the election's
 own backoff, was wrong too: with `zookeeper.fastleader.maxNotificationInterval=1000` on one of the two
 clusters, the outages were 52 and 64 s, against 57 and 66 s without.
+
+`0d52251` closes a member's election connections after 5 s without a leader, limits the pause between
+votes to 1 s, and cuts `initLimit` to 5 s. The three parts were not measured separately. On two new clusters:
+
+| Fault, 20 s after a partition's end | `700c7ee` | `0d52251` |
+|---|---|---|
+| Power loss of a control host | 52, 55, 57, 79 s | 26, 27 s |
+| A control host that receives nothing | 60, 64, 66, 66 s | 15, 28 s |
+| A rack that sends nothing | 50, 52 s | 45, 47 s |
+
+In the last case ZooKeeper now keeps its quorum, but the standby NameNode needs 25 s to become active.
+The likely cause is its connection to the returned JournalNode, which is stuck in the same way. That is not fixed.
 
 Not covered: TLS and Kerberos, Google's client libraries, backlogs of full size, and P5 on separate
 machines by this recorder (Froe's checks it there).
