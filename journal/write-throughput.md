@@ -104,3 +104,5 @@ About 60 bytes of each are random. Zstandard for both would save 14%, which by e
 ### Single rows
 
 A write waits for the running sync and then for its own. With six logs on one disk that takes 6 to 7 ms in both Froe and HBase, which holds 512 callers to 60,000 to 80,000 writes/s. The rate follows the calls in flight: 80,000, 212,000 and 353,000/s for 512, 2,048 and 8,192 in one run. The bare fsyncs of six logs take 1.5 ms, which would allow 230,000/s for 512 callers if nothing else took any time.
+
+In the final comparison Froe reached 2.5 to 2.7 times HBase with 8,192 in flight, short of 3. That load was not profiled. Sending single rows as messages on a shared stream, as reads are, is the next thing to try.
