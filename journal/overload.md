@@ -11,6 +11,7 @@ Every queue had a bound, and an earlier benchmark run had survived an open loop.
 | Direct memory ran out | HTTP/2 interleaves the frames of all calls on a connection. With 2,600 batches in flight, the server held a part of each before any was complete, and only a complete request reaches a bounded queue | `PartialRequestLimiter` refuses incomplete calls above a budget |
 | The heap ran out | With its header, a memtable chunk of 256 KB fits only three times in a G1 region of 1 MB, the size for heaps up to 2 GB. Memtables took a third more than they counted. Each flush could also hold 32 HDFS packets of 1 MB | Chunks are 16 bytes shorter, and the packet size follows the heap |
 | The heap ran out again, in one of the next two runs | The budgets are fractions, but classes, flush buffers and the read-ahead of compactions are fixed. We inferred this from the sizes, without a heap dump | The memtable fractions apply to the heap without `flush.reserved-memory` |
+| The heap ran out on an idle, faster machine | Not confirmed by a heap dump. Each compaction input could hold 2 MB of read-ahead, and a client 48 RPCs | The read-ahead is limited to 1/2048 of the heap, and `client.max-concurrent-batches` is 16 again |
 
 ## Options for incomplete requests
 

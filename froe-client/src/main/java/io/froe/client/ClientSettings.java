@@ -35,7 +35,7 @@ public final class ClientSettings {
   public static final Setting<Integer> MAX_CONCURRENT_BATCHES =
       Setting.defineInteger(
           "client.max-concurrent-batches",
-          48,
+          16,
           1,
           "Unanswered write RPCs to one server, beyond which entries queue and coalesce.");
   public static final Setting<Integer> READ_CONNECTIONS =

@@ -49,7 +49,7 @@ public final class BlockCache {
                 * settings.get(SsTableSettings.CACHE_FRACTION));
     maxBlockBytes = capacityBytes / MAX_BLOCK_FRACTION_INVERSE;
     readAheadBytes =
-        (int) Math.min(settings.get(SsTableSettings.READ_AHEAD), BlockFormat.MAX_CONTENT_LENGTH);
+        (int) Math.min(computeReadAheadBytes(settings), BlockFormat.MAX_CONTENT_LENGTH);
     blocks =
         Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -95,5 +95,11 @@ public final class BlockCache {
     if (block.getMemoryBytes() <= maxBlockBytes) {
       blocks.put(new Key(path, offset), block);
     }
+  }
+
+  /** Two compactions of 100 files each then take at most a tenth of the heap. */
+  private static long computeReadAheadBytes(Settings settings) {
+    long heapShareBytes = settings.get(RuntimeSettings.SERVER_MEMORY) / 2048;
+    return Math.min(settings.get(SsTableSettings.READ_AHEAD), Math.max(64 << 10, heapShareBytes));
   }
 }
