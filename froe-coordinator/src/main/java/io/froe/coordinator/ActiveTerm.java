@@ -43,7 +43,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMo
     Catalog catalog = log.getCatalog();
 
     SessionManager sessions = new SessionManager(environment, log);
-    Publisher publisher = new Publisher(environment, log, sessions);
+    Publisher publisher = new Publisher(environment, settings, log, sessions);
     LoadTracker loads = new LoadTracker(environment, settings, catalog);
     ServerPool pool = new ServerPool(environment, settings, catalog, sessions);
     RangeOperations operations =
@@ -77,7 +77,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMo
             isElected);
     FileCollector collector =
         new FileCollector(environment, settings, process.fileStore(), log, process.gcExecutor());
-    TableAdmin tables = new TableAdmin(environment, log, sessions);
+    TableAdmin tables = new TableAdmin(log, sessions, publisher.getClock());
 
     List.of(
             sessions,

@@ -21,7 +21,7 @@ import io.froe.protocol.TableChange;
 import io.froe.protocol.TableCreated;
 import io.froe.protocol.TableDescriptor;
 import io.froe.protocol.TableList;
-import io.froe.runtime.Environment;
+import io.froe.runtime.ClusterClock;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -49,15 +49,15 @@ public final class TableAdmin implements CatalogListener, SessionListener {
 
   private record Waiter(long index, Set<Long> laggingServers, CompletableFuture<Void> applied) {}
 
-  private final Environment environment;
   private final CatalogLog log;
   private final Catalog catalog;
   private final SessionManager sessions;
+  private final ClusterClock clock;
   private final List<Waiter> waiters = new ArrayList<>();
   private long lastChangeIndex;
 
-  public TableAdmin(Environment environment, CatalogLog log, SessionManager sessions) {
-    this.environment = environment;
+  public TableAdmin(CatalogLog log, SessionManager sessions, ClusterClock clock) {
+    this.clock = clock;
     this.log = log;
     this.sessions = sessions;
     catalog = log.getCatalog();
@@ -94,7 +94,7 @@ public final class TableAdmin implements CatalogListener, SessionListener {
                 TableDecisions.resolveTable(catalog, request.getName()),
                 request.getModificationsList(),
                 // What the old rule has expired by this time stays gone.
-                environment.getWallMicros() + Math.min(0, sessions.computeMedianClockOffset())));
+                clock.isUnconfirmed() ? 0 : clock.getMicros()));
   }
 
   CompletableFuture<TableChange> updateTable(UpdateTableRequest request) {

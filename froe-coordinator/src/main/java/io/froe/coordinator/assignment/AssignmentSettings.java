@@ -16,12 +16,6 @@ public final class AssignmentSettings {
           "assignment.recovery-size-per-owner",
           "50MB",
           "Part of a dead server's log for each new owner, where servers would be idle otherwise.");
-  public static final Setting<Duration> MAX_CLOCK_OFFSET =
-      Setting.defineDuration(
-          "assignment.max-clock-offset",
-          "1m",
-          "Distance of a server's wall clock from the cluster's median beyond which its ranges move"
-              + " to other servers. Keep it well below token.window.");
   public static final Setting<Boolean> BALANCER_ENABLED =
       Setting.defineBoolean(
           "balancer.enabled", true, "Whether ranges move to even out load and range counts.");

@@ -2,6 +2,7 @@ package io.froe.coordinator.assignment;
 
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.coordinator.session.ClockSettings;
 import io.froe.coordinator.session.ServerSession;
 import io.froe.coordinator.session.SessionListener;
 import io.froe.coordinator.session.SessionManager;
@@ -55,7 +56,7 @@ public final class ServerPool implements SessionListener {
     this.sessions = sessions;
     heartbeatNanos = settings.get(RuntimeSettings.HEARTBEAT_INTERVAL).toNanos();
     startupWaitNanos = settings.get(AssignmentSettings.STARTUP_WAIT).toNanos();
-    maxClockOffsetMicros = settings.get(AssignmentSettings.MAX_CLOCK_OFFSET).toNanos() / 1000;
+    maxClockOffsetMicros = settings.get(ClockSettings.MAX_OFFSET).toNanos() / 1000;
     activationNanos = environment.getMonotonicNanos();
     lastArrivalNanos = activationNanos;
   }

@@ -7,6 +7,7 @@ import static io.grpc.Status.ALREADY_EXISTS;
 import static io.grpc.Status.FAILED_PRECONDITION;
 import static io.grpc.Status.INVALID_ARGUMENT;
 import static io.grpc.Status.NOT_FOUND;
+import static io.grpc.Status.UNAVAILABLE;
 import static io.grpc.Status.UNIMPLEMENTED;
 
 import com.google.bigtable.admin.v2.ColumnFamily;
@@ -17,6 +18,7 @@ import com.google.protobuf.FieldMask;
 import io.froe.protocol.FamilyDescriptor;
 import io.froe.protocol.GcRuleChange;
 import io.froe.protocol.TableDescriptor;
+import io.froe.storage.row.GcPolicy;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,7 +89,10 @@ final class FamilyEditor {
     familiesByName.remove(getFamily(name).getName());
   }
 
-  /** Returns the next version, which records each changed rule with {@code nextEpoch}. */
+  /**
+   * Returns the next version, which records each changed rule with {@code nextEpoch}. {@code
+   * timeMicros} is 0 while the servers have confirmed no time.
+   */
   TableDescriptor buildDescriptor(long nextEpoch, long timeMicros) {
     long version = original.getSchemaVersion() + 1;
     for (FamilyDescriptor before : original.getFamiliesList()) {
@@ -101,6 +106,11 @@ final class FamilyEditor {
             "family=%s has reached the limit of %s changes of its gc_rule",
             after.getName(),
             MAX_GC_RULE_CHANGE_COUNT);
+        checkRequest(
+            timeMicros != 0 || !GcPolicy.compile(before.getGcRule()).hasMaxAge(),
+            UNAVAILABLE,
+            "the max-age rule of family=%s cannot change until most servers run and agree on the time",
+            after.getName());
         GcRuleChange.Builder change =
             GcRuleChange.newBuilder()
                 .setPreviousRule(before.getGcRule())

@@ -2,31 +2,36 @@ package io.froe.coordinator.session;
 
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.runtime.Environment;
-import java.time.Duration;
+import io.froe.runtime.Settings;
 import java.util.OptionalLong;
 
 /**
- * Finds the latest time that the clocks of most servers have reached. Missing servers count too, so
- * that the first machine to boot does not decide alone. Confined to the event loop.
+ * Finds the time on which the clocks of most servers agree. Missing servers count too, so that the
+ * first machine to boot does not decide alone. Confined to the event loop.
  */
 final class ClockQuorum {
-  /** After this long, servers that have not returned count as removed. */
-  private static final Duration ABSENCE_TIMEOUT = Duration.ofMinutes(10);
-
   private final Environment environment;
   private final Catalog catalog;
   private final SessionManager sessions;
+  private final long maxSpreadMicros;
+  private final long absenceTimeoutNanos;
   private long expectedCount;
   private long lastCompleteNanos;
 
-  ClockQuorum(Environment environment, Catalog catalog, SessionManager sessions) {
+  ClockQuorum(
+      Environment environment, Settings settings, Catalog catalog, SessionManager sessions) {
     this.environment = environment;
     this.catalog = catalog;
     this.sessions = sessions;
+    maxSpreadMicros = settings.get(ClockSettings.MAX_OFFSET).toNanos() / 1000;
+    absenceTimeoutNanos = settings.get(ClockSettings.ABSENCE_TIMEOUT).toNanos();
     updateExpectedCount();
   }
 
-  /** Returns that time minus the monotonic time; empty while most servers are missing. */
+  /**
+   * Returns the latest time that such a majority has reached, minus the monotonic time; empty while
+   * most servers are missing or disagree.
+   */
   OptionalLong findOffsetMicros() {
     updateExpectedCount();
     long[] offsets =
@@ -35,8 +40,13 @@ final class ClockQuorum {
             .mapToLong(session -> session.wallMinusMonotonicMicros)
             .sorted()
             .toArray();
-    int index = offsets.length - (int) (expectedCount / 2 + 1);
-    return index < 0 ? OptionalLong.empty() : OptionalLong.of(offsets[index]);
+    int majority = (int) (expectedCount / 2 + 1);
+    for (int index = offsets.length - majority; index >= 0; index--) {
+      if (offsets[index + majority - 1] - offsets[index] <= maxSpreadMicros) {
+        return OptionalLong.of(offsets[index]);
+      }
+    }
+    return OptionalLong.empty();
   }
 
   private void updateExpectedCount() {
@@ -47,7 +57,7 @@ final class ClockQuorum {
             .distinct()
             .count();
     long nowNanos = environment.getMonotonicNanos();
-    if (count >= expectedCount || nowNanos - lastCompleteNanos > ABSENCE_TIMEOUT.toNanos()) {
+    if (count >= expectedCount || nowNanos - lastCompleteNanos > absenceTimeoutNanos) {
       expectedCount = count;
       lastCompleteNanos = nowNanos;
     }

@@ -11,7 +11,9 @@ import io.froe.protocol.Heartbeat;
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeAssignment;
 import io.froe.protocol.RangeDescriptor;
+import io.froe.runtime.ClusterClock;
 import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -39,6 +41,7 @@ public final class Publisher implements CatalogListener, SessionListener {
 
   private final Environment environment;
   private final ClockQuorum clockQuorum;
+  private final ClusterClock clock;
   private final CatalogLog log;
   private final Catalog catalog;
   private final SessionManager sessions;
@@ -49,12 +52,19 @@ public final class Publisher implements CatalogListener, SessionListener {
   /** The cluster's time minus the monotonic time, as the servers know it. */
   private OptionalLong clusterOffsetMicros = OptionalLong.empty();
 
-  public Publisher(Environment environment, CatalogLog log, SessionManager sessions) {
+  public Publisher(
+      Environment environment, Settings settings, CatalogLog log, SessionManager sessions) {
     this.environment = environment;
     this.log = log;
     this.sessions = sessions;
     catalog = log.getCatalog();
-    clockQuorum = new ClockQuorum(environment, catalog, sessions);
+    clockQuorum = new ClockQuorum(environment, settings, catalog, sessions);
+    clock = new ClusterClock(environment);
+    clock.setClusterTime(0);
+  }
+
+  public ClusterClock getClock() {
+    return clock;
   }
 
   /** Starts to follow the cluster's time, and to publish it again after each step. */
@@ -74,6 +84,7 @@ public final class Publisher implements CatalogListener, SessionListener {
       clusterOffsetMicros = offset;
       sessions.getSessions().forEach(this::markChanged);
     }
+    clock.setClusterTime(getClusterTimeMicros());
   }
 
   private long getClusterTimeMicros() {
@@ -84,6 +95,10 @@ public final class Publisher implements CatalogListener, SessionListener {
 
   @Override
   public void onHeartbeat(ServerSession session, Heartbeat heartbeat) {
+    if (clusterOffsetMicros.isEmpty()) {
+      // Tables with a max-age rule wait for this.
+      updateClusterTime();
+    }
     if (heartbeat.getLacksClusterTime() && clusterOffsetMicros.isPresent()) {
       markChanged(session);
     }

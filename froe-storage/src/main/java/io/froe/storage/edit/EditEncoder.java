@@ -103,6 +103,11 @@ public final class EditEncoder {
     return earliestDeleteMicros;
   }
 
+  /** Returns whether the edit has a server-assigned timestamp or a time-range delete. */
+  public boolean dependsOnTime() {
+    return needsServerTimestamp() || earliestDeleteMicros != Long.MAX_VALUE;
+  }
+
   public int getMutationCount() {
     return mutationCount;
   }

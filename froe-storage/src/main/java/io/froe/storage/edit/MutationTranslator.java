@@ -21,16 +21,12 @@ public final class MutationTranslator {
   private static final long SERVER_TIME = -1;
   private static final int MAX_QUOTED_NAME_LENGTH = 80;
 
-  private final LongSupplier timestampClock;
-  private final LongSupplier deleteClock;
+  private final LongSupplier clock;
   private final TableSchema schema;
   private final long granularityMicros;
 
-  /** {@code deleteClock} gives the time at which a delete evaluates max-age rules. */
-  public MutationTranslator(
-      LongSupplier timestampClock, LongSupplier deleteClock, TableSchema schema) {
-    this.deleteClock = deleteClock;
-    this.timestampClock = timestampClock;
+  public MutationTranslator(LongSupplier clock, TableSchema schema) {
+    this.clock = clock;
     this.schema = schema;
     granularityMicros =
         schema.getDescriptor().getGranularity() == TimestampGranularity.MICROS ? 1 : 1000;
@@ -42,7 +38,7 @@ public final class MutationTranslator {
 
   /** Returns the wall time at the table's granularity. */
   public long getServerTimestamp() {
-    long wallMicros = timestampClock.getAsLong();
+    long wallMicros = clock.getAsLong();
     return wallMicros - wallMicros % granularityMicros;
   }
 
@@ -141,7 +137,7 @@ public final class MutationTranslator {
     }
     byte[] value = new byte[2 * Long.BYTES];
     Bytes.putLong(value, 0, startMicros);
-    long wallMicros = deleteClock.getAsLong();
+    long wallMicros = clock.getAsLong();
     Bytes.putLong(value, Long.BYTES, wallMicros);
     edit.setDeleteTime(wallMicros);
     edit.addMutation(

@@ -190,6 +190,8 @@ public final class Range {
       @Nullable WriteToken token,
       ReadMode readMode)
       throws InvalidRequestException, RangeUnavailableException, IOException {
+    // Before the mutations are encoded, because a time-range delete records the time.
+    core.checkTime();
     CheckAndMutate operation =
         new CheckAndMutate(
             core.translator, rowKey, hints, predicate, trueMutations, falseMutations, token);

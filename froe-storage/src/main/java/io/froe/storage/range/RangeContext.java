@@ -1,5 +1,6 @@
 package io.froe.storage.range;
 
+import io.froe.runtime.ClusterClock;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;

@@ -61,7 +61,7 @@ final class RangeCore {
   }
 
   static MutationTranslator createTranslator(RangeContext context, TableSchema schema) {
-    return new MutationTranslator(context.clock::getMicros, context.clock::getPassedMicros, schema);
+    return new MutationTranslator(context.clock::getMicros, schema);
   }
 
   TableSchema getSchema() {
@@ -105,6 +105,17 @@ final class RangeCore {
     }
   }
 
+  /** Returns whether max-age rules need a time that the servers have not confirmed yet. */
+  boolean lacksTime() {
+    return context.clock.isUnconfirmed() && getSchema().hasMaxAgeRule();
+  }
+
+  void checkTime() throws RangeUnavailableException {
+    if (lacksTime()) {
+      throw new RangeUnavailableException(this, WriteOutcome.TIME_UNCONFIRMED);
+    }
+  }
+
   /** Returns the current view, which the caller closes. */
   RangeView acquireView() throws RangeUnavailableException {
     RangeView view = layers.acquireView();
@@ -118,12 +129,13 @@ final class RangeCore {
    * Returns a resolver for the state after edit {@code counter}. The caller obtained {@code
    * counter} after {@code view}, so that the view's files hold no later edit.
    */
-  RowResolver createResolver(RangeView view, long counter) {
+  RowResolver createResolver(RangeView view, long counter) throws RangeUnavailableException {
+    checkTime();
     return new RowResolver(
         view.getSources(),
         getSchema(),
         Sequence.afterEdit(epoch, counter),
-        context.environment.getWallMicros());
+        context.clock.getMicros());
   }
 
   /**

@@ -7,18 +7,11 @@ public final class RangeUnavailableException extends Exception {
   private final WriteOutcome outcome;
 
   RangeUnavailableException(RangeCore range, WriteOutcome outcome) {
-    super(
-        range
-            + (outcome == WriteOutcome.NOT_READY
-                ? " is not ready: it is still recovering"
-                : " does not serve the row on this server"),
-        null,
-        false,
-        false);
+    super(range + " refused the request with outcome=" + outcome, null, false, false);
     this.outcome = outcome;
   }
 
-  /** Returns {@link WriteOutcome#NOT_READY} or {@link WriteOutcome#NOT_OWNED}. */
+  /** Never returns {@link WriteOutcome#ACCEPTED}. */
   public WriteOutcome getOutcome() {
     return outcome;
   }

@@ -65,6 +65,8 @@ final class RangeWriter {
     ApiLimits.checkMutationCount("mutations", mutations.size());
     EditEncoder edit = workspace.edit;
     edit.beginEdit(rowKey, token, ByteString.EMPTY);
+    // Read first, because the encoding of a time-range delete records the time.
+    boolean lacksTime = core.lacksTime();
     core.translator.addMutations(mutations, edit);
     if (!core.bounds.containsKey(edit.getBuffer(), edit.getRowOffset(), rowKey.size())) {
       return WriteOutcome.NOT_OWNED;
@@ -84,6 +86,9 @@ final class RangeWriter {
           dependOnAppliedEdits(workspace);
           return WriteOutcome.ACCEPTED;
         }
+      }
+      if (lacksTime && edit.dependsOnTime()) {
+        return WriteOutcome.TIME_UNCONFIRMED;
       }
       if (core.state == RangeState.RECOVERING
           && (edit.needsServerTimestamp() || !earlyWrites.hasCapacity(edit.getLength()))) {

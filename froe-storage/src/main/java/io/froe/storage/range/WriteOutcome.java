@@ -6,6 +6,8 @@ public enum WriteOutcome {
   ACCEPTED,
   /** Not applied. The write can be tried again after {@link Range#awaitReady}. */
   NOT_READY,
+  /** Not applied: the table has a max-age rule, and the servers have not confirmed the time. */
+  TIME_UNCONFIRMED,
   /** Not applied: the range has stopped serving on this server, or does not contain the row. */
   NOT_OWNED
 }

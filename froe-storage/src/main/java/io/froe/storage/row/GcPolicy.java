@@ -21,6 +21,13 @@ public sealed interface GcPolicy {
     return getCutoffMicros(0, 0) != getCutoffMicros(Integer.MAX_VALUE, 0);
   }
 
+  default boolean hasMaxAge() {
+    return this instanceof MaxAge
+        || (this instanceof Union union && union.policies.stream().anyMatch(GcPolicy::hasMaxAge))
+        || (this instanceof Intersection intersection
+            && intersection.policies.stream().anyMatch(GcPolicy::hasMaxAge));
+  }
+
   static GcPolicy compile(GcRule rule) {
     return switch (rule.getRuleCase()) {
       case MAX_NUM_VERSIONS -> new MaxVersions(rule.getMaxNumVersions());

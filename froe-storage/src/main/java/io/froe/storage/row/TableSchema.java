@@ -48,6 +48,10 @@ public final class TableSchema {
     return descriptor.getSchemaVersion();
   }
 
+  public boolean hasMaxAgeRule() {
+    return families.stream().anyMatch(family -> family.gcPolicy().hasMaxAge());
+  }
+
   /** Returns the families in id order. */
   public ImmutableList<Family> getFamilies() {
     return families;

@@ -174,8 +174,7 @@ class EditEncodingTest {
     for (String text : texts) {
       mutations.add(TextFormat.parse(text, Mutation.class));
     }
-    new MutationTranslator(
-            simulation::getWallMicros, simulation::getWallMicros, new TableSchema(table))
+    new MutationTranslator(simulation::getWallMicros, new TableSchema(table))
         .addMutations(mutations, edit);
   }
 

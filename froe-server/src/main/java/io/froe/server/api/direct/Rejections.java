@@ -33,7 +33,13 @@ final class Rejections {
   }
 
   static Rejection convertOutcome(WriteOutcome outcome) {
-    return outcome == WriteOutcome.NOT_READY ? AWAITING_REPLAY : WRONG_OWNER;
+    return switch (outcome) {
+      case NOT_READY -> AWAITING_REPLAY;
+      case TIME_UNCONFIRMED ->
+          createUnavailable(
+              "the table has a max-age rule, and waits until most servers run and agree on the time");
+      default -> WRONG_OWNER;
+    };
   }
 
   /**

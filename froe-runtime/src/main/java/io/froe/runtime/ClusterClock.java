@@ -1,11 +1,10 @@
-package io.froe.storage.range;
+package io.froe.runtime;
 
-import io.froe.runtime.Environment;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This server's wall clock, checked against the time that most servers confirm. It keeps one wrong
- * clock from stamping or discarding cells. Thread-safe.
+ * This process's wall clock, checked against the time that most servers confirm. It keeps one wrong
+ * clock from stamping, hiding or discarding cells. Thread-safe.
  */
 public final class ClusterClock {
   /** Covers the delay of the cluster's time, and ordinary differences between clocks. */
@@ -18,7 +17,7 @@ public final class ClusterClock {
 
   private volatile boolean isUnconfirmed;
 
-  ClusterClock(Environment environment) {
+  public ClusterClock(Environment environment) {
     this.environment = environment;
   }
 
@@ -36,7 +35,7 @@ public final class ClusterClock {
   }
 
   /** Returns the wall time, or the cluster's time if they are far apart. */
-  long getMicros() {
+  public long getMicros() {
     long wallMicros = environment.getWallMicros();
     Long offset = offsetMicros;
     if (offset == null) {
@@ -47,7 +46,7 @@ public final class ClusterClock {
   }
 
   /** Returns a time that has surely passed, by which cells may expire for good. */
-  long getPassedMicros() {
+  public long getPassedMicros() {
     return isUnconfirmed ? 0 : Math.min(environment.getWallMicros(), getMicros());
   }
 }
