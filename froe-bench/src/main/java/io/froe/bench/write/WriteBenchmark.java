@@ -16,7 +16,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -103,17 +105,27 @@ public final class WriteBenchmark {
 
   private LoadResult measureLoad(WriteOptions options, List<DeviceSampler> samplers)
       throws IOException {
+    if (options.isHdfsSync) {
+      try (HdfsSyncLoad syncs = new HdfsSyncLoad(cluster.getLocalCluster().getSettings())) {
+        return measureRequests(options, index -> syncs.syncChunk());
+      }
+    }
     TableDriver driver =
         options.usesGoogleClient ? cluster.getGoogleClientDriver() : cluster.getDriver();
+    return measureRequests(
+        options,
+        index -> {
+          int group = ThreadLocalRandom.current().nextInt(samplers.size());
+          return ledger.writeRows(driver, samplers.get(group).drawDevices(options.batchSize));
+        });
+  }
+
+  private LoadResult measureRequests(
+      WriteOptions options, LongFunction<CompletableFuture<Integer>> sendRequest)
+      throws IOException {
     CpuMeter cpuMeter = new CpuMeter(cluster.getProcessIds());
     progress.printStep("Load: %s", options.describeLoad());
-    LoadRunner load =
-        LoadRunner.start(
-            options.createPlan(),
-            index -> {
-              int group = ThreadLocalRandom.current().nextInt(samplers.size());
-              return ledger.writeRows(driver, samplers.get(group).drawDevices(options.batchSize));
-            });
+    LoadRunner load = LoadRunner.start(options.createPlan(), sendRequest);
     progress.followLoad("Warm-up", load, PROGRESS_INTERVAL, options.getWarmUp());
     double cpuAtStart = cpuMeter.readCpuSeconds();
     long startNanos = System.nanoTime();

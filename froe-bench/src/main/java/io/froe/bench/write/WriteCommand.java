@@ -33,8 +33,8 @@ public final class WriteCommand implements Callable<Integer> {
       names = "--then",
       description =
           "A further load on the same cluster: in one argument, its options from --batch-size,"
-              + " --single-range, --skew, --rate, --concurrency, --threads, --warm-up, --duration"
-              + " and --google-client. Repeatable.")
+              + " --single-range, --skew, --rate, --concurrency, --threads, --warm-up, --duration,"
+              + " --google-client and --hdfs-sync. Repeatable.")
   private List<String> furtherLoads = new ArrayList<>();
 
   @Override

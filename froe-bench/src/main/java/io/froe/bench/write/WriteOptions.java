@@ -40,6 +40,11 @@ public final class WriteOptions {
       description = "Write with Google's Java client through one server; see docs/clients.md.")
   boolean usesGoogleClient;
 
+  @Option(
+      names = "--hdfs-sync",
+      description = "Write no rows: append 512 bytes to one HDFS file and sync it, one at a time.")
+  boolean isHdfsSync;
+
   void checkValues() {
     checkArgument(
         batchSize > 0 && concurrency > 0 && threadCount > 0 && rate >= 0,
@@ -57,12 +62,18 @@ public final class WriteOptions {
   }
 
   Plan createPlan() {
+    if (isHdfsSync) {
+      return new Plan(1, 0, 1, 1, Long.MAX_VALUE);
+    }
     return rate > 0
         ? Plan.createOpenLoop(batchSize, rate, threadCount)
         : new Plan(batchSize, 0, concurrency, threadCount, Long.MAX_VALUE);
   }
 
   String describeLoad() {
+    if (isHdfsSync) {
+      return "HDFS syncs, 1 in flight";
+    }
     return (batchSize == 1 ? "single rows" : "batches of " + batchSize)
         + (isSingleRange ? " in one range" : "")
         + (skew == DeviceSampler.Skew.UNIFORM ? "" : ", " + Ascii.toLowerCase(skew.name()))
