@@ -105,7 +105,7 @@ public final class Dispatcher implements AutoCloseable {
     WriteCall call =
         new WriteCall(
             deadlineTracker, tableName, entries, deadlineNanos, /* isCoalesced= */ true, listener);
-    startCall(call, call.entries);
+    startCall(call, call.listPendingEntries());
     return call.completion;
   }
 
@@ -137,7 +137,7 @@ public final class Dispatcher implements AutoCloseable {
             result.completeExceptionally(new FroeException(statuses[0]));
           }
         });
-    startCall(call, call.entries);
+    startCall(call, call.listPendingEntries());
     return result;
   }
 

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * <p>One queue, RPC or thread owns an operation at a time. Only {@link #abort} may race with it.
  */
 abstract class Operation {
-  /** The approximate heap size of a parsed request and its bookkeeping, besides the payload. */
-  private static final int OVERHEAD_BYTES = 400;
-
   /** The approximate heap size of a gRPC call. */
   private static final int CALL_BYTES = 2000;
 
@@ -41,14 +38,14 @@ abstract class Operation {
   int tokenIndex;
   long tokenEpoch;
 
-  private final int memoryBytes;
+  private final long memoryBytes;
   private volatile int state;
   private boolean hasUnknownAttempt;
   private @Nullable String lastDelayCause;
 
   /** {@code operationCount} is the number of operations in the call. */
-  Operation(int payloadBytes, int operationCount) {
-    memoryBytes = payloadBytes + OVERHEAD_BYTES + CALL_BYTES / operationCount;
+  Operation(int payloadBytes, long heapBytes, int operationCount) {
+    memoryBytes = heapBytes + CALL_BYTES / operationCount;
     this.payloadBytes = payloadBytes;
   }
 
@@ -66,7 +63,7 @@ abstract class Operation {
   /** Reports a failure to the caller. */
   abstract void deliverFailure(Status status);
 
-  final int getMemoryBytes() {
+  final long getMemoryBytes() {
     return memoryBytes;
   }
 

@@ -35,7 +35,7 @@ final class RangeCall extends Call {
     int readTimeoutCount;
 
     private Request(RangeRequest message) {
-      super(message.getSerializedSize(), /* operationCount= */ 1);
+      super(message.getSerializedSize(), HeapSizes.estimateBytes(message), /* operationCount= */ 1);
       this.message = message;
     }
 

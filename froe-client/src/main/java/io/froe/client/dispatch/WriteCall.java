@@ -9,12 +9,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** A caller's blind writes, which are routed and completed separately. */
 final class WriteCall extends Call {
-  final List<Entry> entries;
-
   /** Whether entries may wait to share an RPC with those of other calls. */
   final boolean isCoalesced;
 
@@ -23,6 +22,9 @@ final class WriteCall extends Call {
   private final DeadlineTracker deadlineTracker;
   private final EntryListener listener;
   private final AtomicInteger remainingCount;
+
+  /** Has null for a completed entry, which no budget counts while another entry is held. */
+  private final AtomicReferenceArray<@Nullable Entry> pendingEntries;
 
   WriteCall(
       DeadlineTracker deadlineTracker,
@@ -36,15 +38,26 @@ final class WriteCall extends Call {
     this.isCoalesced = isCoalesced;
     this.listener = listener;
     remainingCount = new AtomicInteger(messages.size());
-    entries = new ArrayList<>(messages.size());
+    pendingEntries = new AtomicReferenceArray<>(messages.size());
     for (int index = 0; index < messages.size(); index++) {
-      entries.add(new Entry(index, messages.get(index), messages.size()));
+      pendingEntries.setPlain(index, new Entry(index, messages.get(index), messages.size()));
     }
+  }
+
+  List<Entry> listPendingEntries() {
+    List<Entry> entries = new ArrayList<>(pendingEntries.length());
+    for (int index = 0; index < pendingEntries.length(); index++) {
+      Entry entry = pendingEntries.get(index);
+      if (entry != null) {
+        entries.add(entry);
+      }
+    }
+    return entries;
   }
 
   @Override
   void abortOperations(String cause) {
-    entries.forEach(entry -> entry.abort(cause));
+    listPendingEntries().forEach(entry -> entry.abort(cause));
     flushResults();
   }
 
@@ -64,7 +77,7 @@ final class WriteCall extends Call {
     private final int index;
 
     private Entry(int index, MutateRowsRequest.Entry message, int entryCount) {
-      super(message.getSerializedSize(), entryCount);
+      super(message.getSerializedSize(), HeapSizes.estimateBytes(message), entryCount);
       this.index = index;
       this.message = message;
     }
@@ -101,6 +114,7 @@ final class WriteCall extends Call {
     }
 
     private void deliverStatus(Status status) {
+      pendingEntries.lazySet(index, null);
       listener.onEntryCompleted(index, status);
       remainingCount.decrementAndGet();
     }

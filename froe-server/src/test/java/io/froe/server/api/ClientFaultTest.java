@@ -21,12 +21,14 @@ import io.froe.client.FroeClient;
 import io.froe.client.status.FroeException;
 import io.froe.simulation.NetworkFault;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -120,6 +122,39 @@ final class ClientFaultTest {
         .extracting(Status::getCode)
         .containsExactly(0, 0, 0, Code.UNAVAILABLE_VALUE, Code.UNAVAILABLE_VALUE);
     assertThat(readCells("h4")).isEmpty();
+  }
+
+  @Test
+  void countsEachMutationOfHeldEntry() throws IOException {
+    startCluster(Map.of("client.hold-buffer-size", "10KB"));
+    cluster.assignRange(1, 1, /* isRecovering= */ true);
+    MutateRowsRequest.Builder request = createBatch(List.of("h1", "h2")).toBuilder();
+    for (int index = 0; index < 100; index++) {
+      request.getEntriesBuilder(0).addMutations(ApiCluster.createSetCell("f", "", 0, toBytes("")));
+    }
+
+    CompletableFuture<List<Status>> write = client.mutateRows(request.build());
+    cluster.simulation.runFor(ofMillis(500));
+    cluster.completeReplay(1);
+
+    assertThat(await(write)).extracting(Status::getCode).containsExactly(0, Code.UNAVAILABLE_VALUE);
+  }
+
+  @Test
+  void releasesCompletedEntryWhileAnotherOfItsCallIsHeld() throws IOException {
+    startCluster(Map.of());
+    cluster.assignRange(1, 1, /* isRecovering= */ true);
+    AtomicReference<MutateRowsRequest> request =
+        new AtomicReference<>(createBatch(List.of("a", "h")));
+    WeakReference<?> completedEntry = new WeakReference<>(request.get().getEntries(0));
+
+    CompletableFuture<Void> write =
+        client.mutateRows(request.getAndSet(createBatch(List.of())), (index, status) -> {});
+    cluster.simulation.runFor(ofSeconds(1));
+    System.gc();
+
+    assertThat(write).isNotDone();
+    assertThat(completedEntry.get()).isNull();
   }
 
   @Test

@@ -175,10 +175,14 @@ class OverloadIT {
     return sender.apply(request.build(), listener).thenApply(unused -> successCount.get());
   }
 
-  /** {@link ForwardedAccess} reports the status of a whole call as the start of the message. */
+  /**
+   * Accepts only a server's own UNAVAILABLE, for an entry or for a whole call. {@link
+   * ForwardedAccess} turns the latter into UNKNOWN, since a broken connection has the same code,
+   * and keeps the original code at the start of the message.
+   */
   private static boolean isRetryableRefusal(Status status) {
     return status.getCode() == Code.UNAVAILABLE_VALUE
-        || status.getMessage().startsWith("UNAVAILABLE the server is overloaded");
+        || status.getMessage().matches("UNAVAILABLE the server is overloaded: .* was not executed");
   }
 
   private static BitSet readRowNumbers(FroeClient client, String table) throws IOException {

@@ -47,10 +47,10 @@ final class BackPressure {
   }
 
   /** Completes with true, on a pool, when the server has capacity; with false at a limit. */
-  CompletableFuture<Boolean> awaitCapacity(long payloadBytes) {
+  CompletableFuture<Boolean> awaitCapacity(long heapBytes) {
     environment.reachProbe("api.back-pressure");
     CompletableFuture<Boolean> result = new CompletableFuture<>();
-    long bytes = payloadBytes + REQUEST_OVERHEAD_BYTES;
+    long bytes = heapBytes + REQUEST_OVERHEAD_BYTES;
     synchronized (this) {
       if (waitingBytes >= limitBytes && !waitersById.isEmpty()) {
         return CompletableFuture.completedFuture(false);

@@ -26,18 +26,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchWriter {
   private final RangeHost host;
-  private final WriteRowsRequest request;
+  private final int entryCount;
   private final long nowMicros;
   private final Map<Rejection, RejectedEntries.Builder> entriesByRejection = new LinkedHashMap<>();
   private final BitSet isRejectedByIndex = new BitSet(0);
 
-  BatchWriter(RangeHost host, WriteRowsRequest request, long nowMicros) {
+  BatchWriter(RangeHost host, int entryCount, long nowMicros) {
     this.host = host;
-    this.request = request;
+    this.entryCount = entryCount;
     this.nowMicros = nowMicros;
   }
 
-  CompletableFuture<WriteRowsResponse> writeEntries() {
+  /** Does not retain {@code request}, which no budget counts during the wait for the log. */
+  CompletableFuture<WriteRowsResponse> writeEntries(WriteRowsRequest request) {
     TableSchema table = host.findTable(request.getTableName());
     if (table == null) {
       return CompletableFuture.completedFuture(rejectRemainingEntries(Rejections.WRONG_OWNER));
@@ -46,7 +47,7 @@ final class BatchWriter {
     Iterator<TokenRun> runs = request.getTokensList().iterator();
     TokenRun run = TokenRun.getDefaultInstance();
     int runStartIndex = 0;
-    for (int index = 0; index < request.getEntriesCount(); index++) {
+    for (int index = 0; index < entryCount; index++) {
       if (index - runStartIndex == run.getEpochsCount() && runs.hasNext()) {
         run = runs.next();
         runStartIndex = index;
@@ -57,7 +58,7 @@ final class BatchWriter {
         rejectEntry(index, rejection);
       }
     }
-    if (isRejectedByIndex.cardinality() == request.getEntriesCount()) {
+    if (isRejectedByIndex.cardinality() == entryCount) {
       return CompletableFuture.completedFuture(createResponse());
     }
     return batch
@@ -71,7 +72,7 @@ final class BatchWriter {
 
   /** Returns the response in which every entry that has no rejection yet has this one. */
   WriteRowsResponse rejectRemainingEntries(Rejection rejection) {
-    for (int index = 0; index < request.getEntriesCount(); index++) {
+    for (int index = 0; index < entryCount; index++) {
       if (!isRejectedByIndex.get(index)) {
         rejectEntry(index, rejection);
       }

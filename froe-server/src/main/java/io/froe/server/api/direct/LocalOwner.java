@@ -7,6 +7,7 @@ import com.google.bigtable.v2.CheckAndMutateRowResponse;
 import com.google.bigtable.v2.ReadModifyWriteRowRequest;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
+import io.froe.client.dispatch.HeapSizes;
 import io.froe.client.dispatch.OwnerConnection;
 import io.froe.client.scan.KeyIntervals;
 import io.froe.protocol.AwaitRangeRequest;
@@ -106,16 +107,17 @@ public final class LocalOwner implements OwnerConnection {
   @Override
   public CompletableFuture<WriteRowsResponse> writeRows(WriteRowsRequest request) {
     entryCounter.increment(request.getEntriesCount());
-    BatchWriter writer = new BatchWriter(host, request, environment.getWallMicros());
+    BatchWriter writer =
+        new BatchWriter(host, request.getEntriesCount(), environment.getWallMicros());
     if (!host.isOverloaded()) {
-      return writer.writeEntries();
+      return writer.writeEntries(request);
     }
     return backPressure
-        .awaitCapacity(request.getSerializedSize())
+        .awaitCapacity(HeapSizes.estimateBytes(request))
         .thenCompose(
             hasCapacity ->
                 hasCapacity
-                    ? writer.writeEntries()
+                    ? writer.writeEntries(request)
                     : completedFuture(writer.rejectRemainingEntries(BackPressure.REJECTION)));
   }
 
@@ -133,7 +135,7 @@ public final class LocalOwner implements OwnerConnection {
       return writeConditionally(request);
     }
     return backPressure
-        .awaitCapacity(request.getSerializedSize())
+        .awaitCapacity(HeapSizes.estimateBytes(request))
         .thenCompose(
             hasCapacity ->
                 hasCapacity ? writeConditionally(request) : reject(BackPressure.REJECTION));
