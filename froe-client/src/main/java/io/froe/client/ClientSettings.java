@@ -44,6 +44,12 @@ public final class ClientSettings {
           8,
           1,
           "Connections to one server that reads may use. Each opens when those before it are busy.");
+  public static final Setting<Integer> WRITE_CONNECTIONS =
+      Setting.defineInteger(
+          "client.write-connections",
+          4,
+          1,
+          "Connections to one server that writes may use. Each opens when those before it are busy.");
   public static final Setting<Boolean> IDEMPOTENCY_TOKENS =
       Setting.defineBoolean(
           "client.idempotency-tokens",
@@ -74,6 +80,7 @@ public final class ClientSettings {
         settings.get(BATCH_SIZE),
         settings.get(MAX_CONCURRENT_BATCHES),
         settings.get(READ_CONNECTIONS),
+        settings.get(WRITE_CONNECTIONS),
         settings.get(IDEMPOTENCY_TOKENS),
         settings.get(UNKNOWN_TABLE_TIMEOUT));
   }

@@ -25,6 +25,9 @@ final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
   private static final long MAX_FAULT_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
   private static final int MAX_SILENT_KEEPALIVE_TICKS = 4;
 
+  /** Each of its messages stands for a unary call, so each is counted and may get a fault. */
+  private static final String WRITE_STREAM_METHOD = "froe.DirectService/StreamWriteRows";
+
   final Pipe requests;
   final Pipe responses;
   private final SimulatedNetwork network;
@@ -41,6 +44,7 @@ final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
   private Cancellable deadlineTimer = () -> {};
   private int silentTickCount;
   private boolean isStarted;
+  private boolean hasSentMessage;
   private boolean isHalfClosed;
   private boolean isCancelled;
   private boolean isClosed;
@@ -77,10 +81,16 @@ final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
   @Override
   public void sendMessage(Q message) {
     checkState(isStarted && !isCancelled && !isHalfClosed, "the call is not open for messages");
+    boolean isWriteStream = method.getFullMethodName().equals(WRITE_STREAM_METHOD);
+    if (isWriteStream && hasSentMessage) {
+      drawMessageFault();
+    }
+    hasSentMessage = true;
     byte[] bytes = Pipe.serializeMessage(method.getRequestMarshaller(), message);
     process.runOrDefer(() -> requests.sendMessage(bytes));
     if (fault == NetworkFault.REPEAT_REQUEST
-        && method.getType() == MethodDescriptor.MethodType.UNARY) {
+        && (isWriteStream || method.getType() == MethodDescriptor.MethodType.UNARY)) {
+      fault = null;
       repeatRequest(message);
     }
   }
@@ -225,6 +235,20 @@ final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
       Duration timeout =
           deadline == null ? null : Duration.ofNanos(deadline.timeRemaining(NANOSECONDS));
       requests.sendPacket(() -> call.start(headers, timeout));
+    }
+  }
+
+  private void drawMessageFault() {
+    NetworkFault drawnFault = network.chooseFault(process, endpoint, method.getFullMethodName());
+    if (drawnFault == null) {
+      return;
+    }
+    network.simulation.writeTrace(() -> "message of " + this + " " + drawnFault);
+    network.simulation.countProbe("network.fault." + drawnFault);
+    switch (drawnFault) {
+      case DROP_REQUEST -> reset("injected loss of the request");
+      case DELAY_REQUEST -> requests.delayNextPacket(drawFaultDelay());
+      default -> fault = drawnFault;
     }
   }
 

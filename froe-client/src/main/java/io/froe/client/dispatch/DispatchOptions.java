@@ -10,5 +10,6 @@ public record DispatchOptions(
     long batchBytes,
     int maxConcurrentBatches,
     int readConnectionCount,
+    int writeConnectionCount,
     boolean usesTokens,
     Duration unknownTableTimeout) {}

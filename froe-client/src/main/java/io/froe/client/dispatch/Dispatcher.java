@@ -382,8 +382,7 @@ public final class Dispatcher implements AutoCloseable {
     }
     OwnerConnection connection =
         connectionSelector.apply(
-            server,
-            new RemoteConnection(transport, server.getEndpoint(), options.readConnectionCount()));
+            server, new RemoteConnection(transport, server.getEndpoint(), options));
     return destinationsByIncarnation.computeIfAbsent(
         incarnation, unused -> new Destination(this, environment, options, server, connection));
   }

@@ -3,20 +3,18 @@ package io.froe.client.dispatch;
 import io.froe.protocol.DirectServiceGrpc;
 import io.froe.protocol.KeyInterval;
 import io.froe.protocol.NumberedPage;
+import io.froe.protocol.NumberedRead;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.ScanRequest;
 import io.froe.transport.Transport;
-import io.grpc.Channel;
-import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads the reads for one server over a few connections, and sends them on a {@link ReadStream}
+ * Spreads the reads for one server over a few connections, and sends them on a {@link SharedStream}
  * of each.
  *
  * <p>A connection is used only while those before it are busy: a light load then needs one, and a
@@ -36,7 +34,6 @@ final class ReadConnections {
   private final String endpoint;
   private final Connection[] connections;
   private volatile int lastScanIndex;
-  private volatile boolean isClosed;
 
   ReadConnections(Transport transport, String endpoint, int connectionCount) {
     this.transport = transport;
@@ -60,13 +57,8 @@ final class ReadConnections {
   }
 
   void close() {
-    isClosed = true;
     for (Connection connection : connections) {
-      ReadStream stream = connection.stream.get();
-      if (stream != null) {
-        stream.cancelStream(
-            new IOException("the connection to endpoint=" + endpoint + " is closed"));
-      }
+      connection.stream.close();
     }
   }
 
@@ -113,24 +105,16 @@ final class ReadConnections {
   private final class Connection {
     final int index;
     final AtomicInteger load = new AtomicInteger();
-    final AtomicReference<@Nullable ReadStream> stream = new AtomicReference<>();
+    final SharedStream<NumberedRead, NumberedPage> stream;
 
     Connection(int index) {
       this.index = index;
-    }
-
-    Channel getChannel() {
-      return transport.getChannel(endpoint, index);
-    }
-
-    /** Returns null if this object is closed, or if another thread is replacing the stream. */
-    @Nullable ReadStream findStream() {
-      ReadStream current = stream.get();
-      if (current != null && !current.hasEnded()) {
-        return current;
-      }
-      ReadStream created = new ReadStream(getChannel());
-      return stream.compareAndSet(current, created) && !isClosed ? created : null;
+      stream =
+          new SharedStream<>(
+              () -> transport.getChannel(endpoint, index),
+              DirectServiceGrpc.getReadPagesMethod(),
+              NumberedPage::getNumber,
+              SharedStream.MAX_UNANSWERED_READS);
     }
   }
 
@@ -139,8 +123,7 @@ final class ReadConnections {
     private final Connection connection;
     private final RangeRequest request;
     private final int load;
-    private volatile @Nullable ReadStream stream;
-    private volatile @Nullable CompletableFuture<RangeResponse> pageCall;
+    private volatile @Nullable CompletableFuture<?> pageCall;
 
     Read(Connection connection, RangeRequest request, int load) {
       this.connection = connection;
@@ -150,16 +133,15 @@ final class ReadConnections {
     }
 
     void start(boolean isSmall) {
-      ReadStream candidate = isSmall ? connection.findStream() : null;
-      CompletableFuture<NumberedPage> page = candidate == null ? null : candidate.trySend(request);
+      CompletableFuture<NumberedPage> page =
+          isSmall ? connection.stream.trySend(this::createMessage) : null;
       if (page == null) {
         startPageCall(connection.index);
         return;
       }
-      stream = candidate;
+      pageCall = page;
       page.whenComplete(
           (message, failure) -> {
-            stream = null;
             if (failure == null && !message.hasResponse()) {
               // The bytes of a large row would delay the responses behind them.
               startPageCall(connections.length);
@@ -167,6 +149,10 @@ final class ReadConnections {
               settle(failure == null ? message.getResponse() : null, failure);
             }
           });
+    }
+
+    private NumberedRead createMessage(long number) {
+      return NumberedRead.newBuilder().setNumber(number).setRequest(request).build();
     }
 
     private void startPageCall(int connectionIndex) {
@@ -190,15 +176,11 @@ final class ReadConnections {
       }
     }
 
-    /** A stream that leaves a read unanswered is suspect, so its other reads are retried too. */
     @Override
     public boolean completeExceptionally(Throwable failure) {
       boolean isAbandoned = super.completeExceptionally(failure);
-      ReadStream currentStream = stream;
-      CompletableFuture<RangeResponse> currentCall = pageCall;
-      if (currentStream != null) {
-        currentStream.cancelStream(failure);
-      } else if (currentCall != null) {
+      CompletableFuture<?> currentCall = pageCall;
+      if (currentCall != null) {
         currentCall.completeExceptionally(failure);
       }
       return isAbandoned;

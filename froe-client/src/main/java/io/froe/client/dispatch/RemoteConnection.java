@@ -32,11 +32,13 @@ public final class RemoteConnection implements OwnerConnection {
   private final Transport transport;
   private final String endpoint;
   private final ReadConnections reads;
+  private final WriteConnections writes;
 
-  RemoteConnection(Transport transport, String endpoint, int readConnectionCount) {
+  RemoteConnection(Transport transport, String endpoint, DispatchOptions options) {
     this.transport = transport;
     this.endpoint = endpoint;
-    reads = new ReadConnections(transport, endpoint, readConnectionCount);
+    reads = new ReadConnections(transport, endpoint, options.readConnectionCount());
+    writes = new WriteConnections(transport, endpoint, options.writeConnectionCount());
   }
 
   /** Returns whether {@code failure} proves that its request never left this process. */
@@ -60,7 +62,7 @@ public final class RemoteConnection implements OwnerConnection {
 
   @Override
   public CompletableFuture<WriteRowsResponse> writeRows(WriteRowsRequest request) {
-    return startCall(DirectServiceGrpc.getWriteRowsMethod(), request);
+    return writes.writeRows(request);
   }
 
   @Override
@@ -83,6 +85,7 @@ public final class RemoteConnection implements OwnerConnection {
   @Override
   public void close() {
     reads.close();
+    writes.close();
   }
 
   private <Q, R> CompletableFuture<R> startCall(MethodDescriptor<Q, R> method, Q request) {

@@ -126,7 +126,7 @@ final class BigtableServiceTest {
 
   @Test
   void hidesLostResponseOfForwardedWrite() {
-    cluster.network.injectFault("DirectService/WriteRows", NetworkFault.DROP_RESPONSE);
+    cluster.network.injectFault("WriteRows", NetworkFault.DROP_RESPONSE);
     writeRow(createWrite("h"));
     assertThat(countCells()).isEqualTo(1);
   }
@@ -154,7 +154,7 @@ final class BigtableServiceTest {
     assertThat(forwardedCall.awaitStatus().getCode()).isEqualTo(Status.Code.UNKNOWN);
     assertThat(executeCall(BigtableGrpc.getMutateRowMethod(), createWrite("p")).status.isOk())
         .isFalse();
-    assertThat(cluster.network.getCallCount("DirectService/WriteRows")).isEqualTo(1);
+    assertThat(cluster.network.getCallCount("WriteRows")).isEqualTo(1);
   }
 
   @Test

@@ -18,6 +18,7 @@ import com.google.bigtable.v2.Row;
 import com.google.rpc.Code;
 import com.google.rpc.Status;
 import io.froe.client.FroeClient;
+import io.froe.client.dispatch.SharedStream;
 import io.froe.client.status.FroeException;
 import io.froe.simulation.NetworkFault;
 import java.io.IOException;
@@ -28,7 +29,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +70,40 @@ final class ClientFaultTest {
     }
     await(CompletableFuture.allOf(writes.toArray(CompletableFuture[]::new)));
     assertThat(cluster.network.getCallCount("WriteRows")).isEqualTo(55);
+  }
+
+  @Test
+  void sendsLargeRequestsAndThoseBeyondFullStreamAsUnaryCalls() throws IOException {
+    startCluster(Map.of("client.write-connections", "1"));
+    await(client.mutateRow(createWrite("a")));
+    cluster.servers.get(0).process.pause();
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+    writes.add(client.mutateRows(createBatch(List.of("b".repeat(4096), "c".repeat(4096)))));
+    for (int index = 0; index < SharedStream.MAX_UNANSWERED_WRITES + 2; index++) {
+      writes.add(client.mutateRow(createWrite("a" + index)));
+    }
+    cluster.servers.get(0).process.resume();
+    await(CompletableFuture.allOf(writes.toArray(CompletableFuture[]::new)));
+
+    assertThat(cluster.network.getCallCount("/WriteRows")).isEqualTo(3);
+  }
+
+  @Test
+  void appliesEachWriteOfBrokenStreamOnce() throws IOException {
+    startCluster(Map.of());
+    await(client.mutateRow(createWrite("a")));
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      writes.add(client.mutateRow(createWrite("a" + index)));
+    }
+    cluster.network.injectFault("/StreamWriteRows", NetworkFault.DROP_RESPONSE);
+    writes.add(client.mutateRow(createWrite("b")));
+    await(CompletableFuture.allOf(writes.toArray(CompletableFuture[]::new)));
+
+    assertThat(cluster.simulation.getProbeCount("token.duplicate")).isPositive();
+    for (int index = 0; index < 20; index++) {
+      assertThat(readCells("a" + index)).as("versions with server timestamps").hasSize(1);
+    }
   }
 
   @Test
@@ -144,16 +178,12 @@ final class ClientFaultTest {
   void releasesCompletedEntryWhileAnotherOfItsCallIsHeld() throws IOException {
     startCluster(Map.of());
     cluster.assignRange(1, 1, /* isRecovering= */ true);
-    AtomicReference<MutateRowsRequest> request =
-        new AtomicReference<>(createBatch(List.of("a", "h")));
-    WeakReference<?> completedEntry = new WeakReference<>(request.get().getEntries(0));
+    WeakReference<?> completedEntry = startWrite(List.of("a", "h"));
 
-    CompletableFuture<Void> write =
-        client.mutateRows(request.getAndSet(createBatch(List.of())), (index, status) -> {});
     cluster.simulation.runFor(ofSeconds(1));
     System.gc();
 
-    assertThat(write).isNotDone();
+    assertThat(cluster.servers.get(1).waitingNotificationCount).isPositive();
     assertThat(completedEntry.get()).isNull();
   }
 
@@ -209,7 +239,7 @@ final class ClientFaultTest {
         .allMatch(status -> status.getCode() == 0);
     Row appended = await(client.readModifyWriteRow(createAppend("h")));
 
-    assertThat(cluster.network.getCallCount("/WriteRows")).isEqualTo(2);
+    assertThat(cluster.network.getCallCount("WriteRows")).isEqualTo(2);
     assertThat(cluster.network.getCallCount("WriteConditionally")).isEqualTo(2);
     for (String rowKey : List.of("a", "b", "z")) {
       assertThat(readCells(rowKey)).as("versions with server timestamps").hasSize(1);
@@ -324,6 +354,13 @@ final class ClientFaultTest {
   private void startCluster(Map<String, String> settings) throws IOException {
     cluster = new ApiCluster(settings);
     client = cluster.createClient(1);
+  }
+
+  /** Returns the first entry of the request, to which the caller then has no strong reference. */
+  private WeakReference<?> startWrite(List<String> rowKeys) {
+    MutateRowsRequest request = createBatch(rowKeys);
+    client.mutateRows(request, (index, status) -> {});
+    return new WeakReference<>(request.getEntries(0));
   }
 
   private <T> T await(CompletableFuture<T> future) throws IOException {

@@ -3,11 +3,13 @@ package io.froe.server.api.direct;
 import static io.froe.transport.UnaryCalls.sendResponse;
 
 import io.froe.client.dispatch.RemoteConnection;
+import io.froe.client.dispatch.SharedStream;
 import io.froe.protocol.AwaitRangeRequest;
 import io.froe.protocol.AwaitRangeResponse;
 import io.froe.protocol.DirectServiceGrpc;
 import io.froe.protocol.NumberedPage;
 import io.froe.protocol.NumberedRead;
+import io.froe.protocol.NumberedWrite;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.WriteRowsRequest;
@@ -16,11 +18,16 @@ import io.froe.server.api.stream.PacedStream;
 import io.froe.server.api.stream.StalledScans;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.StatusException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
 
 /** Exposes a {@link LocalOwner} to Froe's client and to other servers. */
 public final class DirectService extends DirectServiceGrpc.DirectServiceImplBase {
+  /** Above a full page, so that only a very large row has to be read again by a call of its own. */
+  private static final int MAX_STREAMED_PAGE_BYTES = 1 << 20;
+
   private final LocalOwner owner;
   private final StalledScans stalledScans;
 
@@ -35,6 +42,12 @@ public final class DirectService extends DirectServiceGrpc.DirectServiceImplBase
   }
 
   @Override
+  public StreamObserver<NumberedWrite> streamWriteRows(StreamObserver<WriteRowsResponse> observer) {
+    return SharedStreamHandler.start(
+        this::executeStreamedWrite, SharedStream.MAX_UNANSWERED_WRITES, observer);
+  }
+
+  @Override
   public void readPage(RangeRequest request, StreamObserver<RangeResponse> observer) {
     if (checkMethod(request, DirectServiceGrpc.getReadPageMethod(), observer)) {
       PacedStream.start(
@@ -46,7 +59,8 @@ public final class DirectService extends DirectServiceGrpc.DirectServiceImplBase
 
   @Override
   public StreamObserver<NumberedRead> readPages(StreamObserver<NumberedPage> observer) {
-    return ReadStreamHandler.start(owner, (ServerCallStreamObserver<NumberedPage>) observer);
+    return SharedStreamHandler.start(
+        this::executeStreamedRead, SharedStream.MAX_UNANSWERED_READS, observer);
   }
 
   @Override
@@ -64,6 +78,30 @@ public final class DirectService extends DirectServiceGrpc.DirectServiceImplBase
     sendResponse(owner.awaitRange(request), observer);
   }
 
+  private CompletableFuture<WriteRowsResponse> executeStreamedWrite(NumberedWrite write) {
+    long number = write.getNumber(); // The callback must not retain the request.
+    return owner
+        .writeRows(write.getRequest())
+        .thenApply(response -> response.toBuilder().setNumber(number).build());
+  }
+
+  private CompletableFuture<NumberedPage> executeStreamedRead(NumberedRead read) {
+    if (!read.getRequest().hasScan()) {
+      return CompletableFuture.failedFuture(createMethodMismatch(read.getRequest()));
+    }
+    return owner
+        .readSmallPage(read.getRequest())
+        .thenApply(
+            response -> {
+              NumberedPage.Builder page = NumberedPage.newBuilder().setNumber(read.getNumber());
+              int responseBytes = response.getSerializedSize();
+              if (responseBytes > 0 && responseBytes <= MAX_STREAMED_PAGE_BYTES) {
+                page.setResponse(response);
+              }
+              return page.build();
+            });
+  }
+
   private void executeRequest(
       RangeRequest request, MethodDescriptor<?, ?> method, StreamObserver<RangeResponse> observer) {
     if (checkMethod(request, method, observer)) {
@@ -77,10 +115,13 @@ public final class DirectService extends DirectServiceGrpc.DirectServiceImplBase
     if (RemoteConnection.findMethod(request).equals(method)) {
       return true;
     }
-    observer.onError(
-        Status.INVALID_ARGUMENT
-            .withDescription("request=" + request.getRequestCase() + " does not match the method")
-            .asException());
+    observer.onError(createMethodMismatch(request));
     return false;
+  }
+
+  private static StatusException createMethodMismatch(RangeRequest request) {
+    return Status.INVALID_ARGUMENT
+        .withDescription("request=" + request.getRequestCase() + " does not match the method")
+        .asException();
   }
 }

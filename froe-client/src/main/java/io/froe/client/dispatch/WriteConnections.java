@@ -1,0 +1,89 @@
+package io.froe.client.dispatch;
+
+import io.froe.protocol.DirectServiceGrpc;
+import io.froe.protocol.NumberedWrite;
+import io.froe.protocol.WriteRowsRequest;
+import io.froe.protocol.WriteRowsResponse;
+import io.froe.transport.Transport;
+import io.grpc.Channel;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Spreads the writes for one server over a few connections, because a server applies the writes of
+ * one connection on one thread. Small requests travel on the connection's {@link SharedStream}.
+ *
+ * <p>A connection is used only while those before it are busy. Thread-safe.
+ */
+final class WriteConnections {
+  /** The load of a connection, in unanswered entries, from which the next one is used. */
+  private static final int BUSY_LOAD = 1024;
+
+  /** A larger request would delay those behind it, and gains little from sharing a stream. */
+  private static final int MAX_STREAMED_REQUEST_BYTES = 8 << 10;
+
+  private final List<Connection> connections;
+
+  WriteConnections(Transport transport, String endpoint, int connectionCount) {
+    connections =
+        IntStream.range(0, connectionCount)
+            .mapToObj(index -> new Connection(() -> transport.getChannel(endpoint, index)))
+            .toList();
+  }
+
+  /** Sends {@code request}. The caller abandons it by failing the future. */
+  CompletableFuture<WriteRowsResponse> writeRows(WriteRowsRequest request) {
+    Connection connection = chooseConnection();
+    int entryCount = request.getEntriesCount();
+    connection.load.addAndGet(entryCount);
+    CompletableFuture<WriteRowsResponse> call = connection.sendRequest(request);
+    call.whenComplete((response, failure) -> connection.load.addAndGet(-entryCount));
+    return call;
+  }
+
+  void close() {
+    connections.forEach(connection -> connection.stream.close());
+  }
+
+  private Connection chooseConnection() {
+    Connection best = connections.get(0);
+    for (int index = 1; index < connections.size() && best.load.get() >= BUSY_LOAD; index++) {
+      if (connections.get(index).load.get() < best.load.get()) {
+        best = connections.get(index);
+      }
+    }
+    return best;
+  }
+
+  private static final class Connection {
+    final AtomicInteger load = new AtomicInteger();
+    final Supplier<Channel> channel;
+    final SharedStream<NumberedWrite, WriteRowsResponse> stream;
+
+    Connection(Supplier<Channel> channel) {
+      this.channel = channel;
+      stream =
+          new SharedStream<>(
+              channel,
+              DirectServiceGrpc.getStreamWriteRowsMethod(),
+              WriteRowsResponse::getNumber,
+              SharedStream.MAX_UNANSWERED_WRITES);
+    }
+
+    CompletableFuture<WriteRowsResponse> sendRequest(WriteRowsRequest request) {
+      if (request.getSerializedSize() <= MAX_STREAMED_REQUEST_BYTES) {
+        CompletableFuture<WriteRowsResponse> response =
+            stream.trySend(
+                number -> NumberedWrite.newBuilder().setNumber(number).setRequest(request).build());
+        if (response != null) {
+          return response;
+        }
+      }
+      return RemoteConnection.startCall(
+          channel, DirectServiceGrpc.getWriteRowsMethod(), request, response -> response);
+    }
+  }
+}
