@@ -2,6 +2,7 @@ package io.froe.testing.chaos;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableMap;
 import io.froe.cli.Subcommand;
 import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
@@ -42,19 +43,24 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     sortOptions = false)
 public final class ChaosCommand implements Subcommand {
-  /** Small sizes, so that logs roll and ranges flush, compact and spill between faults. */
+  /**
+   * Small sizes, so that logs roll, ranges flush, compact and spill, and the files of failed
+   * attempts are deleted between faults.
+   */
   private static final Map<String, String> CLUSTER_SETTINGS =
-      Map.of(
-          "server.memory", "384MB",
-          "coordinator.memory", "256MB",
-          "namenode.memory", "256MB",
-          "datanode.memory", "256MB",
-          "log.file-size", "1MB",
-          "log.max-files", "8",
-          "flush.size", "1MB",
-          "compaction.min-files", "3",
-          "split.task-size", "256KB",
-          "catalog.snapshot-log-size", "64KB");
+      ImmutableMap.<String, String>builder()
+          .put("server.memory", "384MB")
+          .put("coordinator.memory", "256MB")
+          .put("namenode.memory", "256MB")
+          .put("datanode.memory", "256MB")
+          .put("log.file-size", "1MB")
+          .put("log.max-files", "8")
+          .put("flush.size", "1MB")
+          .put("compaction.min-files", "3")
+          .put("split.task-size", "256KB")
+          .put("catalog.snapshot-log-size", "64KB")
+          .put("gc.scan-interval", "15s")
+          .buildOrThrow();
 
   private static final Duration FINAL_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
