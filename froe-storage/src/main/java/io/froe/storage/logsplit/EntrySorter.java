@@ -1,5 +1,6 @@
 package io.froe.storage.logsplit;
 
+import com.google.common.primitives.Ints;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.Entries;
 
@@ -196,31 +197,15 @@ final class EntrySorter {
     }
   }
 
+  /** The library's merge sort moves long ordered runs without comparing each entry. */
   private void mergeSort(int start, int end) {
-    if (end - start < 2) {
-      return;
-    }
-    int middle = (start + end) >>> 1;
-    mergeSort(start, middle);
-    mergeSort(middle, end);
-    if (!isAfter(order[middle - 1], order[middle])) {
-      return;
-    }
-    System.arraycopy(order, start, spareOrder, start, middle - start);
-    for (int left = start, right = middle, output = start; left < middle; output++) {
-      boolean takesRight = right < end && isAfter(spareOrder[left], order[right]);
-      order[output] = takesRight ? order[right++] : spareOrder[left++];
-    }
+    Ints.asList(order).subList(start, end).sort(this::compareEntries);
   }
 
-  private boolean isAfter(int leftEntry, int rightEntry) {
+  private int compareEntries(int leftEntry, int rightEntry) {
     long left = pointers[leftEntry];
     long right = pointers[rightEntry];
     return Entries.compare(
-            slabs[getSlabIndex(left)],
-            getOffset(left),
-            slabs[getSlabIndex(right)],
-            getOffset(right))
-        > 0;
+        slabs[getSlabIndex(left)], getOffset(left), slabs[getSlabIndex(right)], getOffset(right));
   }
 }

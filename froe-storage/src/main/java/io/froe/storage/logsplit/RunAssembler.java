@@ -12,7 +12,9 @@ import io.froe.storage.logsplit.SpillWriter.Spill;
 import io.froe.storage.range.RecoveredRun;
 import io.froe.storage.token.TokenTable;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +26,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Blocks may arrive in any order, any number of times, and on several threads. Invariant: each
  * edit that was added and is not flushed is in exactly one place: a segment in {@code segments}, a
- * detached segment that one thread sorts or writes, or a spilled file.
+ * detached segment that one thread fills, sorts or writes, or a spilled file.
  *
- * <p>Thread-safe. Sorting and writing happen outside the lock.
+ * <p>Thread-safe. Copying, sorting and writing happen outside the lock.
  */
 public final class RunAssembler {
   private static final Logger logger = LoggerFactory.getLogger(RunAssembler.class);
@@ -44,8 +46,13 @@ public final class RunAssembler {
   private final List<Spill> spills = new ArrayList<>();
   private final CompletableFuture<Void> detachedSegmentsReturned = new CompletableFuture<>();
 
-  /** The member of {@code segments} that takes new entries. */
-  private @Nullable Segment openSegment;
+  /** The members of {@code segments} that take new entries. */
+  private final Deque<Segment> openSegments = new ArrayDeque<>();
+
+  /** Taken before the assembler's lock. */
+  private final Object firstSegmentLock = new Object();
+
+  private volatile boolean hasFilledSegment;
 
   private int detachedSegmentCount;
   private long accountedBytes;
@@ -86,31 +93,19 @@ public final class RunAssembler {
   /** Adds the edits of the decoder's block that the range does not have yet. */
   public void addBlock(BlockDecoder decoder) throws IOException {
     Segment fullSegment;
-    synchronized (this) {
-      if (isDiscarded || !addCounters(decoder)) {
-        return;
+    if (hasFilledSegment) {
+      fullSegment = fillSegment(decoder);
+    } else {
+      // One thread at a time, so that a small range has one segment for its reads to search.
+      synchronized (firstSegmentLock) {
+        fullSegment = fillSegment(decoder);
       }
-      tokens.mergeFrom(decoder.getTokens());
-      maxServerTimestamp = Math.max(maxServerTimestamp, decoder.getMaxServerTimestamp());
-      if (decoder.getEntryCount() == 0) {
-        return;
-      }
-      if (openSegment == null) {
-        openSegment = memory.createSegment();
-        segments.add(openSegment);
-      }
-      long previousBytes = openSegment.getMemoryBytes();
-      openSegment.addEntries(decoder);
-      accountBytes(openSegment.getMemoryBytes() - previousBytes);
-      if (openSegment.getEntryCount() < MAX_SEGMENT_ENTRIES
-          && openSegment.getMemoryBytes() < memory.getMaxSegmentBytes()) {
-        return;
-      }
-      fullSegment = detachSegment(openSegment);
     }
-    environment.reachProbe("replay.segment-full");
-    fullSegment.sortEntries();
-    returnSegment(fullSegment, null);
+    if (fullSegment != null) {
+      environment.reachProbe("replay.segment-full");
+      fullSegment.sortEntries();
+      returnSegment(fullSegment, null);
+    }
   }
 
   /**
@@ -214,6 +209,38 @@ public final class RunAssembler {
     return spill != null;
   }
 
+  /** Copies the new entries to an open segment. Returns it, still detached, if it is now full. */
+  private @Nullable Segment fillSegment(BlockDecoder decoder) throws IOException {
+    Segment segment;
+    synchronized (this) {
+      if (isDiscarded || !addCounters(decoder)) {
+        return null;
+      }
+      tokens.mergeFrom(decoder.getTokens());
+      maxServerTimestamp = Math.max(maxServerTimestamp, decoder.getMaxServerTimestamp());
+      if (decoder.getEntryCount() == 0) {
+        return null;
+      }
+      segment =
+          detachSegment(openSegments.isEmpty() ? memory.createSegment() : openSegments.peek());
+    }
+    long previousBytes = segment.getMemoryBytes();
+    segment.addEntries(decoder);
+    synchronized (this) {
+      if (!isDiscarded) {
+        accountBytes(segment.getMemoryBytes() - previousBytes);
+        if (segment.getEntryCount() >= MAX_SEGMENT_ENTRIES
+            || segment.getMemoryBytes() >= memory.getMaxSegmentBytes()) {
+          hasFilledSegment = true;
+          return segment;
+        }
+        openSegments.push(segment);
+      }
+      returnSegment(segment, null);
+    }
+    return null;
+  }
+
   /** Records the decoder's counters, after it drops known ones. Returns whether any is new. */
   private boolean addCounters(BlockDecoder decoder) throws IOException {
     RangeSet<Long> known = counters.getCounters(decoder.getEpoch());
@@ -241,9 +268,7 @@ public final class RunAssembler {
   private Segment detachSegment(Segment segment) {
     segments.remove(segment);
     detachedSegmentCount++;
-    if (segment.equals(openSegment)) {
-      openSegment = null;
-    }
+    openSegments.remove(segment);
     return segment;
   }
 
@@ -279,6 +304,6 @@ public final class RunAssembler {
     accountBytes(-accountedBytes);
     segments.clear();
     spills.clear();
-    openSegment = null;
+    openSegments.clear();
   }
 }
