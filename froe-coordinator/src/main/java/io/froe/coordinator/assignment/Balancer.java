@@ -51,6 +51,7 @@ public final class Balancer {
   private final LoadTracker loads;
   private final RangeOperations operations;
   private final boolean isEnabled;
+  private final boolean hasSlowStart;
   private final Duration delay;
   private final int minLoad;
   private final int maxOperationCount;
@@ -71,6 +72,7 @@ public final class Balancer {
     catalog = log.getCatalog();
     loop = log.getLoop();
     isEnabled = settings.get(AssignmentSettings.BALANCER_ENABLED);
+    hasSlowStart = settings.get(AssignmentSettings.SLOW_START);
     delay = settings.get(AssignmentSettings.BALANCER_DELAY);
     minLoad = settings.get(AssignmentSettings.MIN_LOAD);
     maxOperationCount = settings.get(AssignmentSettings.MAX_OPERATIONS_PER_SERVER);
@@ -144,6 +146,9 @@ public final class Balancer {
       if (heaviest.weight <= mean || isBalanced(lightest, heaviest, mean, STOP_TOLERANCE)) {
         break;
       }
+      if (hasSlowStart && isTakingItsLimit(lightest.server)) {
+        break;
+      }
       ranking.remove(heaviest);
       RangeDescriptor range =
           chooseRange(heaviest.server, heaviest.weight - lightest.weight, scale);
@@ -159,6 +164,15 @@ public final class Balancer {
     if (movesByRangeId.isEmpty()) {
       imbalancedRoundCount = 0;
     }
+  }
+
+  /** A new server runs cold code, so it opens at most as many ranges at once as it has. */
+  private boolean isTakingItsLimit(CatalogServer server) {
+    long moveCount =
+        movesByRangeId.values().stream()
+            .filter(move -> move.destination == server.getIncarnation())
+            .count();
+    return moveCount >= Math.max(1, server.getRangeIds().size());
   }
 
   /** Returns the servers from the lightest, as they will be after the moves in progress. */

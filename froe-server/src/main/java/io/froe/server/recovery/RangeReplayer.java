@@ -18,6 +18,7 @@ import io.froe.storage.range.RangeCatalog;
 import io.froe.storage.range.RangeContext;
 import io.froe.transport.Transport;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -43,6 +44,7 @@ public final class RangeReplayer implements Replayer {
   private final RangeCatalog catalog;
   private final ReplayContext context;
   private final Executor sortExecutor;
+  private final Duration replayDelay;
   private final Map<Long, RangeReplay> replaysByEpoch = new LinkedHashMap<>();
   private final Map<LogKey, LogReplay> logReplays = new LinkedHashMap<>();
 
@@ -61,6 +63,7 @@ public final class RangeReplayer implements Replayer {
     environment = rangeContext.getEnvironment();
     catalog = rangeContext.getCatalog();
     Settings settings = rangeContext.getSettings();
+    replayDelay = settings.get(SplitSettings.REPLAY_DELAY);
     int threadCount = settings.get(SplitSettings.REPLAY_THREADS);
     int remoteThreadCount = settings.get(SplitSettings.REMOTE_FETCH_THREADS);
     ReplayMemory memory = new ReplayMemory(environment, settings, rangeContext::getMemoryBytes);
@@ -121,7 +124,7 @@ public final class RangeReplayer implements Replayer {
         log.addRange(replay, pendingLog.getEpoch());
       }
     }
-    newLogs.forEach(LogReplay::restartWatch);
+    newLogs.forEach(log -> environment.schedule(replayDelay, log::restartWatch));
     replay.finishLog();
   }
 

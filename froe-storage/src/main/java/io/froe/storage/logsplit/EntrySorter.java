@@ -86,7 +86,7 @@ final class EntrySorter {
         if (nextDepth < MAX_KEY_DEPTH && loadWords(groupStart, groupEnd, nextDepth)) {
           sortByWord(groupStart, groupEnd, nextDepth);
         } else {
-          mergeSort(groupStart, groupEnd);
+          sortByComparison(groupStart, groupEnd);
         }
       }
       groupStart = groupEnd;
@@ -197,9 +197,20 @@ final class EntrySorter {
     }
   }
 
-  /** The library's merge sort moves long ordered runs without comparing each entry. */
-  private void mergeSort(int start, int end) {
-    Ints.asList(order).subList(start, end).sort(this::compareEntries);
+  private void sortByComparison(int start, int end) {
+    if (end - start > INSERTION_SORT_LIMIT) {
+      // The library's merge sort moves long ordered runs without comparing each entry.
+      Ints.asList(order).subList(start, end).sort(this::compareEntries);
+      return;
+    }
+    for (int i = start + 1; i < end; i++) {
+      int entry = order[i];
+      int position = i;
+      for (; position > start && compareEntries(order[position - 1], entry) > 0; position--) {
+        order[position] = order[position - 1];
+      }
+      order[position] = entry;
+    }
   }
 
   private int compareEntries(int leftEntry, int rightEntry) {

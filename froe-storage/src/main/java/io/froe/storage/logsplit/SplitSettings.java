@@ -71,6 +71,18 @@ public final class SplitSettings {
           "split.speculation",
           true,
           "Split the closed log files of a server that has missed a heartbeat, before its lock expires.");
+
+  /**
+   * With 200 ms, held blind writes are acknowledged about 0.1 s sooner, and reads wait up to that
+   * delay longer. Set it if writes matter more than the heal time. See {@code
+   * journal/heal-time.md}.
+   */
+  public static final Setting<Duration> REPLAY_DELAY =
+      Setting.defineDuration(
+          "split.replay-delay",
+          "0s",
+          "Time for which a new owner only accepts blind writes, before it starts to fetch pieces.");
+
   public static final Setting<Long> FETCH_SIZE =
       Setting.defineSize("split.fetch-size", "2MB", "Piece bytes in one gRPC response.");
   public static final Setting<Long> WARM_UP_SIZE =
