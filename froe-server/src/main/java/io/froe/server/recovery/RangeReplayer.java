@@ -185,6 +185,9 @@ public final class RangeReplayer implements Replayer {
     logReplays.values().removeIf(LogReplay::stopIfUnused);
     fetchedReplays.add(replay);
     sortExecutor.execute(this::openNextRange);
+    for (int count = replay.getRun().getOpenSegmentCount(); count > 1; count--) {
+      sortExecutor.execute(replay.getRun()::sortOpenSegments);
+    }
   }
 
   private void openNextRange() {

@@ -108,6 +108,25 @@ public final class RunAssembler {
     }
   }
 
+  public synchronized int getOpenSegmentCount() {
+    return openSegments.size();
+  }
+
+  /** Sorts open segments until none is left. Several threads may do so before the run finishes. */
+  public void sortOpenSegments() {
+    while (true) {
+      Segment segment;
+      synchronized (this) {
+        if (openSegments.isEmpty()) {
+          return;
+        }
+        segment = detachSegment(openSegments.peek());
+      }
+      segment.sortEntries();
+      returnSegment(segment, null);
+    }
+  }
+
   /**
    * Checks that no edit is missing, and returns the run, which then owns the memory and the files.
    * Blocks. Every {@link #addBlock} must have returned, with blocks that cover all pending logs.
@@ -117,6 +136,7 @@ public final class RunAssembler {
    * @throws IOException if the counters of an epoch are not dense
    */
   public @Nullable RecoveredRun finishRun(List<PendingLog> logsWithGaps) throws IOException {
+    sortOpenSegments();
     synchronized (this) {
       for (PendingLog log : range.getPendingLogsList()) {
         if (!logsWithGaps.contains(log)) {
