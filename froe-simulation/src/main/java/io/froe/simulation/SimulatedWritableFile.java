@@ -174,8 +174,8 @@ final class SimulatedWritableFile implements WritableFile {
       return false;
     }
     for (Replica replica : file.replicas) {
-      replica.length = Math.max(replica.length, length);
-      replica.syncedLength = Math.max(replica.syncedLength, length);
+      replica.length = length;
+      replica.syncedLength = length;
     }
     if (isFirstSync && file.hasBlock) {
       file.reportedLength = length;

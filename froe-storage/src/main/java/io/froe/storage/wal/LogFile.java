@@ -14,8 +14,8 @@ final class LogFile {
   private final String path;
   private final long number;
   private final WritableFile output;
-  private volatile FilePrefix written = FilePrefix.EMPTY;
-  private volatile FilePrefix synced = FilePrefix.EMPTY;
+  private FilePrefix written = FilePrefix.EMPTY;
+  private FilePrefix synced = FilePrefix.EMPTY;
 
   LogFile(String path, long number, WritableFile output) {
     this.path = path;
@@ -79,10 +79,6 @@ final class LogFile {
   void syncBatches() throws IOException {
     output.sync();
     synced = written;
-  }
-
-  void markSynced(FilePrefix prefix) {
-    synced = prefix;
   }
 
   private void writeBatch(BatchHeader header, byte[] payload) throws IOException {

@@ -9,8 +9,6 @@ import io.micrometer.core.instrument.Timer;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -37,7 +35,7 @@ final class LogFileChain {
   /** Older positions map to the first file, which is a valid lower bound. */
   private static final int MAX_INDEXED_FILE_COUNT = 10_000;
 
-  private static final int SYNC_THREAD_COUNT = 40;
+  private static final int SYNC_THREAD_COUNT = 12;
 
   /** One write and sync of batches to one file. */
   record Sync(
@@ -63,9 +61,7 @@ final class LogFileChain {
   private final NavigableMap<Long, Long> fileNumbersByStartPosition = new TreeMap<>();
   private @Nullable LogFile current;
   private @Nullable LogFile standby;
-  private final Deque<Sync> outstandingSyncs = new ArrayDeque<>();
-  private final int maxOutstandingCount;
-  private boolean isWriting;
+  private @Nullable Sync outstandingSync;
   private @Nullable Sync finishedSync;
   private @Nullable Sync abandonedSync;
   private FileLink lastSynced = FileLink.NO_PREDECESSOR;
@@ -91,7 +87,6 @@ final class LogFileChain {
     standbyExecutor = environment.createExecutor("log-standby", 1);
     syncTimeout = new SyncTimeout(settings.get(LogSettings.SLOW_SYNC_TIMEOUT));
     fileSize = settings.get(LogSettings.FILE_SIZE);
-    maxOutstandingCount = settings.get(LogSettings.MAX_OUTSTANDING_SYNCS);
     maxSyncSize = settings.get(LogSettings.MAX_SYNC_SIZE);
     syncTimer = environment.getMeterRegistry().timer("froe.log.sync");
     storedBytes = environment.getMeterRegistry().counter("froe.log.stored.bytes");
@@ -123,7 +118,7 @@ final class LogFileChain {
   }
 
   @Nullable Sync getOutstandingSync() {
-    return outstandingSyncs.peekLast();
+    return outstandingSync;
   }
 
   /** Returns the successful sync that has not been acknowledged yet. It holds back the next one. */
@@ -138,14 +133,10 @@ final class LogFileChain {
   /** Starts a sync of the oldest batches in {@code queue}, unless it has to wait for an event. */
   void startSync(AppendQueue queue, boolean isRollRequested) {
     abandonSlowSync();
-    Sync previous = outstandingSyncs.peekLast();
-    if (finishedSync != null
-        || (previous != null && !canOverlap(previous, queue, isRollRequested))) {
+    if (outstandingSync != null || finishedSync != null) {
       return;
     }
-    if (previous == null
-        && standby != null
-        && (current == null || isRollRequested || isFull(current))) {
+    if (standby != null && (current == null || isRollRequested || isFull(current))) {
       if (current != null) {
         environment.reachProbe("wal.roll");
         supplier.retireFile(current, /* isIntact= */ true);
@@ -158,11 +149,10 @@ final class LogFileChain {
     }
     // Without a standby file, a full file is used up to the end of its block.
     long room = supplier.getMaxFileLength() - file.getWrittenPrefix().length() - Chunks.LENGTH;
-    long startPosition = previous == null ? syncedPosition : previous.endPosition();
-    boolean hasRecords = queue.getEndPosition() > startPosition;
-    ImmutableList<RecordBatch> batches = queue.peekBatches(startPosition, maxSyncSize, room);
+    boolean hasRecords = queue.getEndPosition() > syncedPosition;
+    ImmutableList<RecordBatch> batches = queue.peekBatches(maxSyncSize, room);
     if (room >= Chunks.LENGTH && !(hasRecords && batches.isEmpty())) {
-      submitSync(file, startPosition, batches);
+      submitSync(file, batches);
     }
   }
 
@@ -190,14 +180,15 @@ final class LogFileChain {
   void closeFiles() {
     isClosed = true;
     supplier.stopRetries();
-    if (!outstandingSyncs.isEmpty()) {
-      leaveCurrentFile();
+    if (outstandingSync != null) {
+      supplier.retireFileAfterSync(outstandingSync.file(), outstandingSync.result());
     } else if (current != null) {
       supplier.retireFile(current, /* isIntact= */ true);
     }
     if (standby != null) {
       supplier.retireFile(standby, /* isIntact= */ true);
     }
+    outstandingSync = null;
     finishedSync = null;
     current = null;
     standby = null;
@@ -209,64 +200,35 @@ final class LogFileChain {
         && Math.max(written.length(), written.recordBytes()) >= fileSize;
   }
 
-  private boolean canOverlap(Sync previous, AppendQueue queue, boolean isRollRequested) {
-    return outstandingSyncs.size() < maxOutstandingCount
-        && !isWriting
-        && !isRollRequested
-        && previous.file().getNumber() == lastSynced.fileNumber()
-        && !isFull(previous.file())
-        && queue.getEndPosition() > previous.endPosition();
-  }
-
-  private void submitSync(LogFile file, long startPosition, ImmutableList<RecordBatch> batches) {
+  private void submitSync(LogFile file, ImmutableList<RecordBatch> batches) {
     long endPosition =
-        batches.isEmpty() ? startPosition : batches.get(batches.size() - 1).getEndPosition();
+        batches.isEmpty() ? syncedPosition : batches.get(batches.size() - 1).getEndPosition();
     long nowNanos = environment.getMonotonicNanos();
     long deadlineNanos = syncTimeout.computeDeadline(nowNanos, endPosition - syncedPosition);
     Sync sync =
         new Sync(
             file, nextOrdinal++, endPosition, nowNanos, deadlineNanos, new CompletableFuture<>());
     FileLink link = file.getNumber() == lastSynced.fileNumber() ? null : lastSynced;
-    Sync previous = outstandingSyncs.peekLast();
-    outstandingSyncs.add(sync);
-    isWriting = true;
-    syncExecutor.execute(() -> runSync(sync, previous, link, batches));
-    scheduleWatchdog(outstandingSyncs.element());
+    outstandingSync = sync;
+    syncExecutor.execute(() -> runSync(sync, link, batches));
+    scheduleWatchdog(sync);
   }
 
-  private void runSync(
-      Sync sync,
-      @Nullable Sync previous,
-      @Nullable FileLink link,
-      ImmutableList<RecordBatch> batches) {
+  private void runSync(Sync sync, @Nullable FileLink link, ImmutableList<RecordBatch> batches) {
     LogFile file = sync.file();
     long oldLength = file.getWrittenPrefix().length();
+    boolean isSynced = false;
     try {
       if (link != null) {
         file.writeControlBatch(BatchHeader.Type.LINK, link.encodePayload());
       }
       file.writeRecordBatches(batches);
-      FilePrefix prefix = file.getWrittenPrefix();
-      if (maxOutstandingCount > 1) {
-        synchronized (lock) {
-          isWriting &= !outstandingSyncs.contains(sync);
-        }
-        onChange.run();
-      }
       environment.reachProbe("wal.sync");
-      file.getOutput().sync();
-      if (previous != null) {
-        environment.await(previous.result());
-      }
-      file.markSynced(prefix);
+      file.syncBatches();
+      isSynced = true;
       syncTimer.record(Duration.ofNanos(environment.getMonotonicNanos() - sync.startNanos()));
-      storedBytes.increment((double) (prefix.length() - oldLength));
-      synchronized (lock) {
-        if (outstandingSyncs.remove(sync)) {
-          finishSync(sync, prefix);
-        }
-      }
-      sync.result().complete(prefix);
+      storedBytes.increment((double) (file.getWrittenPrefix().length() - oldLength));
+      sync.result().complete(file.getWrittenPrefix());
     } catch (IOException e) {
       logger.warn(
           "A sync of logFile={} on nodes={} failed: {}",
@@ -274,40 +236,36 @@ final class LogFileChain {
           file.getOutput().getPipelineNodes(),
           e.toString());
       sync.result().completeExceptionally(e);
-      synchronized (lock) {
-        if (outstandingSyncs.contains(sync)) {
-          environment.reachProbe("wal.switch-after-failed-sync");
-          leaveCurrentFile();
-        }
+    }
+    synchronized (lock) {
+      if (outstandingSync != null && outstandingSync.ordinal() == sync.ordinal()) {
+        finishSync(sync, isSynced);
       }
     }
     onChange.run();
   }
 
-  private void finishSync(Sync sync, FilePrefix prefix) {
-    boolean hasOvertaken =
-        abandonedSync != null
-            && (!abandonedSync.result().isDone()
-                || abandonedSync.result().isCompletedExceptionally());
-    syncTimeout.recordSuccess(sync.startNanos(), environment.getMonotonicNanos(), hasOvertaken);
-    abandonedSync = null;
-    finishedSync = sync;
-    syncedPosition = sync.endPosition();
-    lastSynced = new FileLink(sync.file().getNumber(), prefix);
-  }
-
-  /** No outstanding sync counts from now on. */
-  private void leaveCurrentFile() {
-    supplier.retireFileAfterSync(
-        outstandingSyncs.element().file(),
-        CompletableFuture.allOf(
-            outstandingSyncs.stream().map(Sync::result).toArray(CompletableFuture[]::new)));
-    outstandingSyncs.clear();
-    current = null;
+  private void finishSync(Sync sync, boolean isSynced) {
+    outstandingSync = null;
+    if (isSynced) {
+      boolean hasOvertaken =
+          abandonedSync != null
+              && (!abandonedSync.result().isDone()
+                  || abandonedSync.result().isCompletedExceptionally());
+      syncTimeout.recordSuccess(sync.startNanos(), environment.getMonotonicNanos(), hasOvertaken);
+      abandonedSync = null;
+      finishedSync = sync;
+      syncedPosition = sync.endPosition();
+      lastSynced = new FileLink(sync.file().getNumber(), sync.file().getWrittenPrefix());
+    } else {
+      environment.reachProbe("wal.switch-after-failed-sync");
+      current = null;
+      supplier.retireFile(sync.file(), /* isIntact= */ false);
+    }
   }
 
   private void abandonSlowSync() {
-    Sync sync = outstandingSyncs.peek();
+    Sync sync = outstandingSync;
     long nowNanos = environment.getMonotonicNanos();
     if (sync == null
         || nowNanos - sync.deadlineNanos() < 0
@@ -323,7 +281,9 @@ final class LogFileChain {
         Duration.ofNanos(nowNanos - sync.startNanos()).toMillis());
     syncTimeout.recordSwitch(nowNanos);
     abandonedSync = sync;
-    leaveCurrentFile();
+    supplier.retireFileAfterSync(sync.file(), sync.result());
+    outstandingSync = null;
+    current = null;
   }
 
   /** Keeps one timer for all syncs, instead of scheduling and cancelling one for each. */
@@ -338,8 +298,8 @@ final class LogFileChain {
         () -> {
           synchronized (lock) {
             isWatchdogScheduled = false;
-            if (!outstandingSyncs.isEmpty()) {
-              scheduleWatchdog(outstandingSyncs.element());
+            if (outstandingSync != null) {
+              scheduleWatchdog(outstandingSync);
             }
           }
           syncExecutor.execute(onChange);

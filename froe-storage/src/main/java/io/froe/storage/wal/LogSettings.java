@@ -15,11 +15,6 @@ public final class LogSettings {
       Setting.defineSize(
           "log.max-sync-size", "4MB", "Uncompressed size of the batches written by one sync.");
 
-  /** An experiment: see {@code journal/log-group-commit.md}. */
-  public static final Setting<Integer> MAX_OUTSTANDING_SYNCS =
-      Setting.defineInteger(
-          "log.max-outstanding-syncs", 1, 1, "Syncs of one log file that may overlap.");
-
   /**
    * Saves DataNode CPU by making syncs fewer and larger. Off by default, because it adds latency to
    * every write. Turn it on when DataNode CPU or disk operations limit the cluster. See {@code

@@ -35,7 +35,6 @@ class RandomFaultLogTest {
       log.setValue(LogSettings.MAX_SYNC_SIZE, log.simulation.drawLogUniform(2000, 50_000) + "B");
       log.setValue(LogSettings.DIRECTORY_CHECK_VALIDITY, "3s");
       log.setValue(LogSettings.MIN_SYNC_INTERVAL, seed % 4 == 0 ? "10ms" : "0");
-      log.setValue(LogSettings.MAX_OUTSTANDING_SYNCS, Long.toString(1 + seed / 4 % 3));
       log.setValue(LogSettings.IDLE_SYNC_INTERVAL, log.simulation.drawLogUniform(200, 5000) + "ms");
       if (Boolean.getBoolean("log.trace")) {
         log.simulation.enableTrace(System.out::println);
