@@ -6,25 +6,31 @@ import io.froe.runtime.filestore.WritableFile;
 import io.froe.storage.filestore.HdfsFileStore;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Syncs one log file without a table server: the lower bound of a write's latency. One thread. */
+/** Syncs log files without a table server: the lower bound of a write's latency. One thread. */
 final class HdfsSyncLoad implements Closeable {
-  private static final String PATH = "/bench-sync";
+  private static final String DIRECTORY = "/bench-sync";
   private static final int MAX_FILE_BYTES = 256 << 20;
   private static final byte[] CHUNK = new byte[512];
 
   private final FileStore store;
-  private final WritableFile file;
+  private final List<WritableFile> files = new ArrayList<>();
 
-  HdfsSyncLoad(Settings settings) throws IOException {
+  HdfsSyncLoad(Settings settings, int fileCount) throws IOException {
     store = HdfsFileStore.connect(settings);
-    file = store.createLogFile(PATH, MAX_FILE_BYTES, Set.of());
+    store.createDirectories(DIRECTORY);
+    for (int index = 0; index < fileCount; index++) {
+      files.add(store.createLogFile(DIRECTORY + "/" + index, MAX_FILE_BYTES, Set.of()));
+    }
   }
 
   /** Blocks until one more chunk is synced on three replicas, and returns a completed count. */
-  CompletableFuture<Integer> syncChunk() {
+  CompletableFuture<Integer> syncChunk(long requestIndex) {
+    WritableFile file = files.get((int) (requestIndex % files.size()));
     try {
       file.write(CHUNK, 0, CHUNK.length);
       file.sync();
@@ -36,7 +42,9 @@ final class HdfsSyncLoad implements Closeable {
 
   @Override
   public void close() throws IOException {
-    file.close();
-    store.delete(PATH);
+    for (WritableFile file : files) {
+      file.close();
+    }
+    store.delete(DIRECTORY);
   }
 }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongFunction;
@@ -27,6 +28,7 @@ public final class WriteBenchmark {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
 
   private final BenchCluster cluster;
+  private final int serverCount;
   private final WriteLedger ledger;
   private final Progress progress;
 
@@ -34,18 +36,24 @@ public final class WriteBenchmark {
    * The measurements of one load.
    *
    * @param cpuSecondsPerMillion of all of the cluster's processes, without the client
+   * @param meanLogSyncMillis as Froe's servers time their own syncs; 0 if none was reported
    */
-  public record LoadResult(String load, LatencyLog.Summary writes, double cpuSecondsPerMillion) {
+  public record LoadResult(
+      String load,
+      LatencyLog.Summary writes,
+      double cpuSecondsPerMillion,
+      double meanLogSyncMillis) {
     String formatText() {
       return String.format(
           Locale.ROOT,
-          "%s: %d writes/s, p50 %.2f ms, p99 %.2f ms, %.1f CPU s per million, %d failed",
+          "%s: %d writes/s, p50 %.2f ms, p99 %.2f ms, %.1f CPU s per million, %d failed%s",
           load,
           writes.rowsPerSecond(),
           writes.p50Millis(),
           writes.p99Millis(),
           cpuSecondsPerMillion,
-          writes.failedRows());
+          writes.failedRows(),
+          meanLogSyncMillis == 0 ? "" : "; mean log sync " + meanLogSyncMillis + " ms");
     }
   }
 
@@ -60,7 +68,9 @@ public final class WriteBenchmark {
     }
   }
 
-  private WriteBenchmark(BenchCluster cluster, RowFormat format, Progress progress) {
+  private WriteBenchmark(
+      BenchCluster cluster, int serverCount, RowFormat format, Progress progress) {
+    this.serverCount = serverCount;
     this.cluster = cluster;
     this.progress = progress;
     ledger = new WriteLedger(cluster.getDriver(), format);
@@ -75,7 +85,8 @@ public final class WriteBenchmark {
     loads.forEach(WriteOptions::checkValues);
     RowFormat format = dataOptions.createRowFormat();
     try (BenchCluster cluster = clusterOptions.startCluster(progress)) {
-      WriteBenchmark benchmark = new WriteBenchmark(cluster, format, progress);
+      WriteBenchmark benchmark =
+          new WriteBenchmark(cluster, clusterOptions.getServerCount(), format, progress);
       List<LoadResult> results = new ArrayList<>();
       for (WriteOptions load : loads) {
         int groupCount = load.isSingleRange ? clusterOptions.getRangeCount() : 1;
@@ -105,9 +116,10 @@ public final class WriteBenchmark {
 
   private LoadResult measureLoad(WriteOptions options, List<DeviceSampler> samplers)
       throws IOException {
-    if (options.isHdfsSync) {
-      try (HdfsSyncLoad syncs = new HdfsSyncLoad(cluster.getLocalCluster().getSettings())) {
-        return measureRequests(options, index -> syncs.syncChunk());
+    if (options.syncedFileCount > 0) {
+      try (HdfsSyncLoad syncs =
+          new HdfsSyncLoad(cluster.getLocalCluster().getSettings(), options.syncedFileCount)) {
+        return measureRequests(options, syncs::syncChunk);
       }
     }
     TableDriver driver =
@@ -127,16 +139,38 @@ public final class WriteBenchmark {
     progress.printStep("Load: %s", options.describeLoad());
     LoadRunner load = LoadRunner.start(options.createPlan(), sendRequest);
     progress.followLoad("Warm-up", load, PROGRESS_INTERVAL, options.getWarmUp());
+    LogSyncs syncsAtStart = readLogSyncs();
     double cpuAtStart = cpuMeter.readCpuSeconds();
     long startNanos = System.nanoTime();
     progress.followLoad("Writes", load, PROGRESS_INTERVAL, options.getDuration());
     long endNanos = System.nanoTime();
     double cpuSeconds = cpuMeter.readCpuSeconds() - cpuAtStart;
+    LogSyncs syncsAtEnd = readLogSyncs();
     load.stop();
     LatencyLog.Summary writes = load.getLatencies().summarizeInterval(startNanos, endNanos);
     return new LoadResult(
         options.describeLoad(),
         writes,
-        Math.round(1e7 * cpuSeconds / Math.max(1, writes.rows())) / 10.0);
+        Math.round(1e7 * cpuSeconds / Math.max(1, writes.rows())) / 10.0,
+        syncsAtEnd.computeMeanMillisSince(syncsAtStart));
+  }
+
+  private LogSyncs readLogSyncs() {
+    double count = 0;
+    double seconds = 0;
+    for (int index = 0; index < serverCount; index++) {
+      Map<String, Double> metrics = cluster.readServerMetrics(index);
+      count += metrics.getOrDefault("froe_log_sync_seconds_count", 0.0);
+      seconds += metrics.getOrDefault("froe_log_sync_seconds_sum", 0.0);
+    }
+    return new LogSyncs(count, seconds);
+  }
+
+  /** The totals of all servers. */
+  private record LogSyncs(double count, double seconds) {
+    double computeMeanMillisSince(LogSyncs start) {
+      return LatencyLog.convertToMillis(
+          (long) (1e9 * (seconds - start.seconds) / Math.max(1, count - start.count)));
+    }
   }
 }

@@ -42,8 +42,8 @@ public final class WriteOptions {
 
   @Option(
       names = "--hdfs-sync",
-      description = "Write no rows: append 512 bytes to one HDFS file and sync it, one at a time.")
-  boolean isHdfsSync;
+      description = "Write no rows: sync 512 bytes at a time to this many HDFS files in turn.")
+  int syncedFileCount;
 
   void checkValues() {
     checkArgument(
@@ -62,7 +62,7 @@ public final class WriteOptions {
   }
 
   Plan createPlan() {
-    if (isHdfsSync) {
+    if (syncedFileCount > 0) {
       return new Plan(1, 0, 1, 1, Long.MAX_VALUE);
     }
     return rate > 0
@@ -71,8 +71,8 @@ public final class WriteOptions {
   }
 
   String describeLoad() {
-    if (isHdfsSync) {
-      return "HDFS syncs, 1 in flight";
+    if (syncedFileCount > 0) {
+      return "HDFS syncs of " + syncedFileCount + " files, 1 in flight";
     }
     return (batchSize == 1 ? "single rows" : "batches of " + batchSize)
         + (isSingleRange ? " in one range" : "")
