@@ -156,7 +156,7 @@ public final class FroeClient implements AutoCloseable {
     return dispatcher.getRoutingTable();
   }
 
-  /** Applies the mutations of one row atomically, in an RPC of its own. */
+  /** Applies the mutations of one row atomically, in a request of its own. */
   public CompletableFuture<Void> mutateRow(MutateRowRequest request) {
     return dispatcher.writeRow(request, computeDeadline(), /* isCoalesced= */ false);
   }

@@ -109,7 +109,7 @@ public final class Dispatcher implements AutoCloseable {
     return call.completion;
   }
 
-  /** Writes one row. Unless {@code isCoalesced}, it is sent at once in an RPC of its own. */
+  /** Writes one row. Unless {@code isCoalesced}, it is sent at once in a request of its own. */
   public CompletableFuture<Void> writeRow(
       MutateRowRequest request, long deadlineNanos, boolean isCoalesced) {
     MutateRowsRequest.Entry.Builder entry =

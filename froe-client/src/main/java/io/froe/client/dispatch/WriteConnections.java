@@ -19,8 +19,14 @@ import java.util.stream.IntStream;
  * <p>A connection is used only while those before it are busy. Thread-safe.
  */
 final class WriteConnections {
-  /** The load of a connection, in unanswered entries, from which the next one is used. */
-  private static final int BUSY_LOAD = 1024;
+  /** A request costs a server about as much as this many entries. */
+  private static final int REQUEST_LOAD = 7;
+
+  /**
+   * The load, in unanswered entries, from which the next connection is used: that of a stream full
+   * of single rows. Threads that share ranges take more CPU for each write, so one is preferred.
+   */
+  private static final int BUSY_LOAD = (REQUEST_LOAD + 1) * SharedStream.MAX_UNANSWERED_WRITES;
 
   /** A larger request would delay those behind it, and gains little from sharing a stream. */
   private static final int MAX_STREAMED_REQUEST_BYTES = 8 << 10;
@@ -37,10 +43,10 @@ final class WriteConnections {
   /** Sends {@code request}. The caller abandons it by failing the future. */
   CompletableFuture<WriteRowsResponse> writeRows(WriteRowsRequest request) {
     Connection connection = chooseConnection();
-    int entryCount = request.getEntriesCount();
-    connection.load.addAndGet(entryCount);
+    int load = REQUEST_LOAD + request.getEntriesCount();
+    connection.load.addAndGet(load);
     CompletableFuture<WriteRowsResponse> call = connection.sendRequest(request);
-    call.whenComplete((response, failure) -> connection.load.addAndGet(-entryCount));
+    call.whenComplete((response, failure) -> connection.load.addAndGet(-load));
     return call;
   }
 

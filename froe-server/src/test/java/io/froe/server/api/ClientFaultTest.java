@@ -89,6 +89,19 @@ final class ClientFaultTest {
   }
 
   @Test
+  void opensFurtherStreamWhenFirstIsFull() throws IOException {
+    startCluster(Map.of());
+    await(client.mutateRow(createWrite("a")));
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+    for (int index = 0; index < SharedStream.MAX_UNANSWERED_WRITES + 2; index++) {
+      writes.add(client.mutateRow(createWrite("a" + index)));
+    }
+    await(CompletableFuture.allOf(writes.toArray(CompletableFuture[]::new)));
+
+    assertThat(cluster.network.getCallCount("/WriteRows")).isZero();
+  }
+
+  @Test
   void appliesEachWriteOfBrokenStreamOnce() throws IOException {
     startCluster(Map.of());
     await(client.mutateRow(createWrite("a")));
