@@ -11,7 +11,32 @@ Every queue had a bound, and an earlier benchmark run had survived an open loop.
 | Direct memory ran out | HTTP/2 interleaves the frames of all calls on a connection. With 2,600 batches in flight, the server held a part of each before any was complete, and only a complete request reaches a bounded queue | `PartialRequestLimiter` refuses incomplete calls above a budget |
 | The heap ran out | With its header, a memtable chunk of 256 KB fits only three times in a G1 region of 1 MB, the size for heaps up to 2 GB. Memtables took a third more than they counted. Each flush could also hold 32 HDFS packets of 1 MB | Chunks are 16 bytes shorter, and the packet size follows the heap |
 | The heap ran out again, in one of the next two runs | The budgets are fractions, but classes, flush buffers and the read-ahead of compactions are fixed. We inferred this from the sizes, without a heap dump | The memtable fractions apply to the heap without `flush.reserved-memory` |
-| The heap ran out on an idle, faster machine | Not confirmed by a heap dump. Each compaction input could hold 2 MB of read-ahead, and a client 48 RPCs | The read-ahead is limited to 1/2048 of the heap, and `client.max-concurrent-batches` is 16 again |
+| The heap ran out on an idle, faster machine | Each compaction input held 2 MB of read-ahead. We also blamed a client's 48 RPCs; see the audit below | The read-ahead is limited to 1/2048 of the heap |
+
+## Audit of the heap
+
+The last fix rested on inference, so we dumped the live heap of 256 MB servers under `bench write --servers 2 --datanodes 3 --memory 256MB --ranges 12 --value-bytes 1000 --random-percent 100 --batch-size 200 --concurrency 600 --set log.file-size=8MB`. The failure itself did not recur, in that load or in one run of `OverloadIT`.
+
+| commit | live heap in each dump, MB | read-ahead in the largest, MB | values of waiting requests in it, MB |
+|---|---|---|---|
+| before the fix (`dba4e5e^`), 48 RPCs | 89, 136, 185 | 32 for 16 input files | 7.3 |
+| after it, 16 RPCs | 115, 115 | no longer among the large items | 5.4 |
+
+A 2 MB array takes three G1 regions, and two compactions may have 100 inputs each, so the read-ahead alone could exceed the heap. The number of RPCs hardly matters: the server bounds waiting requests by bytes.
+
+Reading the code then showed three things that no budget counted:
+
+| what | worst case | fix |
+|---|---|---|
+| A call kept its completed entries while one was held or queued | With one of 400 servers down, a forwarding server held 400 times its hold budget | `WriteCall` drops each completed entry |
+| Waiting requests counted their serialized size, or a constant per row | About 200 bytes of objects per mutation, whatever its size | `HeapSizes` counts mutations |
+| A parsed request stayed reachable during its log sync | About three times the log's buffer, for telemetry rows | `BatchWriter` does not retain it |
+
+What remains: the budgets of memtables (0.65), block cache (0.15), tokens (0.05), forwarding, holding, waiting, scans and the log's buffer add up to about the whole heap, and a split worker adds 0.1. Each is a limit for a different situation, and no test fills all at once. A request is parsed before it is counted, so one of 256 MB needs a heap of several gigabytes.
+
+## The statuses that `OverloadIT` accepts
+
+Its author added a second accepted status after a failure. A review by another author found the test as strict as before. The status is the `UNAVAILABLE` with which `PartialRequestLimiter` ends a whole call, which clients retry. The test's own client relabels it `UNKNOWN`, because it cannot tell it from a broken connection. The test still requires that no such row is stored, and now also that the message says "was not executed".
 
 ## Options for incomplete requests
 
