@@ -3,6 +3,7 @@ package io.froe.storage.logsplit;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.froe.storage.cell.Bytes;
+import io.froe.storage.compression.Zstandard;
 import io.froe.storage.wal.LogWriter;
 import io.froe.storage.wal.RecordConsumer;
 import java.io.IOException;
@@ -25,12 +26,11 @@ public final class BlockCompressor {
   }
 
   public void compressBlock(byte[] block, int offset, int length) throws IOException {
-    int maxLength = (int) Zstd.compressBound(length);
-    reserveOutput(Integer.BYTES + maxLength);
+    reserveOutput(Integer.BYTES + (int) Zstd.compressBound(length));
     Bytes.putInt(output, 0, length);
-    long compressedLength =
-        Zstd.compressByteArray(output, Integer.BYTES, maxLength, block, offset, length, ZSTD_LEVEL);
-    consumer.acceptRecord(output, 0, Integer.BYTES + (int) compressedLength);
+    int compressedLength =
+        Zstandard.compressBytes(ZSTD_LEVEL, block, offset, length, output, Integer.BYTES);
+    consumer.acceptRecord(output, 0, Integer.BYTES + compressedLength);
   }
 
   public void decompressBlock(byte[] frame, int offset, int length) throws IOException {
@@ -39,15 +39,15 @@ public final class BlockCompressor {
       throw new IOException("compressed piece block has an invalid blockLength=" + expectedLength);
     }
     reserveOutput(expectedLength);
-    long actualLength;
+    int actualLength;
     try {
       actualLength =
-          Zstd.decompressByteArray(
-              output, 0, expectedLength, frame, offset + Integer.BYTES, length - Integer.BYTES);
+          Zstandard.decompressBytes(
+              frame, offset + Integer.BYTES, length - Integer.BYTES, output, expectedLength);
     } catch (ZstdException e) {
       throw new IOException("cannot decompress a piece block: " + e.getMessage(), e);
     }
-    consumer.acceptRecord(output, 0, (int) actualLength);
+    consumer.acceptRecord(output, 0, actualLength);
   }
 
   private void reserveOutput(int length) {

@@ -1,7 +1,7 @@
 package io.froe.storage.sstable;
 
-import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import io.froe.storage.compression.Zstandard;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
@@ -13,7 +13,6 @@ public enum Codec {
   LZ4(1),
   ZSTD(2);
 
-  private static final int ZSTD_LEVEL = 1;
   private static final LZ4Compressor LZ4_COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
   private static final LZ4SafeDecompressor LZ4_DECOMPRESSOR =
       LZ4Factory.fastestInstance().safeDecompressor();
@@ -50,8 +49,7 @@ public enum Codec {
         yield length;
       }
       case LZ4 -> LZ4_COMPRESSOR.compress(input, offset, length, output, 0, output.length);
-      case ZSTD ->
-          (int) Zstd.compressByteArray(output, 0, output.length, input, offset, length, ZSTD_LEVEL);
+      case ZSTD -> Zstandard.compressBytes(Zstandard.FAST_LEVEL, input, offset, length, output, 0);
     };
   }
 
@@ -68,7 +66,7 @@ public enum Codec {
             }
             case LZ4 ->
                 LZ4_DECOMPRESSOR.decompress(input, offset, length, output, 0, output.length);
-            case ZSTD -> Zstd.decompressByteArray(output, 0, output.length, input, offset, length);
+            case ZSTD -> Zstandard.decompressBytes(input, offset, length, output, output.length);
           };
     } catch (LZ4Exception | ZstdException e) {
       throw new CorruptBlockException("codec=" + this + " rejects the block: " + e.getMessage());

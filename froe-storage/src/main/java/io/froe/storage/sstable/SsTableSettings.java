@@ -14,12 +14,12 @@ public final class SsTableSettings {
           "Data blocks that share one index partition and one Bloom filter.");
 
   /**
-   * Zstandard stores about 12% less than LZ4. It is off by default because it makes a cache miss
-   * cost half as much again. Use it where the disks limit the cluster. See {@code
-   * journal/sstable-blocks.md}.
+   * LZ4 decodes a block 3 microseconds faster. It is off by default because it stores 15% more. Use
+   * it where uncached reads limit the cluster. See {@code journal/sstable-blocks.md}.
    */
   public static final Setting<Codec> CODEC =
-      Setting.defineEnum("sstable.codec", Codec.LZ4, "Compression of new blocks.");
+      Setting.defineEnum(
+          "sstable.codec", Codec.ZSTD, "Compression of new blocks: zstd, lz4 or none.");
 
   public static final Setting<Integer> FILTER_BITS_PER_ROW =
       Setting.defineInteger(

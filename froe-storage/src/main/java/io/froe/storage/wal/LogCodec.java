@@ -2,6 +2,7 @@ package io.froe.storage.wal;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import io.froe.storage.compression.Zstandard;
 import java.util.Arrays;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
@@ -13,7 +14,6 @@ public enum LogCodec {
   LZ4(1),
   ZSTD(2);
 
-  private static final int ZSTD_LEVEL = 1;
   private static final LZ4Factory LZ4_FACTORY = LZ4Factory.fastestInstance();
 
   private final byte storedId;
@@ -37,7 +37,12 @@ public enum LogCodec {
     return switch (this) {
       case NONE -> source;
       case LZ4 -> LZ4_FACTORY.fastCompressor().compress(source);
-      case ZSTD -> Zstd.compress(source, ZSTD_LEVEL);
+      case ZSTD -> {
+        byte[] output = new byte[Math.toIntExact(Zstd.compressBound(source.length))];
+        yield Arrays.copyOf(
+            output,
+            Zstandard.compressBytes(Zstandard.FAST_LEVEL, source, 0, source.length, output, 0));
+      }
     };
   }
 
@@ -53,7 +58,7 @@ public enum LogCodec {
             LZ4_FACTORY
                 .safeDecompressor()
                 .decompress(source, 0, sourceLength, output, 0, maxOutputLength);
-        case ZSTD -> Zstd.decompressByteArray(output, 0, maxOutputLength, source, 0, sourceLength);
+        case ZSTD -> Zstandard.decompressBytes(source, 0, sourceLength, output, maxOutputLength);
       };
     } catch (LZ4Exception | ZstdException e) {
       return -1;

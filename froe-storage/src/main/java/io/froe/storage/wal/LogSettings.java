@@ -28,8 +28,8 @@ public final class LogSettings {
 
   /**
    * Zstandard stores 15% less than LZ4. It is off by default because a recovery decodes it at half
-   * the speed. Use it where the disks limit the write rate. See {@code
-   * journal/log-group-commit.md}.
+   * the speed, about 1.4 CPU seconds more for a full backlog. Use it where the disks limit the
+   * write rate. See {@code journal/write-throughput.md}.
    */
   public static final Setting<LogCodec> CODEC =
       Setting.defineEnum(

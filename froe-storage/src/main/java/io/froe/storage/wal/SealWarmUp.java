@@ -75,7 +75,8 @@ public final class SealWarmUp {
     try {
       file.writeFileHeader(settings);
       file.writeControlBatch(BatchHeader.Type.LINK, FileLink.NO_PREDECESSOR.encodePayload());
-      file.writeRecordBatches(List.of(new RecordBatch(new byte[1024], 0, 0, LogCodec.LZ4)));
+      file.writeRecordBatches(
+          List.of(new RecordBatch(new byte[1024], 0, 0, settings.get(LogSettings.CODEC))));
       file.syncBatches();
       lastNodes = file.getOutput().getPipelineNodes();
       long startNanos = environment.getMonotonicNanos();
