@@ -37,6 +37,6 @@ The parts of a range's pause, from probes in 13 handovers at 60,000 writes/s on 
 | Commit the close, assign and open | 9 to 23 |
 | Read the token history, if a write needs it | 9 to 33 |
 
-No step dominates, and the sum is about half of the 200 ms target. The pauses of up to 446 ms at
-300,000 writes/s were on a VM that waited for its host, and were not traced. Creating the file before
+No step dominates, and the sum is about half of the 200 ms target. One run at 300,000 writes/s had
+pauses of up to 446 ms, on a VM that waited for its host; they did not recur on an idle machine. Creating the file before
 the pause, and one record for the flush and the close, would save about 20 ms; neither was built.

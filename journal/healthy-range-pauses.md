@@ -38,8 +38,19 @@ A server without ranges now writes, flushes and reads a private range at its sta
 | `--seed 21`, `kill-datanode`: median, longest, over 1 s | 2.08 s, 3.25 s, 9 of 11 | 1.03 s, 2.25 s, 6 of 11 |
 | The same run, `pause-datanode` | 0.38 s, 3.05 s, 3 of 10 | 0.35 s, 0.81 s, 0 of 10 |
 
-So the target is still missed there. Not tried: moving one range at a time to a new server, and
-letting the destination open a range's files before the close.
+The balancer now also moves at most as many ranges to a server at once as it already has, so a new
+server opens one, then two, then four. Seeds 21 to 23 ran for 4 minutes each with
+`--faults kill-datanode,pause-datanode,kill-server`, one 8-core VM for each run, with the limit as a
+setting (`af50f9e`; the next change removed the setting, since no load gains from turning it off):
+
+| | Faults | Longest pause of each seed | Over 1 s |
+|---|---|---|---|
+| Without the limit | 103 | 0.84, 1.32, 0.66 s | 3 |
+| With it | 100 | 0.85, 0.95, 0.63 s | 0 |
+
+One seed makes the difference, and VMs vary, so the evidence is weak. Both rows are far better than
+the series above, for a reason that we did not find. Not tried: letting the destination open a
+range's files before the close.
 
 The first version left its files behind when a DataNode failed during the warm-up. Its open log file
 then stayed below three replicas, and chaos skipped the faults that destroy replicas.

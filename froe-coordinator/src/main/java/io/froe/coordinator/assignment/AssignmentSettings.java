@@ -19,11 +19,6 @@ public final class AssignmentSettings {
   public static final Setting<Boolean> BALANCER_ENABLED =
       Setting.defineBoolean(
           "balancer.enabled", true, "Whether ranges move to even out load and range counts.");
-  public static final Setting<Boolean> SLOW_START =
-      Setting.defineBoolean(
-          "balancer.slow-start",
-          true,
-          "Whether a server opens at most as many moved ranges at once as it already has.");
   public static final Setting<Duration> BALANCER_DELAY =
       Setting.defineDuration(
           "balancer.delay",

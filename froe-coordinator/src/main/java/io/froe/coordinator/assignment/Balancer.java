@@ -51,7 +51,6 @@ public final class Balancer {
   private final LoadTracker loads;
   private final RangeOperations operations;
   private final boolean isEnabled;
-  private final boolean hasSlowStart;
   private final Duration delay;
   private final int minLoad;
   private final int maxOperationCount;
@@ -72,7 +71,6 @@ public final class Balancer {
     catalog = log.getCatalog();
     loop = log.getLoop();
     isEnabled = settings.get(AssignmentSettings.BALANCER_ENABLED);
-    hasSlowStart = settings.get(AssignmentSettings.SLOW_START);
     delay = settings.get(AssignmentSettings.BALANCER_DELAY);
     minLoad = settings.get(AssignmentSettings.MIN_LOAD);
     maxOperationCount = settings.get(AssignmentSettings.MAX_OPERATIONS_PER_SERVER);
@@ -146,7 +144,7 @@ public final class Balancer {
       if (heaviest.weight <= mean || isBalanced(lightest, heaviest, mean, STOP_TOLERANCE)) {
         break;
       }
-      if (hasSlowStart && isTakingItsLimit(lightest.server)) {
+      if (isTakingItsLimit(lightest.server)) {
         break;
       }
       ranking.remove(heaviest);

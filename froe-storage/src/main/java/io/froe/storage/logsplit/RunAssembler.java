@@ -117,7 +117,8 @@ public final class RunAssembler {
     while (true) {
       Segment segment;
       synchronized (this) {
-        if (openSegments.isEmpty()) {
+        // A finishing run waits only for the segments that were detached before.
+        if (isFinishing || openSegments.isEmpty()) {
           return;
         }
         segment = detachSegment(openSegments.peek());
@@ -129,7 +130,7 @@ public final class RunAssembler {
 
   /**
    * Checks that no edit is missing, and returns the run, which then owns the memory and the files.
-   * Blocks. Every {@link #addBlock} must have returned, with blocks that cover all pending logs.
+   * Blocks. The calls of {@link #addBlock} that have returned must cover all pending logs.
    *
    * @param logsWithGaps the logs for which an operator has accepted the loss of edits
    * @return null if the assembler was discarded
@@ -233,7 +234,7 @@ public final class RunAssembler {
   private @Nullable Segment fillSegment(BlockDecoder decoder) throws IOException {
     Segment segment;
     synchronized (this) {
-      if (isDiscarded || !addCounters(decoder)) {
+      if (isDiscarded || isFinishing || !addCounters(decoder)) {
         return null;
       }
       tokens.mergeFrom(decoder.getTokens());
