@@ -22,4 +22,8 @@ Max-age rules turn a wrong clock into lost data. [The independent check](indepen
 
 A majority must now also agree within `clock.max-offset`. `WrongClockTest` has the cases.
 
+The independent check then lost 893 cells on real machines, because the number of servers was only in the coordinator's memory. Once the one running server had recovered the others' logs, a new coordinator counted one server and confirmed its wrong clock. The number is now a catalog record. Counting retired servers instead would have needed no record, but a cluster whose machines had been replaced could never have reached a majority.
+
+It also found that a jump of the coordinator's own clock drained healthy servers for 0.6 s: offsets from before the jump were compared with offsets from after it. All offsets are now taken against the monotonic clock.
+
 The first version confirmed the time only at the coordinator's next 200 ms tick, so the first write to a new cluster was refused and an existing test failed. The coordinator now checks at each heartbeat until it has a time.

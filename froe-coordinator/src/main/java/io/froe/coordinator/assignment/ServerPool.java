@@ -95,7 +95,7 @@ public final class ServerPool implements SessionListener {
     long median = sessions.computeMedianClockOffset();
     Set<Long> incarnations = new HashSet<>();
     for (ServerSession session : sessions.getSessions()) {
-      long offsetMicros = session.getClockOffsetMicros() - median;
+      long offsetMicros = session.hasReportedClock() ? session.getClockOffsetMicros() - median : 0;
       boolean isWrong = offsetMicros > maxClockOffsetMicros || offsetMicros < -maxClockOffsetMicros;
       if (isWrong) {
         incarnations.add(session.getIncarnation());

@@ -55,6 +55,7 @@ public final class Catalog {
   long nextTableId;
   long nextRangeId;
   long nextEpoch;
+  int expectedServerCount;
 
   public Catalog(CatalogSnapshot snapshot) {
     SnapshotHeader header = snapshot.header();
@@ -64,6 +65,7 @@ public final class Catalog {
     nextTableId = header.getNextTableId();
     nextRangeId = header.getNextRangeId();
     nextEpoch = header.getNextEpoch();
+    expectedServerCount = header.getExpectedServerCount();
     routingHistory = new RoutingHistory(this, header.getRoutingIndex());
     allocatedIncarnations.addAll(header.getAllocatedIncarnationsList());
     for (ServerSnapshot server : snapshot.servers()) {
@@ -95,6 +97,7 @@ public final class Catalog {
             .setNextTableId(nextTableId)
             .setNextRangeId(nextRangeId)
             .setNextEpoch(nextEpoch)
+            .setExpectedServerCount(expectedServerCount)
             .setRoutingIndex(routingHistory.getLastChangeIndex())
             .addAllAllocatedIncarnations(allocatedIncarnations)
             .build();
@@ -125,6 +128,11 @@ public final class Catalog {
 
   public long getNextIncarnation() {
     return nextIncarnation;
+  }
+
+  /** Returns the number of servers of which a majority confirms the time. */
+  public int getExpectedServerCount() {
+    return expectedServerCount;
   }
 
   /** Returns the id that the next new range gets. */

@@ -56,6 +56,7 @@ final class RecordApplier {
       case COMMITTED -> applyCommit(record.getCommitted());
       case RANGES_ASSIGNED -> assignRanges(record.getRangesAssigned());
       case RANGE_SPLIT -> splitRange(record.getRangeSplit());
+      case EXPECTED_SERVER_COUNT -> catalog.expectedServerCount = record.getExpectedServerCount();
       case RANGES_MERGED -> mergeRanges(record.getRangesMerged());
       case CHANGE_NOT_SET ->
           throw new IllegalStateException(

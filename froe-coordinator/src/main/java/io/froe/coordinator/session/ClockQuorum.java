@@ -1,31 +1,31 @@
 package io.froe.coordinator.session;
 
-import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.store.CatalogLog;
+import io.froe.protocol.CatalogRecord;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import java.util.OptionalLong;
 
 /**
  * Finds the time on which the clocks of most servers agree. Missing servers count too, so that the
- * first machine to boot does not decide alone. Confined to the event loop.
+ * first machine to boot does not decide alone. Their number is in the catalog, so that a takeover
+ * keeps it. Confined to the event loop.
  */
 final class ClockQuorum {
   private final Environment environment;
-  private final Catalog catalog;
+  private final CatalogLog log;
   private final SessionManager sessions;
   private final long maxSpreadMicros;
   private final long absenceTimeoutNanos;
-  private long expectedCount;
   private long lastCompleteNanos;
 
-  ClockQuorum(
-      Environment environment, Settings settings, Catalog catalog, SessionManager sessions) {
+  ClockQuorum(Environment environment, Settings settings, CatalogLog log, SessionManager sessions) {
     this.environment = environment;
-    this.catalog = catalog;
+    this.log = log;
     this.sessions = sessions;
     maxSpreadMicros = settings.get(ClockSettings.MAX_OFFSET).toNanos() / 1000;
     absenceTimeoutNanos = settings.get(ClockSettings.ABSENCE_TIMEOUT).toNanos();
-    updateExpectedCount();
+    lastCompleteNanos = environment.getMonotonicNanos();
   }
 
   /**
@@ -36,11 +36,11 @@ final class ClockQuorum {
     updateExpectedCount();
     long[] offsets =
         sessions.getSessions().stream()
-            .filter(session -> session.getHeartbeat().getWallMicros() != 0)
-            .mapToLong(session -> session.wallMinusMonotonicMicros)
+            .filter(ServerSession::hasReportedClock)
+            .mapToLong(ServerSession::getClockOffsetMicros)
             .sorted()
             .toArray();
-    int majority = (int) (expectedCount / 2 + 1);
+    int majority = log.getCatalog().getExpectedServerCount() / 2 + 1;
     for (int index = offsets.length - majority; index >= 0; index--) {
       if (offsets[index + majority - 1] - offsets[index] <= maxSpreadMicros) {
         return OptionalLong.of(offsets[index]);
@@ -49,17 +49,24 @@ final class ClockQuorum {
     return OptionalLong.empty();
   }
 
-  private void updateExpectedCount() {
+  /** Call it when a session opens, so that the count is durable with the registration. */
+  void updateExpectedCount() {
+    // A server that lost its power can have its old session beside its new one.
     long count =
-        catalog.getServers().stream()
-            .filter(server -> !server.isRetired())
-            .map(server -> server.getAddress().getEndpoint())
+        sessions.getSessions().stream()
+            .map(session -> session.getServer().getAddress().getEndpoint())
             .distinct()
             .count();
+    int expectedCount = log.getCatalog().getExpectedServerCount();
     long nowNanos = environment.getMonotonicNanos();
-    if (count >= expectedCount || nowNanos - lastCompleteNanos > absenceTimeoutNanos) {
-      expectedCount = count;
+    // The absence counts only while a server runs, so that the first to boot also waits.
+    if (count == 0) {
       lastCompleteNanos = nowNanos;
+    } else if (count >= expectedCount || nowNanos - lastCompleteNanos > absenceTimeoutNanos) {
+      lastCompleteNanos = nowNanos;
+      if (count != expectedCount) {
+        log.appendRecord(CatalogRecord.newBuilder().setExpectedServerCount((int) count));
+      }
     }
   }
 }

@@ -58,7 +58,7 @@ public final class Publisher implements CatalogListener, SessionListener {
     this.log = log;
     this.sessions = sessions;
     catalog = log.getCatalog();
-    clockQuorum = new ClockQuorum(environment, settings, catalog, sessions);
+    clockQuorum = new ClockQuorum(environment, settings, log, sessions);
     clock = new ClusterClock(environment);
     clock.setClusterTime(0);
   }
@@ -141,6 +141,7 @@ public final class Publisher implements CatalogListener, SessionListener {
 
   @Override
   public void onSessionOpened(ServerSession session, boolean isFirst) {
+    clockQuorum.updateExpectedCount();
     markChanged(session);
   }
 

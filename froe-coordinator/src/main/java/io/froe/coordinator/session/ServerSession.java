@@ -20,8 +20,6 @@ public final class ServerSession {
   Heartbeat heartbeat = Heartbeat.getDefaultInstance();
   long lastMessageNanos;
   long clockOffsetMicros;
-  // The server's wall time minus this process's monotonic time.
-  long wallMinusMonotonicMicros;
 
   ServerSession(CatalogServer server, SessionStream stream, long routingIndex, long nowNanos) {
     this.server = server;
@@ -43,9 +41,11 @@ public final class ServerSession {
     return heartbeat;
   }
 
-  /**
-   * Returns how far the server's wall clock was ahead of this one; 0 before the first heartbeat.
-   */
+  public boolean hasReportedClock() {
+    return heartbeat.getWallMicros() != 0;
+  }
+
+  /** Returns the server's reported wall time minus this process's monotonic time. */
   public long getClockOffsetMicros() {
     return clockOffsetMicros;
   }

@@ -54,18 +54,21 @@ public final class SessionManager implements CatalogListener {
   }
 
   /**
-   * Returns the median of all clocks minus this coordinator's clock, which breaks a tie. The cost
-   * grows with the number of servers.
+   * Returns the median of all clocks minus the monotonic time. This coordinator's clock breaks a
+   * tie. The cost grows with the number of servers.
    */
   public long computeMedianClockOffset() {
+    long ownOffset = environment.getWallMicros() - environment.getMonotonicNanos() / 1000;
     long[] offsets =
         LongStream.concat(
-                LongStream.of(0),
-                getSessions().stream().mapToLong(ServerSession::getClockOffsetMicros))
+                LongStream.of(ownOffset),
+                getSessions().stream()
+                    .filter(ServerSession::hasReportedClock)
+                    .mapToLong(ServerSession::getClockOffsetMicros))
             .sorted()
             .toArray();
     return Longs.constrainToRange(
-        0, offsets[(offsets.length - 1) / 2], offsets[offsets.length / 2]);
+        ownOffset, offsets[(offsets.length - 1) / 2], offsets[offsets.length / 2]);
   }
 
   /** Returns a view of the sessions in incarnation order. */
@@ -139,8 +142,7 @@ public final class SessionManager implements CatalogListener {
 
   private void receiveHeartbeat(ServerSession session, Heartbeat heartbeat) {
     session.lastMessageNanos = environment.getMonotonicNanos();
-    session.clockOffsetMicros = heartbeat.getWallMicros() - environment.getWallMicros();
-    session.wallMinusMonotonicMicros = heartbeat.getWallMicros() - session.lastMessageNanos / 1000;
+    session.clockOffsetMicros = heartbeat.getWallMicros() - session.lastMessageNanos / 1000;
     session.heartbeat = heartbeat.toBuilder().clearRanges().build();
     if (heartbeat.getFileWatermark() > session.getServer().getFileWatermark()) {
       log.appendRecord(

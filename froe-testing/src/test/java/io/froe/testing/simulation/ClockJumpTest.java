@@ -14,6 +14,24 @@ import org.junit.jupiter.api.Test;
 
 class ClockJumpTest {
   @Test
+  void drainsNoServerAfterTheCoordinatorsClockJumps() throws IOException {
+    try (SimulatedCluster cluster =
+        SimulatedCluster.createBuilder(1).setServerCount(5).startCluster()) {
+      // At each phase of the heartbeats and of the balancer's rounds.
+      for (int jump = 0; jump < 20; jump++) {
+        for (String name : cluster.getNodeNames()) {
+          if (name.startsWith("coordinator")) {
+            cluster.setClockOffset(name, Duration.ofHours(jump % 2 == 0 ? -3 : 0));
+          }
+        }
+        cluster.getSimulation().runFor(Duration.ofMillis(1130));
+      }
+
+      assertThat(cluster.getSimulation().getProbeCount("assignment.wrong-clock")).isZero();
+    }
+  }
+
+  @Test
   void appliesWriteWithCallerTokenAfterItsOwnersClockJumps() throws IOException {
     try (SimulatedCluster cluster =
         SimulatedCluster.createBuilder(1).setServerCount(3).startCluster()) {

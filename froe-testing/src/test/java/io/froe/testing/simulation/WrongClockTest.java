@@ -168,6 +168,30 @@ class WrongClockTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,true", "2,true", "1,false"})
+  void keepsCellsWhenTheCoordinatorRestartsWhileServersAreMissing(
+      long seed, boolean restartsCoordinator) throws IOException {
+    try (SimulatedCluster cluster =
+        SimulatedCluster.createBuilder(seed).setServerCount(3).startCluster()) {
+      SimulatedTable table = createAgedTable(cluster);
+      cluster.getSimulation().await(cluster.getClient().mutateRow(createWrite(table, "row")));
+      restartFirstServers(cluster, 1, Duration.ofDays(365));
+      cluster.getSimulation().runFor(Duration.ofSeconds(30));
+
+      if (restartsCoordinator) {
+        cluster.getProcess("coordinator-0").crash();
+        cluster.startNode("coordinator-0");
+      }
+      cluster.getSimulation().runFor(Duration.ofMinutes(2));
+      cluster.startStoppedNodes();
+      cluster.setClockOffset("server-0", Duration.ZERO);
+      cluster.getSimulation().runFor(Duration.ofSeconds(30));
+
+      assertThat(countVersions(cluster, table)).isOne();
+    }
+  }
+
   /** Restarts the cluster with only {@code serverCount} servers, the first under {@code offset}. */
   private static void restartFirstServers(
       SimulatedCluster cluster, int serverCount, Duration offset) {
