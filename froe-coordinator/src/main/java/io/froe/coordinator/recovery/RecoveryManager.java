@@ -186,6 +186,10 @@ public final class RecoveryManager implements CatalogListener {
         };
     sealExecutor.execute(
         () -> {
+          // The successor seals this log itself, and each sealer restarts the other's lease recovery.
+          if (loop.isStopped()) {
+            return;
+          }
           try {
             SealedLog sealedLog =
                 sealer.seal(

@@ -31,7 +31,10 @@ public final class LogSealer {
   /** A rack's logs have 600 closed files, and each costs several round trips. */
   private static final int THREAD_COUNT = 64;
 
-  private static final int MAX_CONCURRENT_COPY_COUNT = 4;
+  /** A copy holds megabytes of buffers. A rack's logs need not wait, but those of a cold start do. */
+  private static final int COPY_THREAD_COUNT = 24;
+
+  private static final int MAX_EARLY_WHOLE_COPY_COUNT = 4;
   private static final int MAX_NOTED_DIRECTORY_COUNT = 10_000;
   private static final Duration RENAME_RETRY_DELAY = Duration.ofMillis(100);
 
@@ -39,7 +42,8 @@ public final class LogSealer {
   private final FileStore fileStore;
   private final Settings settings;
   private final Executor executor;
-  private final Semaphore copyPermits = new Semaphore(MAX_CONCURRENT_COPY_COUNT);
+  private final Executor copyExecutor;
+  private final Semaphore copyPermits = new Semaphore(MAX_EARLY_WHOLE_COPY_COUNT);
   private final Cache<String, Long> renameNanosByDirectory =
       CacheBuilder.newBuilder().maximumSize(MAX_NOTED_DIRECTORY_COUNT).build();
 
@@ -48,6 +52,7 @@ public final class LogSealer {
     this.fileStore = fileStore;
     this.settings = settings;
     executor = environment.createExecutor("log-seal", THREAD_COUNT);
+    copyExecutor = environment.createExecutor("log-copy", COPY_THREAD_COUNT);
   }
 
   /** Seals the log of a writer that may be alive. */
@@ -105,7 +110,7 @@ public final class LogSealer {
       String sealedDirectory, long firstFileNumber, WriterState writerState, SealListener listener)
       throws IOException {
     return new SealAttempt(
-            environment, fileStore, settings, executor, copyPermits, sealedDirectory, listener)
+            environment, fileStore, settings, executor, copyExecutor, copyPermits, sealedDirectory, listener)
         .sealFiles(
             Math.max(firstFileNumber, LogFileNames.FIRST_FILE_NUMBER),
             writerState,

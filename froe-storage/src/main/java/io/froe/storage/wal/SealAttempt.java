@@ -61,6 +61,7 @@ final class SealAttempt {
   private final FileStore fileStore;
   private final Settings settings;
   private final Executor executor;
+  private final Executor copyExecutor;
   private final Semaphore copyPermits;
   private final String directory;
   private final SealListener listener;
@@ -83,6 +84,7 @@ final class SealAttempt {
       FileStore fileStore,
       Settings settings,
       Executor executor,
+      Executor copyExecutor,
       Semaphore copyPermits,
       String directory,
       SealListener listener) {
@@ -90,6 +92,7 @@ final class SealAttempt {
     this.fileStore = fileStore;
     this.settings = settings;
     this.executor = executor;
+    this.copyExecutor = copyExecutor;
     this.copyPermits = copyPermits;
     this.directory = directory;
     this.listener = listener;
@@ -264,7 +267,7 @@ final class SealAttempt {
   private void addLastFile(long number) throws IOException {
     FencedFile file = getFile(number);
     boolean isCopiedWhole = needsWholeCopy(number);
-    FencedFile.Tail tail = retryStep(() -> file.copyTail(isCopiedWhole));
+    FencedFile.Tail tail = runCopy(() -> file.copyTail(isCopiedWhole));
     announcePrefix(number, tail.kept()).ifPresent(extents::addLast);
     tail.copy().ifPresent(listener::acceptExtent);
     tail.copy().ifPresent(extents::addLast);
@@ -282,7 +285,7 @@ final class SealAttempt {
             file.getPath(), Chunks.LENGTH, "it ends before acknowledgedLength=" + prefix.length());
       }
       if (!closedFiles.containsKey(number) && needsWholeCopy(number)) {
-        Optional<LogExtent> copy = retryStep(() -> file.copyPrefix(prefix.length()));
+        Optional<LogExtent> copy = runCopy(() -> file.copyPrefix(prefix.length()));
         copy.ifPresent(listener::acceptExtent);
         copy.ifPresent(extents::addFirst);
       } else {
@@ -327,6 +330,11 @@ final class SealAttempt {
       }
     }
     return requireNonNull(prefixExtentsByFileNumber.get(number));
+  }
+
+  /** The executor bounds the memory of all seals' copies. */
+  private <T> T runCopy(Step<T> copy) throws IOException {
+    return retryStep(() -> environment.await(Environment.submitTask(copyExecutor, copy::runStep)));
   }
 
   /** Retries a few times, because a new attempt would start its wait for the fallback again. */
