@@ -3,6 +3,7 @@ package io.froe.cli.datanode;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.froe.storage.filestore.ReplicaLengthClient;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -12,15 +13,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.hdfs.DFSUtilClient;
-import org.apache.hadoop.hdfs.protocol.ClientDatanodeProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.security.token.block.BlockTokenIdentifier.AccessMode;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.datanode.ReplicaNotFoundException;
 import org.apache.hadoop.hdfs.server.protocol.BlockRecoveryCommand.RecoveringBlock;
-import org.apache.hadoop.ipc.RPC;
 import org.apache.hadoop.ipc.RemoteException;
 
 /** Asks the other DataNodes of a block for {@link RecoveryGuard#getReportedLength}. Thread-safe. */
@@ -31,7 +29,7 @@ final class ReplicaPeers {
   private static final int PEER_THREAD_COUNT = 32;
 
   private final DataNode dataNode;
-  private final Configuration configuration;
+  private final ReplicaLengthClient lengthClient;
   private final Executor executor =
       Executors.newFixedThreadPool(
           PEER_THREAD_COUNT,
@@ -39,7 +37,9 @@ final class ReplicaPeers {
 
   ReplicaPeers(DataNode dataNode, Configuration configuration) {
     this.dataNode = dataNode;
-    this.configuration = configuration;
+    lengthClient =
+        new ReplicaLengthClient(
+            configuration, PEER_TIMEOUT_MILLIS, dataNode.getDnConf().getConnectToDnViaHostname());
   }
 
   /** Returns the reports of the peers that answer within {@code timeoutMillis}. */
@@ -61,18 +61,7 @@ final class ReplicaPeers {
       block.setBlockToken(
           dataNode.getBlockAccessToken(
               recovery.getBlock(), EnumSet.of(AccessMode.READ), null, null));
-      ClientDatanodeProtocol proxy =
-          DFSUtilClient.createClientDatanodeProtocolProxy(
-              node,
-              configuration,
-              PEER_TIMEOUT_MILLIS,
-              dataNode.getDnConf().getConnectToDnViaHostname(),
-              block);
-      try {
-        return OptionalLong.of(proxy.getReplicaVisibleLength(recovery.getBlock()));
-      } finally {
-        RPC.stopProxy(proxy);
-      }
+      return OptionalLong.of(lengthClient.requestVisibleLength(node, block));
     } catch (IOException e) {
       boolean lacksReplica =
           e instanceof RemoteException remote

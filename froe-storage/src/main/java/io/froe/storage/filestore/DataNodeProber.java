@@ -34,6 +34,7 @@ final class DataNodeProber {
   private final DFSClient client;
   private final Configuration configuration;
   private final Executor executor;
+  private final ReplicaLengthClient lengthClient;
   private final Map<String, Long> recheckNanosBySuspect = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Boolean>> pingsByAddress = new ConcurrentHashMap<>();
 
@@ -41,6 +42,11 @@ final class DataNodeProber {
     this.client = client;
     this.configuration = configuration;
     this.executor = executor;
+    lengthClient =
+        new ReplicaLengthClient(
+            configuration,
+            client.getConf().getSocketTimeout(),
+            client.getConf().isConnectToDnViaHostname());
   }
 
   void suspectNode(DatanodeInfo node) {
@@ -89,7 +95,7 @@ final class DataNodeProber {
     List<CompletableFuture<?>> replies = new ArrayList<>();
     for (DatanodeInfo node : block.getLocations()) {
       replies.add(
-          Environment.submitTask(executor, () -> requestVisibleLength(node, block))
+          Environment.submitTask(executor, () -> lengthClient.requestVisibleLength(node, block))
               .thenAccept(
                   length -> {
                     if (length >= minLength) {
@@ -109,7 +115,7 @@ final class DataNodeProber {
   long findLongestLength(LocatedBlock block) throws IOException {
     LongSummaryStatistics lengths = new LongSummaryStatistics();
     for (DatanodeInfo node : block.getLocations()) {
-      lengths.accept(requestVisibleLength(node, block));
+      lengths.accept(lengthClient.requestVisibleLength(node, block));
     }
     if (lengths.getCount() < FileStore.REPLICA_COUNT || lengths.getMin() < 0) {
       throw new IOException("a replica of block=" + block.getBlock() + " has no known length");
@@ -142,20 +148,5 @@ final class DataNodeProber {
         configuration,
         client.getConf().getSocketTimeout(),
         client.getConf().isConnectToDnViaHostname());
-  }
-
-  private long requestVisibleLength(DatanodeInfo node, LocatedBlock block) throws IOException {
-    ClientDatanodeProtocol proxy =
-        DFSUtilClient.createClientDatanodeProtocolProxy(
-            node,
-            configuration,
-            client.getConf().getSocketTimeout(),
-            client.getConf().isConnectToDnViaHostname(),
-            block);
-    try {
-      return proxy.getReplicaVisibleLength(block.getBlock());
-    } finally {
-      RPC.stopProxy(proxy);
-    }
   }
 }
