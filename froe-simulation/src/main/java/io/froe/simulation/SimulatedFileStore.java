@@ -106,6 +106,14 @@ final class SimulatedFileStore implements FileStore {
   }
 
   @Override
+  public boolean areReplicasResponsive(String path) throws IOException {
+    return calls.call(
+        FileOperation.IS_CLOSED,
+        path,
+        () -> namespace.getFile(path).getResponsiveReplicas().size() >= REPLICA_COUNT);
+  }
+
+  @Override
   public boolean isFileClosed(String path) throws IOException {
     return calls.call(FileOperation.IS_CLOSED, path, () -> namespace.getFile(path).isClosed);
   }

@@ -67,6 +67,9 @@ public interface FileStore {
 
   boolean isFileClosed(String path) throws IOException;
 
+  /** Returns whether the nodes of all three replicas of a log file answer at once. Only a hint. */
+  boolean areReplicasResponsive(String path) throws IOException;
+
   /** Returns the names of the closed files in a directory, at about the cost of one call. */
   Set<String> listClosedFiles(String path) throws IOException;
 

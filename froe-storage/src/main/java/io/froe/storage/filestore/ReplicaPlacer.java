@@ -89,7 +89,8 @@ final class ReplicaPlacer {
         findResponsiveNodes(candidates, responseTimeout, candidates.size()));
   }
 
-  private List<DatanodeInfo> findResponsiveNodes(List<DatanodeInfo> nodes, Duration timeout) {
+  /** Returns as soon as three of {@code nodes} have answered. */
+  List<DatanodeInfo> findResponsiveNodes(List<DatanodeInfo> nodes, Duration timeout) {
     return findResponsiveNodes(nodes, timeout, FileStore.REPLICA_COUNT);
   }
 

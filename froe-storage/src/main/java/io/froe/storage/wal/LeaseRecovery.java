@@ -14,7 +14,9 @@ import org.slf4j.LoggerFactory;
  * Drives the lease recovery of one open file.
  *
  * <p>Each {@code recoverLease} call cancels the running attempt, so the calls come with doubling
- * delays, and {@code isFileClosed} is polled in between. Not thread-safe.
+ * delays, and {@code isFileClosed} is polled in between. The first repeat serves to replace a
+ * failed DataNode as the leader of the attempt, and is left out if all of them answer: under the
+ * load of a rack's recovery, a working attempt can outlast the first delay. Not thread-safe.
  */
 final class LeaseRecovery {
   private static final Logger logger = LoggerFactory.getLogger(LeaseRecovery.class);
@@ -27,6 +29,7 @@ final class LeaseRecovery {
   private final String path;
   private Duration retryDelay;
   private long nextAttemptNanos;
+  private int attemptCount;
   private boolean isClosed;
   private boolean isFailing;
 
@@ -48,7 +51,7 @@ final class LeaseRecovery {
     return isClosed;
   }
 
-  /** Makes at most one file store call, and returns whether the file is known to be closed. */
+  /** Does not wait for the recovery, and returns whether the file is known to be closed. */
   boolean pollClosed() throws FileNotFoundException {
     if (isClosed) {
       return true;
@@ -70,9 +73,15 @@ final class LeaseRecovery {
   }
 
   private boolean startAttempt() throws IOException {
-    environment.reachProbe("wal.recover-lease");
     try {
-      boolean wasClosed = fileStore.recoverLease(path);
+      boolean wasClosed = false;
+      if (attemptCount == 1 && fileStore.areReplicasResponsive(path)) {
+        environment.reachProbe("wal.recover-lease-continued");
+      } else {
+        environment.reachProbe("wal.recover-lease");
+        wasClosed = fileStore.recoverLease(path);
+      }
+      attemptCount++;
       nextAttemptNanos = environment.getMonotonicNanos() + retryDelay.toNanos();
       retryDelay = Comparators.min(retryDelay.multipliedBy(2), MAX_RETRY_DELAY);
       return wasClosed;

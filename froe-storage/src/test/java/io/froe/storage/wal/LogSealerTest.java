@@ -75,6 +75,24 @@ class LogSealerTest {
     assertThat(log.simulation.getProbeCount("wal.seal-timed-fallback")).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartsASlowLeaseRecoveryEarlyOnlyIfANodeHasFailed(boolean hasFailedNode)
+      throws IOException {
+    log.startWriter();
+    log.writeRecords(5, 100);
+    StorageNode node = log.getCurrentFileNodes().get(0);
+    log.writerProcess.crash();
+    log.hdfs.setLeaseRecoveryDelay(ofMillis(1500));
+    if (hasFailedNode) {
+      node.kill();
+    }
+
+    log.assertRecovered(log.simulation.await(log.startSeal(1, WriterState.EXITED)));
+    assertThat(log.simulation.getProbeCount("hdfs.recovery-preempted") > 0)
+        .isEqualTo(hasFailedNode);
+  }
+
   @Test
   void sealsInTimeWhenAReplicaIsSilent() throws IOException {
     log.startWriter();
