@@ -152,7 +152,7 @@ final class ControlPlane implements AutoCloseable {
     return getProcess(server)
         .startTask(
             () -> {
-              server.writeLog(fileCount);
+              server.writeLog(fileCount, 100);
               return true;
             });
   }

@@ -3,6 +3,7 @@ package io.froe.testing.controlplane;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.gson.JsonParser;
@@ -19,11 +20,13 @@ import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
+import io.froe.runtime.filestore.FileStore;
 import io.froe.storage.filestore.HdfsFileStore;
 import io.froe.transport.GrpcTransport;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.InvocationTargetException;
 import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.ServerSocket;
@@ -56,6 +59,7 @@ final class ControlPlaneScaleIT {
   private static final int RANGE_COUNT = Integer.getInteger("froe.scale.ranges", 80_000);
   private static final String COORDINATOR_MEMORY = System.getProperty("froe.scale.memory", "1GB");
   private static final int RACK_SIZE = 20;
+  private static final long MAX_LOG_FILE_LENGTH = 4 << 20;
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   /** Longer than the NameNode caches its metrics, and than a standby takes to load a snapshot. */
@@ -82,7 +86,7 @@ final class ControlPlaneScaleIT {
   private final Executor executor = environment.createExecutor("scale", 64);
   private List<StubProcess> stubs = List.of();
   private LocalCluster cluster;
-  private HdfsFileStore fileStore;
+  private FileStore fileStore;
 
   @AfterEach
   void stopProcesses() throws IOException {
@@ -102,8 +106,9 @@ final class ControlPlaneScaleIT {
                 .setCoordinatorCount(2)
                 .setDataNodeCount(6)
                 .putSetting("coordinator.memory", COORDINATOR_MEMORY)
+                .putSetting("datanode.memory", "1GB")
                 .build());
-    fileStore = HdfsFileStore.connect(cluster.getSettings());
+    fileStore = limitLogFileLength(HdfsFileStore.connect(cluster.getSettings()));
     behavior.parsesRoutes = false;
     stubs = startStubs(IntStream.range(0, SERVER_COUNT).mapToObj(index -> 0).toList());
     awaitServers(SERVER_COUNT, 0);
@@ -125,17 +130,7 @@ final class ControlPlaneScaleIT {
 
   private void loseRack() throws IOException {
     List<StubProcess> rack = stubs.subList(0, RACK_SIZE);
-    joinFutures(
-        rack.stream()
-            .map(
-                stub ->
-                    Environment.submitTask(
-                        executor,
-                        () -> {
-                          stub.server.writeLog(30);
-                          return true;
-                        }))
-            .toList());
+    writeLogs(rack, 30, 100);
     Counters first = readSettledCounters();
     Counters second = readSettledCounters();
     printCounters("idle", first, second);
@@ -175,13 +170,21 @@ final class ControlPlaneScaleIT {
     assertThat(cluster.getAdminClient().listRecoveries()).hasSize(RACK_SIZE);
   }
 
+  /**
+   * Every server leaves an open log, whose tail the coordinator must copy. Restarted DataNodes verify
+   * each replica first, so hundreds of seals wait for them at once.
+   */
   private void restartCluster() throws IOException {
-    String active = cluster.findActiveCoordinator().orElseThrow().name();
-    cluster.killNode(active);
+    writeLogs(stubs.subList(RACK_SIZE, SERVER_COUNT), 1, 2 << 20);
+    long term = awaitStatus(status -> true).getVersion().getTerm();
+    List<String> names = cluster.getNodes().stream().map(Node::name).toList();
+    cluster.killNodes(names);
     stopStubs(stubs);
 
     long start = System.nanoTime();
-    cluster.startNode(active);
+    for (String name : names) {
+      cluster.startNode(name);
+    }
     stubs = startStubs(stubs.stream().map(StubProcess::port).toList());
     awaitServers(SERVER_COUNT, RANGE_COUNT);
 
@@ -191,7 +194,24 @@ final class ControlPlaneScaleIT {
             .max()
             .orElseThrow();
     printFigure(
-        "cold start: seconds=%.2f maxRangesPerServer=%d", measureSeconds(start), maxRangeCount);
+        "cold start: seconds=%.2f maxRangesPerServer=%d takeovers=%d",
+        measureSeconds(start),
+        maxRangeCount,
+        awaitStatus(status -> true).getVersion().getTerm() - term);
+  }
+
+  private void writeLogs(List<StubProcess> writers, int fileCount, int recordLength) {
+    joinFutures(
+        writers.stream()
+            .map(
+                stub ->
+                    Environment.submitTask(
+                        executor,
+                        () -> {
+                          stub.server.writeLog(fileCount, recordLength);
+                          return true;
+                        }))
+            .toList());
   }
 
   /** A port of 0 stands for any free one. */
@@ -236,7 +256,9 @@ final class ControlPlaneScaleIT {
   private void awaitServers(int serverCount, int rangeCount) {
     awaitStatus(
         status -> {
-          assertThat(stubs.stream().filter(stub -> stub.server.session.isFenced)).isEmpty();
+          assertThat(stubs.stream().filter(stub -> stub.server.session.isFenced))
+              .as(() -> "fenced stubs; recoveries: " + cluster.getAdminClient().listRecoveries())
+              .isEmpty();
           return status.getLiveServerCount() == serverCount
               && status.getConnectedServerCount() == serverCount
               && status.getServingRangeCount() == rangeCount
@@ -313,6 +335,22 @@ final class ControlPlaneScaleIT {
           .mapToLong(entry -> entry.getValue().getAsLong())
           .sum();
     }
+  }
+
+  /** A DataNode reserves the maximum length of each open file: 1 TB for the logs of 400 servers. */
+  private static FileStore limitLogFileLength(FileStore store) {
+    return Reflection.newProxy(
+        FileStore.class,
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("createLogFile")) {
+            arguments[1] = MAX_LOG_FILE_LENGTH;
+          }
+          try {
+            return method.invoke(store, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getTargetException();
+          }
+        });
   }
 
   private static void printCounters(String name, Counters before, Counters after) {

@@ -32,6 +32,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -154,7 +155,9 @@ final class StubServer {
   }
 
   /** Writes one record to each of {@code fileCount} log files, and leaves the last open. Blocks. */
-  void writeLog(int fileCount) throws IOException {
+  void writeLog(int fileCount, int recordLength) throws IOException {
+    byte[] record = new byte[recordLength];
+    new Random(getIncarnation()).nextBytes(record);
     LogWriter log =
         LogWriter.create(
             environment,
@@ -166,7 +169,7 @@ final class StubServer {
       if (i > 0) {
         environment.await(log.roll());
       }
-      environment.await(log.awaitDurable(log.append(new byte[100], 0, 100)));
+      environment.await(log.awaitDurable(log.append(record, 0, recordLength)));
     }
   }
 
