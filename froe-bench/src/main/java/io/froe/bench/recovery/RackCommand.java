@@ -47,6 +47,10 @@ public final class RackCommand extends RecoveryCommand {
     clusterOptions.addDefaultSetting(FROE, "log.max-files", "36");
     clusterOptions.addDefaultSetting(FROE, "datanode.memory", "2GB");
     clusterOptions.addDefaultSetting(HBASE, "hbase.regionserver.hlog.blocksize", "20971520");
+    // With the defaults, 400 regions would take half of a heap for their first chunks, and the
+    // DataNodes would reserve more than the disk for the open files of the split.
+    clusterOptions.addDefaultSetting(HBASE, "hbase.hregion.memstore.mslab.chunksize", "262144");
+    clusterOptions.addDefaultSetting(HBASE, "dfs.blocksize", "4194304");
     return super.call();
   }
 }
