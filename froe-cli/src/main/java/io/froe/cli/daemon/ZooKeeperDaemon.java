@@ -34,6 +34,8 @@ final class ZooKeeperDaemon {
   static void runServer(Settings settings) throws IOException {
     Path directory = Path.of(settings.get(RuntimeSettings.NODE_DIRECTORY)).toAbsolutePath();
     Files.createDirectories(directory);
+    // Requests are tiny, and passing them to worker threads costs more CPU than reading them.
+    System.getProperties().putIfAbsent("zookeeper.nio.numWorkerThreads", "0");
     Map<String, String> values = new HashMap<>();
     values.put("dataDir", directory.toString());
     values.put("clientPortAddress", settings.get(RuntimeSettings.NODE_HOST));
