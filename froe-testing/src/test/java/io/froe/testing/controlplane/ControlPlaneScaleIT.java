@@ -51,7 +51,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Real coordinators, ZooKeeper and HDFS against hundreds of {@link StubServer}s in this process,
  * each with its own port, connections and ZooKeeper session. It asserts that exactly the lost
- * servers are fenced, and prints the figures of docs/scaling.md on lines that start with "scale:".
+ * servers are fenced, bounds ZooKeeper's operations, and prints the figures of docs/scaling.md on lines that start with "scale:".
  */
 @Tag("full")
 final class ControlPlaneScaleIT {
@@ -59,6 +59,10 @@ final class ControlPlaneScaleIT {
   private static final int RANGE_COUNT = Integer.getInteger("froe.scale.ranges", 80_000);
   private static final String COORDINATOR_MEMORY = System.getProperty("froe.scale.memory", "1GB");
   private static final int RACK_SIZE = 20;
+
+  /** The periodic checks of one ZooKeeper client: 4 of its lock, and 0.5 of the election. */
+  private static final double MAX_IDLE_REQUESTS_PER_SECOND = 5;
+
   private static final long MAX_LOG_FILE_LENGTH = 4 << 20;
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
@@ -79,7 +83,7 @@ final class ControlPlaneScaleIT {
 
   /** Totals since the start of the processes. */
   private record Counters(
-      long nanos, long zooKeeperRequests, long nameNodeCalls, Duration coordinatorCpu) {}
+      long nanos, long zooKeeperRequests, long zooKeeperWrites, long nameNodeCalls, Duration coordinatorCpu) {}
 
   private final StubServer.Behavior behavior = new StubServer.Behavior();
   private final SystemEnvironment environment = SystemEnvironment.createEmbedded();
@@ -150,7 +154,12 @@ final class ControlPlaneScaleIT {
                 lastMillisByPhase.merge(
                     event.getPhase(), (event.getTimeMicros() - startMicros) / 1000, Math::max));
     printFigure("rack loss: seconds=%.2f %s", healSeconds, lastMillisByPhase);
-    printCounters("rack loss", second, readSettledCounters());
+    Counters third = readSettledCounters();
+    printCounters("rack loss", second, third);
+    // ZooKeeper writes grow with the dead servers alone, and reads stay at their idle rate.
+    assertThat(third.zooKeeperWrites - second.zooKeeperWrites).isLessThan(10 * RACK_SIZE);
+    assertThat((third.zooKeeperRequests - second.zooKeeperRequests) * 1e9 / (third.nanos - second.nanos))
+        .isLessThan(MAX_IDLE_REQUESTS_PER_SECOND * (SERVER_COUNT + 2));
     assertThat(recoveries).hasSize(RACK_SIZE);
   }
 
@@ -296,18 +305,18 @@ final class ControlPlaneScaleIT {
     String active = cluster.findActiveCoordinator().orElseThrow().name();
     Duration cpu =
         cluster.findProcess(active).orElseThrow().info().totalCpuDuration().orElseThrow();
-    return new Counters(System.nanoTime(), countZooKeeperRequests(), countNameNodeCalls(), cpu);
+    return new Counters(System.nanoTime(), readZooKeeperCounter("Received"), readZooKeeperCounter("Zxid"), countNameNodeCalls(), cpu);
   }
 
-  private long countZooKeeperRequests() throws IOException {
+  private long readZooKeeperCounter(String name) throws IOException {
     Node node = cluster.getNodes(Role.ZOOKEEPER).get(0);
     try (Socket socket = new Socket(node.host(), node.port())) {
       socket.getOutputStream().write("srvr".getBytes(UTF_8));
       Matcher matcher =
-          Pattern.compile("Received: ([0-9]+)")
+          Pattern.compile(name + ": (\\w+)")
               .matcher(new String(socket.getInputStream().readAllBytes(), UTF_8));
       assertThat(matcher.find()).isTrue();
-      return Long.parseLong(matcher.group(1));
+      return Long.decode(matcher.group(1));
     }
   }
 
@@ -355,10 +364,12 @@ final class ControlPlaneScaleIT {
 
   private static void printCounters(String name, Counters before, Counters after) {
     printFigure(
-        "%s window: seconds=%.1f zooKeeperRequests=%d nameNodeCalls=%d coordinatorCpuSeconds=%.1f",
+        "%s window: seconds=%.1f zooKeeperRequests=%d zooKeeperWrites=%d nameNodeCalls=%d"
+ + " coordinatorCpuSeconds=%.1f",
         name,
         (after.nanos - before.nanos) / 1e9,
         after.zooKeeperRequests - before.zooKeeperRequests,
+        after.zooKeeperWrites - before.zooKeeperWrites,
         after.nameNodeCalls - before.nameNodeCalls,
         after.coordinatorCpu.minus(before.coordinatorCpu).toMillis() / 1e3);
   }
