@@ -67,7 +67,8 @@ public final class LogSettings {
       Setting.defineDuration(
           "log.lease-recovery-retry-delay",
           "1s",
-          "First delay before the lease recovery of a log file is restarted. It doubles each time.");
+          "First delay before the lease recovery of a log file is restarted. It doubles each time."
+              + " The first restart is left out if the file's DataNodes all answer.");
 
   public static final Setting<Duration> FAILED_FILE_CLOSE_DELAY =
       Setting.defineDuration(
