@@ -29,7 +29,7 @@ import picocli.CommandLine;
 final class LoadGeneratorIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final String LOAD_ARGUMENTS =
-      "--generators 2 --ranges 12 --steps steady,peak,capacity,backlog,watch --rate 2000"
+      "--generators 2 --ranges 12 --steps STEADY,PEAK,CAPACITY,BACKLOG,WATCH --rate 2000"
           + " --read-rate 100 --batch-size 10 --concurrency 2 --warm-up 0 --duration 500ms"
           + " --victims 1 --backlog-writes 10000";
 

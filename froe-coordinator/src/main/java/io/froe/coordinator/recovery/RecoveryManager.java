@@ -186,7 +186,8 @@ public final class RecoveryManager implements CatalogListener {
         };
     sealExecutor.execute(
         () -> {
-          // The successor seals this log itself, and each sealer restarts the other's lease recovery.
+          // The successor seals this log itself, and each sealer restarts the other's lease
+          // recovery.
           if (loop.isStopped()) {
             return;
           }

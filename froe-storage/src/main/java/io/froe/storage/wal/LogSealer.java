@@ -31,7 +31,9 @@ public final class LogSealer {
   /** A rack's logs have 600 closed files, and each costs several round trips. */
   private static final int THREAD_COUNT = 64;
 
-  /** A copy holds megabytes of buffers. A rack's logs need not wait, but those of a cold start do. */
+  /**
+   * A copy holds megabytes of buffers. A rack's logs need not wait, but those of a cold start do.
+   */
   private static final int COPY_THREAD_COUNT = 24;
 
   private static final int MAX_EARLY_WHOLE_COPY_COUNT = 4;
@@ -110,7 +112,14 @@ public final class LogSealer {
       String sealedDirectory, long firstFileNumber, WriterState writerState, SealListener listener)
       throws IOException {
     return new SealAttempt(
-            environment, fileStore, settings, executor, copyExecutor, copyPermits, sealedDirectory, listener)
+            environment,
+            fileStore,
+            settings,
+            executor,
+            copyExecutor,
+            copyPermits,
+            sealedDirectory,
+            listener)
         .sealFiles(
             Math.max(firstFileNumber, LogFileNames.FIRST_FILE_NUMBER),
             writerState,

@@ -51,7 +51,8 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Real coordinators, ZooKeeper and HDFS against hundreds of {@link StubServer}s in this process,
  * each with its own port, connections and ZooKeeper session. It asserts that exactly the lost
- * servers are fenced, bounds ZooKeeper's operations, and prints the figures of docs/scaling.md on lines that start with "scale:".
+ * servers are fenced, bounds ZooKeeper's operations, and prints the figures of docs/scaling.md on
+ * lines that start with "scale:".
  */
 @Tag("full")
 final class ControlPlaneScaleIT {
@@ -83,7 +84,11 @@ final class ControlPlaneScaleIT {
 
   /** Totals since the start of the processes. */
   private record Counters(
-      long nanos, long zooKeeperRequests, long zooKeeperWrites, long nameNodeCalls, Duration coordinatorCpu) {}
+      long nanos,
+      long zooKeeperRequests,
+      long zooKeeperWrites,
+      long nameNodeCalls,
+      Duration coordinatorCpu) {}
 
   private final StubServer.Behavior behavior = new StubServer.Behavior();
   private final SystemEnvironment environment = SystemEnvironment.createEmbedded();
@@ -158,7 +163,10 @@ final class ControlPlaneScaleIT {
     printCounters("rack loss", second, third);
     // ZooKeeper writes grow with the dead servers alone, and reads stay at their idle rate.
     assertThat(third.zooKeeperWrites - second.zooKeeperWrites).isLessThan(10 * RACK_SIZE);
-    assertThat((third.zooKeeperRequests - second.zooKeeperRequests) * 1e9 / (third.nanos - second.nanos))
+    assertThat(
+            (third.zooKeeperRequests - second.zooKeeperRequests)
+                * 1e9
+                / (third.nanos - second.nanos))
         .isLessThan(MAX_IDLE_REQUESTS_PER_SECOND * (SERVER_COUNT + 2));
     assertThat(recoveries).hasSize(RACK_SIZE);
   }
@@ -180,8 +188,8 @@ final class ControlPlaneScaleIT {
   }
 
   /**
-   * Every server leaves an open log, whose tail the coordinator must copy. Restarted DataNodes verify
-   * each replica first, so hundreds of seals wait for them at once.
+   * Every server leaves an open log, whose tail the coordinator must copy. Restarted DataNodes
+   * verify each replica first, so hundreds of seals wait for them at once.
    */
   private void restartCluster() throws IOException {
     writeLogs(stubs.subList(RACK_SIZE, SERVER_COUNT), 1, 2 << 20);
@@ -305,7 +313,12 @@ final class ControlPlaneScaleIT {
     String active = cluster.findActiveCoordinator().orElseThrow().name();
     Duration cpu =
         cluster.findProcess(active).orElseThrow().info().totalCpuDuration().orElseThrow();
-    return new Counters(System.nanoTime(), readZooKeeperCounter("Received"), readZooKeeperCounter("Zxid"), countNameNodeCalls(), cpu);
+    return new Counters(
+        System.nanoTime(),
+        readZooKeeperCounter("Received"),
+        readZooKeeperCounter("Zxid"),
+        countNameNodeCalls(),
+        cpu);
   }
 
   private long readZooKeeperCounter(String name) throws IOException {
@@ -365,7 +378,7 @@ final class ControlPlaneScaleIT {
   private static void printCounters(String name, Counters before, Counters after) {
     printFigure(
         "%s window: seconds=%.1f zooKeeperRequests=%d zooKeeperWrites=%d nameNodeCalls=%d"
- + " coordinatorCpuSeconds=%.1f",
+            + " coordinatorCpuSeconds=%.1f",
         name,
         (after.nanos - before.nanos) / 1e9,
         after.zooKeeperRequests - before.zooKeeperRequests,
