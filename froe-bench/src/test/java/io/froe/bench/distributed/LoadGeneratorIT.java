@@ -92,7 +92,7 @@ final class LoadGeneratorIT {
   private static Generator startGenerator(LocalCluster cluster, int index, Path stopFile) {
     DistributedOptions options =
         CommandLine.populateCommand(
-            new DistributedOptions(), (LOAD_ARGUMENTS + " --endpoints unused").split(" "));
+            new DistributedOptions(), (LOAD_ARGUMENTS + " --endpoints unused").split(" ", -1));
     options.generatorIndex = index;
     options.stopFile = stopFile;
     DataOptions data =

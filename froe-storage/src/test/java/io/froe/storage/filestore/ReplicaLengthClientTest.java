@@ -24,17 +24,19 @@ final class ReplicaLengthClientTest {
         new ReplicaLengthClient(
             HdfsDefaults.createConfiguration(Settings.DEFAULTS), TIMEOUT_MILLIS, false);
     LocatedBlock block = new LocatedBlock(new ExtendedBlock("pool", 1), new DatanodeInfo[0]);
-    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       int port = listener.getLocalPort();
-      DatanodeID node = new DatanodeID("127.0.0.1", "localhost", "uuid", port, port, port, port);
+      String host = listener.getInetAddress().getHostAddress();
+      DatanodeID node = new DatanodeID(host, host, "uuid", port, port, port, port);
       FutureTask<Long> call = new FutureTask<>(() -> client.requestVisibleLength(node, block));
       new Thread(call).start();
 
-      try (Socket unused = listener.accept()) {
+      try (Socket connection = listener.accept()) {
         while (!call.isDone() && !isSenderThreadSleeping(port)) {
           Thread.sleep(10);
         }
         assertThat(call).as("a call whose sender thread never slept").isNotDone();
+        connection.shutdownOutput();
       }
 
       assertThatThrownBy(call::get).hasCauseInstanceOf(IOException.class);
