@@ -13,6 +13,7 @@ One batch touches healthy, recovering and dead ranges, some on the same server. 
 | Local requests on a server | A path of their own; the dispatcher with an in-process connection | The dispatcher. Holding, moves and deadlines exist once. |
 | Scans | A stream with a server-side cursor; stateless pages | Pages. A slow client pins no file, memtable or thread, a move needs no special case, and the lease is checked once for each page. The price is one seek for each page. |
 | Token identity | One client id; one for each destination | One for each destination. With one, a paused server holds back the watermark, and every range remembers every write for that time. |
+| Small writes | A call for each; messages on a shared stream | The stream, which [was measured](write-throughput.md#single-rows-on-a-shared-stream). A broken stream makes the outcome of all its unanswered writes unknown, and their tokens settle it. |
 | Deadlines | A timer for each call; a list with one timer | The list. Calls to owners carry no gRPC deadline either, which would add a timer at both ends. |
 | Routes | A stream from one server; a long poll | A long poll, which notices a paused source in 1.5 s, before any reassignment. A source that has lost the coordinator looks idle, so a second server is asked once a second. |
 

@@ -31,8 +31,26 @@ The first 10 ms run was the first in that machine, and we do not know why it cos
 - **Sync at once.** A minimum interval saves HDFS CPU, but delays every write, and a closed-loop client loses throughput in proportion. It stays as `log.min-sync-interval`, off by default.
 - **LZ4.** It halves the bytes on disk and lowers the writer's CPU, because HDFS's client copies and checksums half as much. Zstandard saved 2% more for a fifth more writer CPU: the other half of a record is random. It worked in `ee8b141` and was removed in `9003286`. That figure was misleading: on real edit records, whose headers are not constant, it saves [15%](write-throughput.md). It is back as `log.codec=zstd`, off by default because a recovery decodes it at half the speed.
 - **64 KB packets.** 1 MB packets help data files, but a log sync rarely fills one, and they showed no gain.
-- **One sync outstanding.** Measured before the project and not repeated: four overlapping syncs doubled the latency, because a DataNode fsyncs one stream serially, and they make lease recovery drop replicas.
+- **One sync outstanding.** See the next section.
 - **Compression during the previous sync** is kept, though its gain is within the noise here. It matters only when more than 128 KB arrives per sync.
+
+## Overlapping syncs
+
+A write waits for the running sync and then for its own, so we built a pipeline that starts a second sync while the first is outstanding (`64f7760`, removed in `b36f7c1`). It passed the log's random fault tests. `bin/froe bench write` with `log.codec=zstd`, three runs each on an idle VM; the first pair had other heap, connection and RPC limits than the rest:
+
+| load | one outstanding | two outstanding |
+|---|---|---|
+| 512 single-row callers, writes/s | 56,700; 54,600; 64,800 | 67,800; 67,000; 65,700 |
+| the same, CPU s per million | 147; 156; 120 | 138; 180; 169 |
+| the same, p99 ms | 16.6; 13.8; 10.3 | 15.1; 15.5; 13.5 |
+| batches at 1 million/s, p50 ms | 20; 24; 15 | 14; 23; 17 |
+| the same, p99 ms | 110; 102; 93 | 36; 85; 105 |
+| 8,192 single-row callers, writes/s (first pair) | 339,000 | 372,000 |
+| batches in one range, million writes/s (first pair) | 3.90 | 3.63 |
+
+A fixed number of single-row callers gains 14% on average, for 15% more CPU per write and no better p99. Batches gain nothing beyond the noise. A DataNode fsyncs one stream serially, so a second sync hides only the transfer, and the mean sync grew from 3.9-4.7 to 4.9-5.2 ms.
+
+We removed it although it raises that one rate. It loses on writes per CPU second, and it has a cost in safety that no switch should offer: in the study before the project, lease recovery of a live writer closed 7 of 100 files with a single replica when four syncs were outstanding, against 1 of 740 with one.
 
 ## The two fsyncs of a replica
 

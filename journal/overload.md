@@ -51,4 +51,4 @@ These were weighed by reasoning; only the last was built.
 
 ## Result
 
-[Performance](../docs/performance.md#overload) has the figures: 80 to 127% of the closed-loop rate, on a machine whose load varied. An earlier run at a load average near 100 reached only half through the Bigtable API, where one thread receives and refuses everything on a connection.
+[Performance](../docs/performance.md#overload) has the last run. Three runs reached 80 to 127% of the closed-loop rate, on a machine whose load varied. An earlier run at a load average near 100 reached only half through the Bigtable API, where one thread receives and refuses everything on a connection.

@@ -105,4 +105,78 @@ About 60 bytes of each are random. Zstandard for both would save 14%, which by e
 
 A write waits for the running sync and then for its own. With six logs on one disk that takes 6 to 7 ms in both Froe and HBase, which holds 512 callers to 60,000 to 80,000 writes/s. The rate follows the calls in flight: 80,000, 212,000 and 353,000/s for 512, 2,048 and 8,192 in one run. The bare fsyncs of six logs take 1.5 ms, which would allow 230,000/s for 512 callers if nothing else took any time.
 
-In the final comparison Froe reached 2.5 to 2.7 times HBase with 8,192 in flight, short of 3. That load was not profiled. Sending single rows as messages on a shared stream, as reads are, is the next thing to try.
+In the final comparison Froe reached 2.5 to 2.7 times HBase with 8,192 in flight, short of 3. That load was not profiled until the third round.
+
+## Third round
+
+All runs were on one otherwise idle VM, which was slower and noisier than those above: a lone HDFS sync took 1.5 to 3.2 ms at different times. It returns freed memory to its host, and in one profile the first touch of pages was a third of a server's CPU time. The experiments therefore used heaps of 4 or 5 GB with `-XX:+AlwaysPreTouch`; the [final figures](../docs/performance.md#writes) do not. Each figure is a single run.
+
+### Single rows on a shared stream
+
+With one gRPC call for each row, 63% of a server's samples were on the connection's thread. Writing responses took 29%, and reading frames and starting calls about 14%. The client's six network threads were 61% of its samples. So requests of up to 8 KB now travel on a long-lived stream, as reads do, each with its own token.
+
+| 8,192 in flight | writes/s | p50 / p99 ms | cluster CPU s per million |
+|---|---|---|---|
+| one call for each row | 240,000 | 29 / 75 | 60.5 |
+| **shared stream**, one connection | 324,000 | 17 / 42 | 37.6 |
+| the same with up to four connections, while the host withheld CPU time | 247,000 | 22 / 65 | 63.3 |
+| two later runs, after a batch load had compiled the code | 339,000; 350,000 | 14 / 30; 11 / 72 | 30.4; 30.7 |
+
+With 512 in flight it gains nothing: two log syncs bound each write. The first two stream runs measured 34,000 and 35,000/s there, against 55,000, at 500 CPU s per million. The servers had just passed `split.warm-up-size`, so their recovery warm-up probably ran in that window; later runs measured 55,000 to 65,000.
+
+The simulation drew a fault for each call, so a stream would have had almost none. It now draws one for each streamed write.
+
+### A lone write
+
+| ms, two runs | |
+|---|---|
+| p50 of a bare HDFS sync, six files in turn | 3.20; 3.20 |
+| mean log sync of the servers, with the handoff to the sync thread | 3.32; 3.36 |
+| p50 of a write | 4.32; 4.36 |
+
+The log adds about 0.15 ms, so even a writer without a sync thread would leave 1 ms. That is the round trip through gRPC, with three wake-ups of idle threads on idle virtual CPUs: the profile is flat, and its largest items are the kernel's task switches and wake-ups. HBase's p50 was 4.3 ms too. Spinning threads would avoid the wake-ups at the price of idle cores; we did not build that. One file in a tight loop syncs faster than six in turn (2.40 against 2.99 ms), but writes go to six logs.
+
+### Connections and RPCs in flight
+
+| `log.codec=zstd`, no flushes | random batches, 192 in flight | p50 / p99 ms at 1 million/s | batches in one range |
+|---|---|---|---|
+| 48 RPCs; a further connection from 1,024 unanswered entries | 996,000/s at 22.2 CPU s per million | 20 / 110 | 3.90 million/s |
+| 16 RPCs; one connection | 1,633,000/s at 10.8 | 18 / 62 | 2.98 million/s |
+
+The two changes were not separated, and the first column includes compilation. One thread limits batches in one range, but threads that share ranges and the log's buffer contend for them. So a further connection opens only from 16,384 unanswered entries. `client.max-concurrent-batches` stays 16: at 512 KB each that allows 58,000 rows in flight to a server, and 48 showed no gain.
+
+### Codecs again
+
+**Wrong guess: that Zstandard decodes slowly.** Its one-call functions create a native context each time. Bytes, and CPU ns to encode and decode, per entry:
+
+| codec | log, 128 KB batches | SSTable, 16 KB blocks |
+|---|---|---|
+| LZ4 | **81.5, 206, 26** | 73.6, 157, 24 |
+| Zstandard 1 | 69.1, 370, 77 | 64.0, 471, 160 |
+| Zstandard 1, reused context | 69.1, 354, 58 | 64.0, 340, 49 |
+| Zstandard -1, reused context | 69.0, 273, 62 | **64.0, 234, 50** |
+| Zstandard -4 | 77.8, 223, 79 | 65.8, 290, 164 |
+
+SSTables now use level -1. The log keeps LZ4: Zstandard would add 1.4 CPU s to the recovery of a full backlog by these figures, and heal time has no slack. That was not measured in a recovery.
+
+Two minutes of random batches, with the bytes that the disk reported:
+
+| log, SSTables | disk bytes per write | million writes/s | CPU s per million |
+|---|---|---|---|
+| LZ4, LZ4 (second round, other VMs) | about 480 to 500 | 1.26, 1.26, 1.23 | 7.9 to 8.6 |
+| **LZ4, Zstandard -1** | 462, 456 | 1.45, 1.26 | 10.3, 12.5 |
+| Zstandard -1, Zstandard 1 | 415 | 1.25 | 12.8 |
+
+The bytes fell as predicted, but the rates show no gain of either codec: the time that the disk spent at 400 MB/s varied more, from about 20 to 45 s. LZ4 for both was not rerun on this VM. While the disk was fast, the connection's thread came close to its limit too: it took about 4 µs per write, in a flat profile of cache misses.
+
+What else is written for each row:
+
+| item | bytes per replica | |
+|---|---|---|
+| the value's random half and the key's hash | 58, twice | the floor |
+| the rest of a log record: sequence, token, times, LZ4's own tokens | 23 | Zstandard leaves 11 |
+| the rest of an SSTable entry | 6 | |
+| Bloom filter; chunk headers; HDFS's checksums | 1.3; 1.3; 1.1 | computed from their formats |
+| partial pages and inodes that each sync rewrites | about 10 | by difference; it falls as syncs grow |
+
+A perfect encoding would save about a fifth of today's bytes. Only writing each value once, with SSTables that point into the log, would save much more. It would keep every log file until a compaction, and turn scans into random reads, so we did not build it. No flush was needless: the backlog limit forced each.
