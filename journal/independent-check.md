@@ -152,3 +152,66 @@ The likely cause is its connection to the returned JournalNode, which is stuck i
 
 Not covered: TLS and Kerberos, Google's client libraries, backlogs of full size, and P5 on separate
 machines by this recorder (Froe's checks it there).
+
+## Check on commit `6ba39f3`
+
+A third model that wrote none of the store reviewed the changes since `dba4e5e`, and extended the
+second recorder. [Testing](../docs/testing.md#results) has the figures of Froe's own harness.
+
+### Review
+
+| Suspicion | Result |
+|---|---|
+| The size of the clock majority exists only in the coordinator's memory, and a new term rebuilds it from the servers that are not retired | **Data loss.** After a power loss, one server boots a year ahead and recovers the others' logs, which retires them. After a coordinator restart it is a majority alone, and max-age cells vanish. Both scripted seeds failed, and the control without the restart passed. Fixed in `f7625da`: the count is in the catalog. A catalog from before that commit has no count until its servers have run once |
+| A broken shared stream reports applied writes as refused | No: only a failed connect or a refusal of the whole call counts as not applied, and access is checked before the first message |
+| Several write connections reorder writes | Allowed: calls in flight together have no order |
+| Parallel filling of replay segments loses a block | Nothing found, but the review missed that a late sort could detach a segment of a finishing run. The author fixed that in `4bab003` |
+| Pooled Zstandard contexts, the bound on seal copies, the omitted first restart of a lease recovery | No way to lose or misread data was found by reading |
+
+No changed assertion is weaker. Two call counts and a fault now match `WriteRows` as a substring, which counts
+streamed writes too, and `OverloadIT` accepts fewer messages. `gc.scan-interval=15s` in chaos changes no
+check, and deletes files during more faults. Eight skipped disk faults on `700c7ee` had been blamed on
+outputs of failed compactions; with this interval no data file caused a skip, which supports that guess.
+
+### Recorder
+
+It had never checked time, and never had enough writes in flight for a second connection. It now sends
+bursts of 2,500 single-row writes to one range, and 24 single-writer threads use two tables with a
+max-age of 2 h and of 6 min, which an operator flushes and compacts every few seconds. The short age lets
+cells expire during a run, and lets a clock that is 10 min wrong matter while tokens still work.
+
+| Promise | Check, with the documented tolerance of 70 s |
+|---|---|
+| A cell lives for its max-age, and no longer | Each acknowledged cell with timestamp -1 is in every read until then, and in none afterwards |
+| A server timestamp is the cluster's time | It lies within its call. The largest error was 0.1 s |
+| No counter restarts | Each increment returns more than the last, and at most the number of attempts |
+| No removed version returns | Under an intersection rule, a time-range delete removes the newer of two versions. The older must stay if it had not expired, and stay absent if it had |
+
+A rehearsal on six machines, before `f7625da`, showed that these checks can fail: the scenario above gave
+893 vanished cells, 816 wrong timestamps and 12 wrong counters.
+
+It also found a second bug. When the active coordinator's clock jumped by 3 h, it compared offsets that
+it had measured before and after the jump. For 0.6 s it drained three healthy servers, and the server on
+its own machine refused 22 tokens with `FAILED_PRECONDITION`. `f7625da` measures offsets against the
+monotonic clock. Both faults were repeated on `6ba39f3`, and passed.
+
+| Run | Faults | Acknowledged writes | Unknown and applied | Row reads | Sent to a dead server | Sent with two DataNodes | Refused without a time | Violations |
+|---|---|---|---|---|---|---|---|---|
+| Seeds 12030 and 12031, one machine each | 41 | 1,593,926 | 76 | 2,008,242 | 627 | 3,259 | 2 | 0 |
+| Seeds 13000 and 13001, separate machines | 52 | 1,530,477 | 1,006 | 1,882,532 | | | 1,490 | 0 |
+
+With one read changed to an overwritten value, the search rejected all 5,647 histories that it was given.
+
+### Calls leave a silent NameNode one at a time
+
+A partition of the active NameNode's host healed in 31 s on one cluster and 36 s on the other, although
+the failover began after 5 s and the lost server's ranges were replayed after 15 and 21 s. The servers'
+logs show one call failing over every 2.0 s, which is `ipc.client.connect.timeout`, so each waiting call
+appears to make its own connection attempt in turn. A directory check behind uncached reads outlasted its 20 s of
+validity. One healthy server then acknowledged nothing for 11 s, and another was fenced because it could
+not sync its log. This was found after the last product change, and is not fixed.
+
+Not covered: TLS and Kerberos, Google's client libraries, backlogs of full size, a lone server whose clock
+is off by more than `token.window`, and P5 on separate machines by this recorder. No run confirmed that
+a second write connection opened, or that two threads filled segments of one range at once;
+`ClientFaultTest` and `RunAssemblerTest` cover those.
