@@ -6,6 +6,7 @@ import io.froe.bench.driver.TableDriver;
 import io.froe.bench.load.WriteLedger;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
@@ -23,13 +24,20 @@ record HealProbe(CompletableFuture<Long> writeNanos, CompletableFuture<Long> rea
   /** Intervals grow with the outage, so that waiting probes do not slow the recovery. */
   private static final int INTERVALS_PER_OUTAGE = 40;
 
-  static HealProbe start(TableDriver driver, WriteLedger ledger, Backlog backlog, int[] devices) {
+  /**
+   * Starts to probe the range of each device.
+   *
+   * @param isBounded whether a probe waits for the previous one to its range. HBase's client needs
+   *     minutes to locate the rows of overlapping probes to a rack's regions.
+   */
+  static HealProbe start(TableDriver driver, WriteLedger ledger, Backlog backlog, int[] devices, boolean isBounded) {
     long writeIntervalMillis =
         Math.max(MIN_WRITE_INTERVAL_MILLIS, backlog.getValueBytes() / MAX_BYTES_PER_MILLI);
     return new HealProbe(
         probeAll(
             devices,
             writeIntervalMillis,
+            isBounded,
             device ->
                 ledger.writeRows(
                     new int[] {device},
@@ -39,6 +47,7 @@ record HealProbe(CompletableFuture<Long> writeNanos, CompletableFuture<Long> rea
         probeAll(
             devices,
             MIN_READ_INTERVAL_MILLIS,
+            isBounded,
             device -> readRow(driver, ledger, backlog.drawKey(device))));
   }
 
@@ -55,15 +64,25 @@ record HealProbe(CompletableFuture<Long> writeNanos, CompletableFuture<Long> rea
   }
 
   private static CompletableFuture<Long> probeAll(
-      int[] devices, long minIntervalMillis, IntFunction<CompletableFuture<Integer>> sendRequest) {
+      int[] devices, long minIntervalMillis, boolean isBounded, IntFunction<CompletableFuture<Integer>> sendRequest) {
     CompletableFuture<?>[] successes = new CompletableFuture<?>[devices.length];
     for (int index = 0; index < devices.length; index++) {
       int device = devices[index];
       CompletableFuture<Void> success = new CompletableFuture<>();
       successes[index] = success;
-      sendUntilSuccess(() -> sendRequest.apply(device), minIntervalMillis, 0, success);
+      Supplier<CompletableFuture<Integer>> probe = () -> sendRequest.apply(device);
+      sendUntilSuccess(isBounded ? skipWhilePending(probe) : probe, minIntervalMillis, 0, success);
     }
     return CompletableFuture.allOf(successes).thenApply(result -> System.nanoTime());
+  }
+
+  /** Returns the unanswered request, if there is one, instead of sending another. */
+  private static Supplier<CompletableFuture<Integer>> skipWhilePending(
+      Supplier<CompletableFuture<Integer>> sendRequest) {
+    AtomicReference<CompletableFuture<Integer>> lastRequest =
+        new AtomicReference<>(CompletableFuture.completedFuture(0));
+    // One task at a time calls it, so the update is never repeated.
+    return () -> lastRequest.updateAndGet(last -> last.isDone() ? sendRequest.get() : last);
   }
 
   /**
