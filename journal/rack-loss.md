@@ -49,7 +49,7 @@ Each ran on new VMs, whose noise is as large as most of these differences.
 | With many logs, each survivor gets two shares; with one log, 50 MB each | 71 owners for each of 20 logs, by the formula | 38 at most; not measured by itself |
 | HDFS declares a DataNode dead after 60 s, which is after any split that P4 allows | 10 minutes | three replicas 68 s after the fault |
 
-ZooKeeper still uses 0.9 cores. Its Prometheus provider was not changed.
+ZooKeeper still used 0.9 cores, and I blamed its Prometheus provider. With 400 sessions and 1,600 reads/s on a 32-core machine, one run each, the provider had 0.06 of 0.59 cores, and the handoff to 64 worker threads 0.26. Reading on the selector threads gives 0.36 cores, and was chosen. Dropping the provider's summaries gives 0.51 by itself and 0.23 with that; it loses the latency metrics, and was not kept.
 
 ## 401 servers, one table (commit `ad3261f`): 13.3 s for 135 GB
 | Seconds after the fault: first, median, last log | One crash | Rack crash | Silent rack |
@@ -62,10 +62,36 @@ ZooKeeper still uses 0.9 cores. Its Prometheus provider was not changed.
 ## The 4,034 takeover messages
 `RackLossTest` at 4,000 servers once counted 54 more than one for each server. The guess was a reconnect that raced with the election's notice; 60 seeds of a takeover showed none. The parent of `80e568a` reproduces the count, and the extra messages are routing updates of the old term, still in the simulated network when the count began. The test now lets them arrive first. It has not been rerun at 4,000 servers.
 
-## Open
-- **Blind writes in a rack's loss (6.6 s).** Under the split's load a lease recovery takes over 1 s, and the retry at 1 s cancels it: 17 of 40 open files needed two attempts and one needed three, which was the 5.3 s seal. A first retry after 2 s should help here, and would cost 1 s when the DataNode that leads the recovery has failed. Not tried.
-- **One crash (3.9 s).** Fencing took 1.0 s, and the slowest of 135 owners 2.3 s for 52 MB, against a median of 1.4 s.
-- **Cold start (65 s).** Both coordinators used all 8 cores and logged nothing for 2 to 4 s at a time, soon after they began 256 seals at once. One lost its ZooKeeper session, and the catalog went from term 3 to term 6. The last term sealed 379 logs in 11 s. It looks like collector pauses, but there was no log of them, and six local DataNodes could not hold 400 open logs for a reproduction. The limit was 128 seals before this run, and may matter.
-- **Steady p99 (148 ms).** The median write took 32 ms at the best generator and 90 ms at the worst, so much of it is on the generators' side, which used 4 of 8 cores for 22,000 RPCs/s each (computed). Not profiled.
-- **Healthy ranges paused for 2.7 s** in the rack crash. Each generator reports its slowest server, and only two servers were named with over 1.9 s. One of them was switching log files.
-- In the cold start of 13 servers, the last client probe succeeded 13 s after the coordinator saw all ranges serve. Not explained.
+## The misses at 400 servers, reproduced on 24
+No second run of 400 servers was possible. A cluster of 24 had the same VMs for its 16 survivors, the same load on each, and as many log bytes for each as the rack's loss: 8 servers and 2 DataNodes crash with 37 million unflushed writes. It is commit `0e7a42d` with the changes named.
+
+### Blind writes
+At 400 servers 17 of 40 open files needed a second lease recovery, because the retry at 1 s cancelled a working attempt. Three alternating rounds, in seconds:
+
+| | Slowest fence | Files of 16 that were restarted | All ranges accept writes | Healed | Slowest healthy request |
+|---|---|---|---|---|---|
+| Before | 3.7, 2.9, 2.6 | 6, 6, 7 | 5.0, 4.2, 5.5 | 9.1, 8.1, 10.2 | 1.2, 0.8, 1.8 |
+| No [busy loop](cold-start.md) in a DataNode's calls to its peers | 1.7, 1.0, 1.8 | 5, 0, 3 | 3.8, 3.8, 3.6 | 8.1, 11.4, 8.8 | 1.2, 1.4, 1.1 |
+| The same, and no first retry while all three DataNodes answer | 1.3, 1.4, 1.4 | 0, 0, 0 | 2.9, 3.4, 3.5 | 7.5, 9.2, 8.2 | 0.6, 1.2, 0.9 |
+
+Both were kept. A fixed first delay of 2 s was not built: it would add 1 s whenever the leading DataNode has failed, and a ping tells the two cases apart. Writes still follow the reassignment by 0.3 to 1.4 s, on saturated VMs.
+
+### Healthy ranges (2.7 s)
+The two servers with slow requests were on VMs that used 3.4 of 4 cores and lost 0.4 to their hosts for the whole recovery. Their longest collection took 0.27 s, and only one switched log files. That points to CPU saturation; the small cluster reached 1.8 s before the changes above. One run with `split.remote-fetch-threads=6` and `split.max-bytes-per-second=80MB` had a slowest healthy request of 0.32 s, but healed in 13.6 s instead of 8, so the defaults stay. Its slowest fence took 2.9 s without any retry, which is unexplained.
+
+### One crash (3.9 s)
+Detection, fence and assignment took 1.5 s. The 135 owners then fetched for 0.8 to 2.0 s (median 1.3) and sorted for 0.1 s, so the 240 small fetches of each owner are the cost. On the small cluster, with 264 tasks and 46 MB for each owner, every second server got 96 fetch threads instead of 24. They needed a median of 1.4 s against 1.2 s, so more concurrency is no remedy. That run is not a faithful model, because each of its workers served 11 outputs instead of one. Fewer, larger tasks and warming up every DataNode's lease recovery were not tried.
+
+### Peak with random batches (37%)
+The guess was the client's fan-out: a batch of 1,000 rows gives each of 400 servers 2.5 rows. On 23 servers, with as many rows in flight for each server, batches of 60 rows reached 2.77 million writes/s and batches of 1,000 reached 2.79, or 120,000 for each server. Entries coalesce under load, so fan-out by itself costs nothing there; that cluster had 2 clients, not 25. In the 400-server run the median server VM used 2.9 of 4 cores and the idlest 1.3, while a tenth were saturated, and no generator was. Every batch waits for those VMs, and the balancer was off. A closed loop for each server, which does not wait for them, reached 88%.
+
+### Steady p99 (148 ms)
+The small cluster had 61 to 100 ms in the first seconds after loading the backlog, and 46 to 51 ms when warm, at about the same RPC rate for each server and generator, so it does not reproduce the miss. At 400 servers the generators spent over half of their busy time in the kernel, at 50,000 packets/s, and those that lost most time to their hosts were the slowest: a median write of 33 ms with none lost, and 84 ms with one core lost. Small writes have since moved to [a shared stream](write-throughput.md#single-rows), which was not measured on separate machines.
+
+## `bench rack` against HBase
+- **A ratio of 59 was an artifact.** At 8 servers HBase's client saw the heal after 181 s, and Froe needed 3.1 s. HBase's master had finished after 29 s: the benchmark sent a new probe to each of 800 regions every 100 ms without waiting, and each had to locate its region. With one outstanding probe for each region the client's time is within 3 s of the master's. Three runs at 16 servers, which all passed 150 s without a heal, came before that change and say nothing about HBase.
+- **At 40 servers** HBase split 179 of 520 files in 135 s. The NameNode then found no storage for new blocks with most of the disk free, which fits a reservation of 128 MB for each open output file. It now gets blocks of 4 MB.
+- **Froe's profile at 40 servers** (CPU seconds by thread, in 15 s around a heal of 10.8 s): the servers' optimizing compilers 112, DataNodes 55, the servers' gRPC threads 31, and split, fetch and sort together 42. Each survivor had written 48 MB, less than `split.warm-up-size`, so none had compiled the recovery before the fault, and 20 JVMs did so at once. A server under the target load passes that size in two minutes. `--set split.warm-up-size=24MB` should show the gain, and was not run.
+
+## Unexplained
+- In the cold start of 13 servers, the last client probe succeeded 13 s after the coordinator saw all ranges serve.

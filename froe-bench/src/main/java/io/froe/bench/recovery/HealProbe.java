@@ -30,7 +30,8 @@ record HealProbe(CompletableFuture<Long> writeNanos, CompletableFuture<Long> rea
    * @param isBounded whether a probe waits for the previous one to its range. HBase's client needs
    *     minutes to locate the rows of overlapping probes to a rack's regions.
    */
-  static HealProbe start(TableDriver driver, WriteLedger ledger, Backlog backlog, int[] devices, boolean isBounded) {
+  static HealProbe start(
+      TableDriver driver, WriteLedger ledger, Backlog backlog, int[] devices, boolean isBounded) {
     long writeIntervalMillis =
         Math.max(MIN_WRITE_INTERVAL_MILLIS, backlog.getValueBytes() / MAX_BYTES_PER_MILLI);
     return new HealProbe(
@@ -64,7 +65,10 @@ record HealProbe(CompletableFuture<Long> writeNanos, CompletableFuture<Long> rea
   }
 
   private static CompletableFuture<Long> probeAll(
-      int[] devices, long minIntervalMillis, boolean isBounded, IntFunction<CompletableFuture<Integer>> sendRequest) {
+      int[] devices,
+      long minIntervalMillis,
+      boolean isBounded,
+      IntFunction<CompletableFuture<Integer>> sendRequest) {
     CompletableFuture<?>[] successes = new CompletableFuture<?>[devices.length];
     for (int index = 0; index < devices.length; index++) {
       int device = devices[index];

@@ -125,7 +125,8 @@ public final class RecoveryBenchmark {
         new MemoryMonitor(cluster, options.watchesMemory ? survivors : new int[0]);
     double cpuAtFault = cpuMeter.readCpuSeconds();
     long faultNanos = faults.failVictims(unflushed);
-    HealProbe probe = HealProbe.start(probeDriver, ledger, backlog, probeDevices, maxWaitingCount > 0);
+    HealProbe probe =
+        HealProbe.start(probeDriver, ledger, backlog, probeDevices, maxWaitingCount > 0);
     long healNanos = faults.waitForHeal(probe.getHealNanos());
     double cpuAtHeal = cpuMeter.readCpuSeconds();
     progress.printStep(
