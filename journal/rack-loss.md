@@ -95,3 +95,4 @@ The small cluster had 61 to 100 ms in the first seconds after loading the backlo
 
 ## Unexplained
 - In the cold start of 13 servers, the last client probe succeeded 13 s after the coordinator saw all ranges serve.
+- `ControlPlaneScaleIT` once fenced 2 of 400 stubs while it created its table, at a load average of 50. The stubs share one JVM, so a pause longer than their 4 s sessions would do that, but the run's logs are gone. With everything on two cores the test created the table and fenced none before it was stopped. Its failure now prints each recovery's reason.
