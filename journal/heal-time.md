@@ -64,10 +64,28 @@ The trap limit cost no visible CPU in loading the backlog, but about 30% in a mi
 
 Of 70 CPU s in a full recovery, fetching and decoding take 16.6, splitting 10.9, sorting 4.6, sending 3.0, the servers' compilers 11, and the foreground load about 11. The processors are about 87% busy. In a single-process benchmark an edit costs 177 ns to partition, 160 through a loopback socket, 222 to decode and 71 to sort, with no item above a tenth. Blocks of 16 KB saved 25 ns in the partition and lost 66 later. Default inlining saved about 10%, but brings back the compile time.
 
-- **Blind writes, 1.03 to 1.11 s.** Ranges are reassigned at 0.7 s: 0.1 to notice the exit, 0.3 for HDFS to recover the lease, 0.22 for the read lease. The rest passes while the split fills the processors and each server has a collection of 20 to 80 ms. With a tenth of the backlog it is 0.80 s. Delaying the split would meet this target at the expense of the heal time; that was not tried.
-- **Silent loss, 7.02 s:** 4.08 for the lock, 1.0 to seal, and 1.9 to fetch and sort. A shorter lock timeout would meet the target, with less slack for pauses.
-- **One range, 7.17 s.** One owner decodes everything, and spilled about 2 GB. The replay budget has since risen from 0.4 to 0.5 of the heap; that was not measured again.
-- **One cell.** At full size, loading the 42 million overwrites did not finish within the run's 170 s, so there is no figure.
+- **Blind writes, 1.03 to 1.14 s.** Ranges are reassigned at 0.7 s: 0.1 to notice the exit, 0.3 for HDFS to recover the lease, 0.22 for the read lease. The rest passes while the split fills the processors and each server has a collection of 20 to 80 ms. With a tenth of the backlog it is 0.80 s.
+- **Silent loss, 6.29 and 7.02 s.** The slower run took 4.08 s for the lock, 1.0 to seal, and 1.9 to fetch and sort. A shorter lock timeout would leave less slack for pauses.
+
+### Delaying the replay (a switch, off)
+
+`split.replay-delay=200ms` lets a new owner acknowledge the waiting blind writes before its fetch threads take the processors. In one run, writes were accepted after 0.93 s and the heal took 3.26 s. Three runs of other shapes in the same hour, without the delay, accepted writes after 1.04 to 1.14 s. So it meets the 1 s target by giving up about as much heal time, which is the figure that matters more.
+
+### A backlog in one range
+
+One owner takes everything, and one lock serialized its copying into segments. Single runs:
+
+| change | heap | heal s | CPU s |
+|---|---|---|---|
+| none | 12 GB | 7.87 | 100 |
+| after the first full segment, each thread fills its own | 12 GB | 7.20 | 91 |
+| also sort the last segments in parallel, and a heap that needs no spill | 16 GB | 4.60 | 69 |
+
+The last two changes were not separated. With 12 GB the owner's spill to HDFS remains. Splitting the range during its recovery would spread it over several owners; it was not built, because the default `flush.size` rules out such a backlog.
+
+The parallel sort introduced a race: a sorting thread could detach a segment after the run had stopped waiting for detached ones, so the range would have opened without it. `4bab003` fixes it, and `RunAssemblerTest` has the interleaving.
+
+Overwrites of one cell give the radix sort equal keys, so all 42 million entries fall to the comparison sort. With the library's merge sort, which moves ordered runs whole, they healed in 6.43 s. Of that, 0.94 s was the serial sort of the last segments.
 
 ## Measuring HBase
 
