@@ -134,7 +134,16 @@ The simulation drew a fault for each call, so a stream would have had almost non
 | mean log sync of the servers, with the handoff to the sync thread | 3.32; 3.36 |
 | p50 of a write | 4.32; 4.36 |
 
-The log adds about 0.15 ms, so even a writer without a sync thread would leave 1 ms. That is the round trip through gRPC, with three wake-ups of idle threads on idle virtual CPUs: the profile is flat, and its largest items are the kernel's task switches and wake-ups. HBase's p50 was 4.3 ms too. Spinning threads would avoid the wake-ups at the price of idle cores; we did not build that. One file in a tight loop syncs faster than six in turn (2.40 against 2.99 ms), but writes go to six logs.
+The log adds about 0.15 ms, so even a writer without a sync thread would leave 1 ms. That is the round trip through gRPC, with three wake-ups of idle threads on idle virtual CPUs: the profile is flat, and its largest items are the kernel's task switches and wake-ups. HBase's p50 was 4.3 ms too. One file in a tight loop syncs faster than six in turn (2.40 against 2.99 ms), but writes go to six logs.
+
+`node.polling-threads` replaces gRPC's network threads by ones that never block. One cluster each, with two windows of 3 s:
+
+| p50, ms | bare HDFS sync | write | difference | cores of the cluster |
+|---|---|---|---|---|
+| blocking threads | 2.25; 2.02 | 3.13; 3.27 | 0.88; 1.25 | 2 |
+| one polling thread in each process | 2.05; 2.12 | 2.71; 2.59 | 0.66; 0.47 | 10 |
+
+So the wake-ups were half of the difference. Of the rest, 0.2 to 0.3 ms is outside the log's sync. Polling costs a core for each process and still only reaches the edge of the 0.5 ms target, so it stays a switch.
 
 ### Connections and RPCs in flight
 

@@ -16,6 +16,12 @@ import io.grpc.Server;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollIoHandler;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollServerSocketChannel;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollSocketChannel;
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
@@ -28,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The transport of a real process: one HTTP/2 connection for each peer and connection index. */
 public final class GrpcTransport implements Transport, AutoCloseable {
@@ -38,6 +45,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
 
   private final Credentials credentials;
   private final BulkStreams bulkStreams;
+  private final @Nullable EventLoopGroup pollingThreads;
   private final PartialRequestLimiter partialRequestLimiter;
   private final Map<PeerKey, Peer> peersByKey = new ConcurrentHashMap<>();
   private final Queue<Server> servers = new ConcurrentLinkedQueue<>();
@@ -46,7 +54,14 @@ public final class GrpcTransport implements Transport, AutoCloseable {
 
   private record Peer(ManagedChannel channel, AtomicLong lastReconnectNanos) {}
 
-  private GrpcTransport(Credentials credentials, long partialRequestBytes) {
+  private GrpcTransport(Credentials credentials, long partialRequestBytes, int pollingThreadCount) {
+    pollingThreads =
+        pollingThreadCount == 0
+            ? null
+            : new MultiThreadIoEventLoopGroup(
+                pollingThreadCount,
+                new DefaultThreadFactory("froe-poller", true),
+                EpollIoHandler.newFactory(0, () -> (selectNow, hasTasks) -> selectNow.get()));
     partialRequestLimiter = new PartialRequestLimiter(partialRequestBytes);
     this.credentials = credentials;
     bulkStreams = new BulkStreams(credentials);
@@ -55,7 +70,9 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   public static GrpcTransport create(Settings settings) {
     double fraction = settings.get(RuntimeSettings.PARTIAL_REQUEST_MEMORY_FRACTION);
     return new GrpcTransport(
-        Credentials.loadFrom(settings), (long) (Runtime.getRuntime().maxMemory() * fraction));
+        Credentials.loadFrom(settings),
+        (long) (Runtime.getRuntime().maxMemory() * fraction),
+        settings.get(RuntimeSettings.POLLING_THREADS));
   }
 
   @Override
@@ -95,6 +112,12 @@ public final class GrpcTransport implements Transport, AutoCloseable {
             .addStreamTracerFactory(partialRequestLimiter)
             .intercept(partialRequestLimiter)
             .addServices(services);
+    if (pollingThreads != null) {
+      builder
+          .bossEventLoopGroup(pollingThreads)
+          .workerEventLoopGroup(pollingThreads)
+          .channelType(EpollServerSocketChannel.class);
+    }
     credentials.createServerInterceptors().forEach(builder::intercept);
     try {
       servers.add(builder.build().start());
@@ -145,11 +168,14 @@ public final class GrpcTransport implements Transport, AutoCloseable {
     bulkStreams.close();
     servers.forEach(Server::shutdownNow);
     peersByKey.values().forEach(peer -> peer.channel.shutdownNow());
+    if (pollingThreads != null) {
+      var unused = pollingThreads.shutdownGracefully();
+    }
   }
 
   private Peer createPeer(String endpoint) {
     HostAndPort address = HostAndPort.fromString(endpoint);
-    ManagedChannel channel =
+    NettyChannelBuilder builder =
         NettyChannelBuilder.forAddress(
                 address.getHost(), address.getPort(), credentials.createChannelCredentials())
             .intercept(credentials.createClientInterceptors())
@@ -159,9 +185,11 @@ public final class GrpcTransport implements Transport, AutoCloseable {
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
             .keepAliveTime(KEEPALIVE_SECONDS, SECONDS)
-            .keepAliveTimeout(KEEPALIVE_SECONDS, SECONDS)
-            .build();
-    return new Peer(channel, new AtomicLong(System.nanoTime()));
+            .keepAliveTimeout(KEEPALIVE_SECONDS, SECONDS);
+    if (pollingThreads != null) {
+      builder.eventLoopGroup(pollingThreads).channelType(EpollSocketChannel.class);
+    }
+    return new Peer(builder.build(), new AtomicLong(System.nanoTime()));
   }
 
   private static InetSocketAddress resolveAddress(String endpoint) {

@@ -28,6 +28,20 @@ public final class RuntimeSettings {
           0.1,
           "Memory for requests that are still arriving, as a fraction of the process's heap and"
               + " outside it. Beyond it, some are refused with UNAVAILABLE.");
+
+  /**
+   * With 1 on the servers and the client, a write at low load is about 0.5 ms faster. It is off
+   * because each thread occupies a core even when idle, and these threads then carry all traffic.
+   * Set it for a light load on Linux hosts with spare cores. See {@code
+   * journal/write-throughput.md}.
+   */
+  public static final Setting<Integer> POLLING_THREADS =
+      Setting.defineInteger(
+          "node.polling-threads",
+          0,
+          0,
+          "Network threads that poll without blocking, on a core each. With 0, the threads block.");
+
   public static final Setting<Duration> LOCK_SESSION_TIMEOUT =
       Setting.defineDuration(
           "lock.session-timeout", "4s", "Silence after which a process loses its ZooKeeper lock.");
