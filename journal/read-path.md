@@ -102,3 +102,25 @@ Keys that are far from uniform within a page gain nothing, and pay two small req
 ## Google's client
 
 The forwarding server no longer parses pages. What remains is Google's client itself, and a call for each read at both ends: on the idle machine it took 279 µs of CPU for a scan of 100 rows, against 67 µs for Froe's client, and the cluster 215 against 100. Even with a forwarding server that cost nothing, that is 2.3 times the CPU, so half of `froe-client`'s rate is out of reach for small requests on one machine. The client's session protocol would share streams as Froe's does; Froe does not implement it.
+
+## Touched and untouched memory
+
+The three rounds in `docs/performance.md` ran on a VM whose memory had not been touched. There, Froe's uniform device scans took 197 to 259 µs of cluster CPU, and HBase's 309 to 613. The table has an earlier single run on a VM with touched memory, with `client.read-connections=4`, LZ4 SSTables and a call for each write. Its last column has the ratios of further runs of that time, on untouched memory.
+
+| load | Froe /s | HBase /s | ratio | p99 ms, Froe / HBase | CPU µs, Froe / HBase | further runs |
+|---|---|---|---|---|---|---|
+| single row, cached, uniform | 525,000 | 166,000 | 3.2 | 1.6 / 5.6 | 22 / 130 | 4.3, 4.7, 2.6 |
+| single row, cached, Zipf | 528,000 | 167,000 | 3.2 | 1.5 / 6.4 | 22 / 126 | 2.3, 2.9, 2.3 |
+| single row, 10 times the cache, uniform | 228,000 | 98,200 | 2.3 | 7.5 / 14.2 | 72 / 247 | 1.4, 1.6 |
+| single row, 10 times the cache, Zipf | 300,000 | 111,000 | 2.7 | 6.4 / 9.0 | 54 / 205 | 2.8, 3.2 |
+| last 100 samples of a device, uniform | 141,000 | 79,900 | 1.8 | 8.1 / 14.5 | 99 / 284 | 1.2, 1.6, 1.4 |
+| last 100 samples of a device, Zipf | 141,000 | 79,900 | 1.8 | 8.1 / 15.9 | 95 / 283 | 2.4, 1.7, 2.4 |
+| full scan, 32 at once, rows | 18,700,000 | 9,170,000 | 2.0 | | 0.7 / 1.7 | 2.0, 2.3, 2.3 |
+| full scan, one at a time, rows | 1,670,000 | 782,000 | 2.1 | | 0.8 / 1.1 | 2.3, 3.5, 3.4 |
+| YCSB load | 39,200 | 30,800 | 1.3 | 74 / 90 | 373 / 641 | 1.3, 1.3 |
+| YCSB A: half updates | 110,000 | 47,900 | 2.3 | 14 / 48 | 90 / 428 | 1.7, 3.3 |
+| YCSB B: 5% updates | 156,000 | 76,200 | 2.0 | 14 / 33 | 88 / 224 | 1.7, 1.6 |
+| YCSB C: reads | 216,000 | 130,000 | 1.7 | 7.7 / 13.5 | 53 / 147 | 2.1, 1.5 |
+| YCSB D: read latest | 198,000 | 86,900 | 2.3 | 12 / 32 | 55 / 184 | 2.0, 1.9 |
+| YCSB E: short scans | 38,700 | 24,800 | 1.6 | 48 / 114 | 408 / 675 | 1.9, 1.8 |
+| YCSB F: read, then write | 88,200 | 44,100 | 2.0 | 16 / 46 | 124 / 399 | 1.6, 1.5 |
