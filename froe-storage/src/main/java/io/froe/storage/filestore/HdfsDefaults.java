@@ -144,10 +144,11 @@ public final class HdfsDefaults {
     if (configuration.get(PROXY_PROVIDER_PREFIX + uri.getHost()) == null) {
       int port = DFSUtilClient.getNNAddress(uri).getPort();
       setNameservice(configuration, List.of(uri.getHost() + ":" + port));
-    } else {
-      // Replaces providers that read from observer NameNodes, whose answers may be stale.
-      setProxyProvider(configuration, uri.getHost());
     }
+    // Also replaces providers that read from observer NameNodes, whose answers may be stale.
+    configuration.set(
+        PROXY_PROVIDER_PREFIX + FileSystem.getDefaultUri(configuration).getHost(),
+        NameNodeProxyProvider.class.getName());
     return configuration;
   }
 
@@ -179,13 +180,9 @@ public final class HdfsDefaults {
     }
     configuration.set("dfs.nameservices", NAMESERVICE);
     configuration.set("dfs.ha.namenodes." + NAMESERVICE, String.join(",", ids));
-    setProxyProvider(configuration, NAMESERVICE);
-    FileSystem.setDefaultUri(configuration, "hdfs://" + NAMESERVICE);
-  }
-
-  private static void setProxyProvider(Configuration configuration, String nameservice) {
     configuration.set(
-        PROXY_PROVIDER_PREFIX + nameservice, ConfiguredFailoverProxyProvider.class.getName());
+        PROXY_PROVIDER_PREFIX + NAMESERVICE, ConfiguredFailoverProxyProvider.class.getName());
+    FileSystem.setDefaultUri(configuration, "hdfs://" + NAMESERVICE);
   }
 
   private static void applyPassThroughSettings(Configuration configuration, Settings settings) {

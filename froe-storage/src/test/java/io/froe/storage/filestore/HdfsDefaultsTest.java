@@ -41,7 +41,7 @@ class HdfsDefaultsTest {
     assertThat(client.get("fs.defaultFS")).isEqualTo("hdfs://production");
     assertThat(HdfsDefaults.hasSeveralNameNodes(client)).isTrue();
     assertThat(client.get("dfs.client.failover.proxy.provider.production"))
-        .endsWith("ConfiguredFailoverProxyProvider");
+        .isEqualTo(NameNodeProxyProvider.class.getName());
     assertThat(client.get("dfs.client.pipeline.recovery.max-retries")).isEqualTo("0");
     assertThat(client.get("dfs.client.socket-timeout")).isEqualTo("2000");
     assertThat(client.get("ipc.client.rpc-timeout.ms")).isEqualTo("9000");

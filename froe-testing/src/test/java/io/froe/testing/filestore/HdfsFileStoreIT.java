@@ -1,5 +1,10 @@
 package io.froe.testing.filestore;
 
+import io.froe.runtime.Settings;
+import io.froe.storage.filestore.HdfsSettings;
+import io.froe.storage.filestore.HdfsFileStore;
+import java.util.concurrent.Executor;
+import java.util.Map;
 import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -80,6 +85,29 @@ class HdfsFileStoreIT extends FileStoreContract {
         assertThat(actual).startsWith(megabyte).endsWith(megabyte);
       }
       hdfs.store.delete("/blocks");
+    }
+  }
+
+  /** With one connection attempt of 2 s for each call, the last would return after 128 s. */
+  @Test
+  void failsOverConcurrentCallsFromASilentNameNodeTogether() throws IOException {
+    int callCount = 64;
+    try (SilentListener silent = new SilentListener();
+        HdfsFileStore store =
+            HdfsFileStore.connect(
+                Settings.createFrom(
+                    Map.of(
+                        HdfsSettings.NAMENODES.key(),
+                        silent.getEndpoint() + "," + hdfs.settings.get(HdfsSettings.NAMENODES),
+                        "hdfs.dfs.client.failover.random.order",
+                        "false")))) {
+      Executor executor = hdfs.environment.createExecutor("calls", callCount);
+      CompletableFuture<?>[] calls =
+          IntStream.range(0, callCount)
+              .mapToObj(index -> Environment.submitTask(executor, () -> store.exists("/" + index)))
+              .toArray(CompletableFuture<?>[]::new);
+
+      assertThat(CompletableFuture.allOf(calls)).succeedsWithin(Duration.ofSeconds(15));
     }
   }
 

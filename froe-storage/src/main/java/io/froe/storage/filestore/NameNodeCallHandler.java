@@ -1,0 +1,104 @@
+package io.froe.storage.filestore;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.net.ConnectException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.hadoop.ipc.Client;
+import org.apache.hadoop.ipc.RPC;
+import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.ipc.RpcInvocationHandler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the concurrent calls to one NameNode share the result of one connection attempt.
+ *
+ * <p>Hadoop connects while it holds the connection's monitor. After a failure, each call that was
+ * blocked on that monitor makes an attempt of its own, so the last of N calls to a silent host
+ * fails after N timeouts. Here, unless the NameNode has just responded, one call is sent as a
+ * probe. The others are sent after its response, or fail with it. Thread-safe.
+ */
+final class NameNodeCallHandler implements RpcInvocationHandler {
+  /** Below the RPC timeout and the idle timeout, after which Hadoop closes a connection. */
+  private static final long RESPONSE_VALIDITY_NANOS = SECONDS.toNanos(1);
+
+  private final Object target;
+  private final String address;
+
+  /** Completes with null if the NameNode has responded to the probe, or else with the failure. */
+  private final AtomicReference<@Nullable CompletableFuture<@Nullable Throwable>> runningProbe =
+      new AtomicReference<>();
+
+  private volatile long responseExpiryNanos = System.nanoTime();
+
+  NameNodeCallHandler(Object target, String address) {
+    this.target = target;
+    this.address = address;
+  }
+
+  @Override
+  public @Nullable Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
+    if (method.getDeclaringClass() == Object.class) {
+      return method.invoke(target, arguments);
+    }
+    if (System.nanoTime() - responseExpiryNanos >= 0) {
+      CompletableFuture<@Nullable Throwable> probe = new CompletableFuture<>();
+      CompletableFuture<@Nullable Throwable> other = runningProbe.compareAndExchange(null, probe);
+      if (other == null) {
+        return sendProbe(probe, method, arguments);
+      }
+      awaitProbe(other);
+    }
+    return sendCall(method, arguments);
+  }
+
+  @Override
+  public Client.ConnectionId getConnectionId() {
+    return RPC.getConnectionIdForProxy(target);
+  }
+
+  @Override
+  public void close() {
+    RPC.stopProxy(target);
+  }
+
+  private @Nullable Object sendProbe(
+      CompletableFuture<@Nullable Throwable> probe, Method method, Object[] arguments)
+      throws Throwable {
+    Throwable failure = null;
+    try {
+      return sendCall(method, arguments);
+    } catch (Throwable e) {
+      failure = e instanceof RemoteException ? null : e;
+      throw e;
+    } finally {
+      runningProbe.set(null);
+      probe.complete(failure);
+    }
+  }
+
+  private void awaitProbe(CompletableFuture<@Nullable Throwable> probe) throws Throwable {
+    Throwable failure = probe.join();
+    if (failure != null) {
+      // Only a sent call consumes the thread's call id, and the retry requires it to be unset.
+      Client.setCallIdAndRetryCountUnprotected(null, 0, null);
+      throw new ConnectException("nameNode=" + address + " did not respond to a concurrent call")
+          .initCause(failure);
+    }
+  }
+
+  private @Nullable Object sendCall(Method method, Object[] arguments) throws Throwable {
+    boolean hasResponded = true;
+    try {
+      return method.invoke(target, arguments);
+    } catch (InvocationTargetException e) {
+      hasResponded = e.getTargetException() instanceof RemoteException;
+      throw e.getTargetException();
+    } finally {
+      responseExpiryNanos = System.nanoTime() + (hasResponded ? RESPONSE_VALIDITY_NANOS : 0);
+    }
+  }
+}
