@@ -82,7 +82,7 @@ final class SnapshotWriter {
       String temporaryPath = path + ".tmp-" + Long.toHexString(environment.nextRandomLong());
       long length = SnapshotFile.writeSnapshot(fileStore, temporaryPath, snapshot);
       environment.reachProbe("catalog.snapshot-written");
-      if (!fileStore.exists(path)) {
+      if (!fileStore.confirmDurable(path)) {
         fileStore.rename(temporaryPath, path);
       }
       environment.reachProbe("catalog.snapshot-renamed");

@@ -53,7 +53,15 @@ public interface FileStore {
     return exists(path);
   }
 
-  /** Renames atomically. Fails if the source is missing or the destination exists. */
+  /**
+   * Returns whether {@code path} exists, and will after any NameNode failure. Other queries also
+   * show changes that the NameNode has not synced yet. Costs a write to the NameNode's log.
+   */
+  default boolean confirmDurable(String path) throws IOException {
+    return exists(path);
+  }
+
+  /** Renames atomically and durably. Fails if the source is missing or the destination exists. */
   void rename(String source, String destination) throws IOException;
 
   /** Deletes a file or a directory tree. A missing path is not an error. */

@@ -142,6 +142,7 @@ public final class HdfsFileStore implements FileStore, Closeable {
   @Override
   public void createDirectories(String path) throws IOException {
     client.mkdirs(resolvePath(path), null, /* createParent= */ true);
+    checkDurable(path);
   }
 
   @Override
@@ -218,11 +219,14 @@ public final class HdfsFileStore implements FileStore, Closeable {
 
   @Override
   public boolean confirmExists(String path) throws IOException {
-    if (!hasSeveralNameNodes) {
-      return exists(path);
-    }
+    // A replaced NameNode still answers reads, but the JournalNodes reject its writes.
+    return hasSeveralNameNodes ? confirmDurable(path) : exists(path);
+  }
+
+  @Override
+  public boolean confirmDurable(String path) throws IOException {
     try {
-      // A replaced NameNode still answers reads, but the JournalNodes reject its writes.
+      // Each attempt logs an edit, and is answered after the sync of it and of all earlier edits.
       client.setTimes(resolvePath(path), System.currentTimeMillis(), /* atime= */ -1);
       return true;
     } catch (FileNotFoundException e) {
@@ -236,6 +240,15 @@ public final class HdfsFileStore implements FileStore, Closeable {
       client.rename(resolvePath(source), resolvePath(destination), Options.Rename.NONE);
     } catch (IOException e) {
       throw translateAlreadyExists(e, resolvePath(destination));
+    }
+    checkDurable(destination);
+  }
+
+  /** The NameNode answers a retried call from its memory, even if the edit is not synced yet. */
+  private void checkDurable(String path) throws IOException {
+    if (!confirmDurable(path)) {
+      throw new IOException(
+          "path=" + resolvePath(path) + " was moved, deleted or lost before it was confirmed");
     }
   }
 

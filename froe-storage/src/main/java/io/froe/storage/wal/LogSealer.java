@@ -137,7 +137,7 @@ public final class LogSealer {
       failure = e;
     }
     try {
-      if (fileStore.exists(destination)) {
+      if (fileStore.confirmDurable(destination)) {
         environment.reachProbe("wal.seal-found-renamed");
         return true;
       }

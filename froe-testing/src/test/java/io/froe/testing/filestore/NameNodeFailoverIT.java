@@ -1,5 +1,10 @@
 package io.froe.testing.filestore;
 
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
+import java.util.ArrayList;
+import io.froe.storage.wal.LogSealer;
+import io.froe.cli.config.Role;
 import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,6 +44,50 @@ class NameNodeFailoverIT {
       assertThat(log.submitRecords(1)).failsWithin(TIMEOUT);
       log.assertRecovered(seal);
     }
+  }
+
+  /** The calls time out after 3 s and are retried. The NameNode waits 20 s for its journal. */
+  @Test
+  void reportsNoChangeBeforeTheJournalNodesHaveIt(@TempDir Path directory) throws Exception {
+    try (HdfsFixture hdfs = new HdfsFixture(directory, 3, /* isHighlyAvailable= */ true)) {
+      hdfs.store.createDirectories("/source");
+      List<Node> majority = hdfs.cluster.getNodes(Role.JOURNALNODE).subList(0, 2);
+      for (Node node : majority) {
+        hdfs.cluster.pauseNode(node.name());
+      }
+      LogSealer sealer = new LogSealer(hdfs.environment, hdfs.store, hdfs.settings);
+      List<Future<?>> calls = new ArrayList<>();
+      calls.add(startCall(() -> hdfs.store.rename("/source", "/destination")));
+      Thread.sleep(1000);
+      calls.add(startCall(() -> hdfs.store.createDirectories("/created")));
+      // This call finds the unsynced result of the first.
+      calls.add(startCall(() -> sealer.renameDirectory("/missing", "/destination")));
+
+      Thread.sleep(10_000);
+      assertThat(calls.stream().map(Future::isDone)).containsExactly(false, false, false);
+
+      for (Node node : majority) {
+        hdfs.cluster.resumeNode(node.name());
+      }
+      for (Future<?> call : calls) {
+        assertThat(call).succeedsWithin(TIMEOUT);
+      }
+    }
+  }
+
+  private interface FileCall {
+    void runCall() throws IOException;
+  }
+
+  private static Future<?> startCall(FileCall call) {
+    FutureTask<Boolean> task =
+        new FutureTask<>(
+            () -> {
+              call.runCall();
+              return true;
+            });
+    new Thread(task).start();
+    return task;
   }
 
   /** The second roll needs a file that was created after the fault. */
