@@ -1,5 +1,6 @@
 package io.froe.cli.daemon;
 
+import io.froe.runtime.filestore.TemporaryFiles;
 import com.google.bigtable.admin.v2.GcRule;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.Mutation;
@@ -97,26 +98,25 @@ final class ServingWarmUp implements RangeHost, RangeCatalog {
             scheduleWarmUp(environment, settings, fileStore, server);
           } else {
             DaemonThreads.startThread(
-                "froe-serving-warm-up", () -> runWarmUp(settings, fileStore, server));
+                "froe-serving-warm-up", () -> runWarmUp(environment, settings, fileStore, server));
           }
         });
   }
 
-  private static void runWarmUp(Settings settings, FileStore serverStore, TableServer server) {
+  private static void runWarmUp(
+      Environment environment, Settings settings, FileStore serverStore, TableServer server) {
     String directory = StorePaths.getWarmUpDirectory(RuntimeSettings.getNodeName(settings));
     try {
       // An earlier process may have died during its warm-up.
       serverStore.delete(directory);
       if (!server.hasRanges()) {
-        try {
-          servePrivateRange(settings, directory);
-        } finally {
-          serverStore.delete(directory);
-        }
+        servePrivateRange(settings, directory);
         logger.info("Warmed up reads and writes");
       }
     } catch (IOException e) {
       logger.info("Abandoned the warm-up in directory={}: {}", directory, e.toString());
+    } finally {
+      TemporaryFiles.deleteDirectory(environment, serverStore, directory);
     }
   }
 

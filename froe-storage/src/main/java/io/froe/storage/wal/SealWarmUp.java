@@ -1,5 +1,6 @@
 package io.froe.storage.wal;
 
+import io.froe.runtime.filestore.TemporaryFiles;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
@@ -53,7 +54,6 @@ public final class SealWarmUp {
       for (int round = 0; round < ROUND_COUNT; round++) {
         totalNanos += measureSeal(directory + "/" + round);
       }
-      fileStore.delete(directory);
       Duration mean = Duration.ofNanos(totalNanos / ROUND_COUNT);
       if (mean.compareTo(SLOW_SEAL_DURATION) > 0) {
         logger.warn(
@@ -64,6 +64,7 @@ public final class SealWarmUp {
     } catch (IOException e) {
       logger.warn("Skipping the warm-up in directory={}: {}", directory, e.toString());
     }
+    TemporaryFiles.deleteDirectory(environment, fileStore, directory);
   }
 
   private long measureSeal(String logDirectory) throws IOException {

@@ -378,6 +378,20 @@ class LogSealerTest {
     assertThat(log.hdfs.listFiles("/")).isEmpty();
   }
 
+  @Test
+  void deletesTheFilesOfAWarmUpAfterANameNodeOutage() {
+    SimulatedProcess process = log.simulation.createProcess("coordinator");
+    log.simulation.triggerOnProbe("wal.seal-finished", unused -> log.hdfs.setNameNodeAvailable(false));
+    SealWarmUp.scheduleWarmUp(process, log.hdfs.connect(process), log.settings, "host:9000");
+    log.simulation.runFor(ofSeconds(120));
+    assertThat(log.hdfs.listFiles("/")).isNotEmpty();
+
+    log.hdfs.setNameNodeAvailable(true);
+    log.simulation.runFor(ofSeconds(30));
+
+    assertThat(log.hdfs.listFiles("/")).isEmpty();
+  }
+
   /** Leaves two closed files, the current file and a standby file of a crashed writer. */
   private void writeThreeFiles() throws IOException {
     log.startWriter();
