@@ -1,5 +1,6 @@
 package io.froe.storage.filestore;
 
+import org.apache.hadoop.hdfs.protocol.datatransfer.InvalidEncryptionKeyException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -62,6 +63,10 @@ final class BlockFetcher {
           throw new EOFException("the replica of file=" + path + " on " + node + " is too short");
         }
       }
+    } catch (InvalidEncryptionKeyException e) {
+      // The next connection then requests a current key from the NameNode.
+      client.clearDataEncryptionKey();
+      throw e;
     }
   }
 }

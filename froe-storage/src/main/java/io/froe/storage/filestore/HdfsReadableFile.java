@@ -1,5 +1,9 @@
 package io.froe.storage.filestore;
 
+import org.apache.hadoop.hdfs.security.token.block.BlockTokenIdentifier;
+import org.apache.hadoop.hdfs.security.token.block.InvalidBlockTokenException;
+import org.apache.hadoop.security.token.Token;
+import org.apache.hadoop.hdfs.protocol.datatransfer.InvalidEncryptionKeyException;
 import com.google.common.primitives.Longs;
 import io.froe.runtime.filestore.ReadableFile;
 import java.io.EOFException;
@@ -82,7 +86,15 @@ final class HdfsReadableFile implements ReadableFile {
             throw new IOException("file=" + path + " has only replicaCount=" + nodes.length);
           }
           Arrays.sort(nodes, Comparator.comparing(DatanodeInfo::getDatanodeUuid));
-          fetchBytes(block, nodes[replicaIndex], start, output);
+          try {
+            fetchBytes(block, nodes[replicaIndex], start, output);
+          } catch (IOException e) {
+            if (!isCredentialFailure(block, e)) {
+              throw e;
+            }
+            locations = context.client().getLocatedBlocks(path, 0, Long.MAX_VALUE);
+            fetchBytes(findBlock(start), nodes[replicaIndex], start, output.clear());
+          }
         });
   }
 
@@ -133,23 +145,20 @@ final class HdfsReadableFile implements ReadableFile {
   private void readFromAnyReplica(long position, ByteBuffer output) throws IOException {
     List<IOException> failures = new CopyOnWriteArrayList<>();
     List<DatanodeInfo> corruptNodes = new CopyOnWriteArrayList<>();
-    BiConsumer<DatanodeInfo, IOException> onFailure =
-        (node, failure) -> {
-          failures.add(failure);
-          if (failure instanceof ChecksumException) {
-            corruptNodes.add(node);
-            return;
-          }
-          if (!context.prober().isSuspect(node)) {
-            logger.warn("Cannot read file={} from node={}: {}", path, node, failure.toString());
-          }
-          context.prober().suspectNode(node);
-        };
     for (boolean isLastRound : new boolean[] {false, true}) {
       if (isLastRound) {
         locations = context.client().getLocatedBlocks(path, 0, Long.MAX_VALUE);
       }
       LocatedBlock block = findBlock(position);
+      BiConsumer<DatanodeInfo, IOException> onFailure =
+          (node, failure) -> {
+            failures.add(failure);
+            if (failure instanceof ChecksumException) {
+              corruptNodes.add(node);
+            } else if (isLastRound || !isCredentialFailure(block, failure)) {
+              suspectNode(node, failure);
+            }
+          };
       if (context
           .hedgedReader()
           .readAnyReplica(
@@ -171,6 +180,30 @@ final class HdfsReadableFile implements ReadableFile {
                 + failures);
     failures.forEach(failure::addSuppressed);
     throw failure;
+  }
+
+  private void suspectNode(DatanodeInfo node, IOException failure) {
+    if (!context.prober().isSuspect(node)) {
+      logger.warn("Cannot read file={} from node={}: {}", path, node, failure.toString());
+    }
+    context.prober().suspectNode(node);
+  }
+
+  /** A file stays open for longer than its block tokens and the encryption key are valid. */
+  private static boolean isCredentialFailure(LocatedBlock block, IOException failure) {
+    if (failure instanceof InvalidBlockTokenException
+        || failure instanceof InvalidEncryptionKeyException) {
+      return true;
+    }
+    // A SASL handshake reports an expired token as a plain IOException.
+    try {
+      Token<BlockTokenIdentifier> token = block.getBlockToken();
+      BlockTokenIdentifier identifier =
+          token.getIdentifier().length == 0 ? null : token.decodeIdentifier();
+      return identifier != null && identifier.getExpiryDate() < System.currentTimeMillis();
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   /** Returns none if all are suspects and not included: the locations are then likely outdated. */
