@@ -1,11 +1,15 @@
 package io.froe.cli.daemon;
 
+import org.apache.hadoop.ipc.RPC;
+import org.apache.hadoop.hdfs.tools.NNHAServiceTarget;
+import org.apache.hadoop.hdfs.tools.DFSHAAdmin;
+import org.apache.hadoop.hdfs.HAUtil;
+import org.apache.hadoop.ha.HAServiceProtocol.HAServiceState;
+import org.apache.hadoop.ha.HAServiceProtocol;
 import com.google.common.base.Joiner;
 import com.google.common.collect.ImmutableMap;
-import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.cli.command.Polling;
-import io.froe.cli.command.Ports;
 import io.froe.cli.config.DaemonSettings;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
@@ -39,21 +43,19 @@ final class FailoverController {
 
   private final Configuration configuration;
   private final NameNode nameNode;
-  private final List<HostAndPort> nameNodeEndpoints;
+  private final int timeoutMillis;
   private final String electionPath;
   private final CuratorFramework client;
   private boolean hasJoinedElection;
 
-  FailoverController(
-      Configuration configuration, NameNode nameNode, List<HostAndPort> nameNodeEndpoints) {
+  FailoverController(Configuration configuration, NameNode nameNode) {
     this.configuration = configuration;
     this.nameNode = nameNode;
-    this.nameNodeEndpoints = nameNodeEndpoints;
     electionPath =
         ZKPaths.makePath(
             configuration.get("ha.zookeeper.parent-znode"),
             configuration.get("dfs.nameservice.id"));
-    int timeoutMillis = configuration.getInt("ha.zookeeper.session-timeout.ms", 0);
+    timeoutMillis = configuration.getInt("ha.zookeeper.session-timeout.ms", 0);
     client =
         CuratorFrameworkFactory.builder()
             .connectString(configuration.get("ha.zookeeper.quorum"))
@@ -117,11 +119,7 @@ final class FailoverController {
     if (hasJoinedElection && !nameNode.isActiveState()) {
       // A wiped ZooKeeper does not know the active NameNode, which would exit if it lost.
       String lockPath = ZKPaths.makePath(electionPath, "ActiveStandbyElectorLock");
-      Polling.pollUntil(
-          STANDBY_TIMEOUT,
-          () ->
-              readCreationTime(lockPath) != 0
-                  || nameNodeEndpoints.stream().filter(Ports::isListening).count() <= 1);
+      Polling.pollUntil(STANDBY_TIMEOUT, () -> readCreationTime(lockPath) != 0 || !hasActivePeer());
     }
     hasJoinedElection = true;
     Thread controller = DaemonThreads.startThread("froe-failover-controller", this::runController);
@@ -135,6 +133,28 @@ final class FailoverController {
         Uninterruptibles.joinUninterruptibly(controller, STOP_TIMEOUT);
       }
     }
+  }
+
+  /** Sends a call, because the kernel still accepts the connections of a paused NameNode. */
+  private boolean hasActivePeer() {
+    Configuration secured = DFSHAAdmin.addSecurityConfiguration(configuration);
+    String service = configuration.get("dfs.nameservice.id");
+    for (String id : HAUtil.getNameNodeIdOfOtherNodes(configuration, service)) {
+      try {
+        HAServiceProtocol peer =
+            new NNHAServiceTarget(secured, service, id).getProxy(secured, timeoutMillis);
+        try {
+          if (peer.getServiceStatus().getState() == HAServiceState.ACTIVE) {
+            return true;
+          }
+        } finally {
+          RPC.stopProxy(peer);
+        }
+      } catch (IOException e) {
+        logger.info("Cannot get the state of nameNode={}: {}", id, e.toString());
+      }
+    }
+    return false;
   }
 
   private void runController(String... arguments) {

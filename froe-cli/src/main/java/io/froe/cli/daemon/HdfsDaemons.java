@@ -120,7 +120,7 @@ final class HdfsDaemons {
     new CorrelatedFailureMonitor(nameNode)
         .startMonitoring(settings.get(DaemonSettings.CORRELATED_FAILURE_TIMEOUT));
     if (nameNodes.size() > 1) {
-      new FailoverController(configuration, nameNode, nameNodes).startSupervisor();
+      new FailoverController(configuration, nameNode).startSupervisor();
       new JournalRejoiner(nameNode, journalNodes).startRejoining();
     }
     return nameNode;

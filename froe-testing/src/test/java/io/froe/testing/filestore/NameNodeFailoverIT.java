@@ -1,5 +1,9 @@
 package io.froe.testing.filestore;
 
+import io.froe.cli.command.Polling;
+import io.froe.cli.command.Ports;
+import com.google.common.net.HostAndPort;
+import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Future;
 import java.util.ArrayList;
@@ -72,6 +76,34 @@ class NameNodeFailoverIT {
       for (Future<?> call : calls) {
         assertThat(call).succeedsWithin(TIMEOUT);
       }
+    }
+  }
+
+  /** The standby waits for up to 30 s while it takes its peer for active. */
+  @Test
+  void replacesANameNodeThatIsPausedDuringAWipeOfZooKeeper(@TempDir Path directory)
+      throws IOException {
+    try (HdfsFixture hdfs = new HdfsFixture(directory, 3, /* isHighlyAvailable= */ true)) {
+      for (Node node : hdfs.cluster.getNodes(Role.NAMENODE)) {
+        HostAndPort controller = HostAndPort.fromParts(node.host(), node.port() + 2);
+        Polling.waitUntil(
+            "the failover controller listens", TIMEOUT, () -> Ports.isListening(controller));
+      }
+      Node active = hdfs.cluster.findActiveNameNode().orElseThrow();
+      List<Node> members = hdfs.cluster.getNodes(Role.ZOOKEEPER);
+      for (Node member : members) {
+        hdfs.cluster.destroyNode(member.name());
+      }
+      hdfs.cluster.pauseNode(active.name());
+      for (Node member : members) {
+        hdfs.cluster.startNode(member.name());
+      }
+      for (Node member : members) {
+        assertThat(hdfs.cluster.awaitListening(member.name(), TIMEOUT)).isTrue();
+      }
+
+      assertThat(startCall(() -> hdfs.store.createDirectories("/created")))
+          .succeedsWithin(Duration.ofSeconds(29));
     }
   }
 
