@@ -49,6 +49,7 @@ public final class HdfsDefaults {
           .put("ipc.client.connect.max.retries", "0")
           .put("ipc.client.connect.max.retries.on.timeouts", "0")
           .put("ipc.client.connect.timeout", "2000")
+          .put("ipc.client.rpc-timeout.ms", "20000")
           .buildOrThrow();
 
   private static final ImmutableMap<String, String> CLIENT_DEFAULTS =

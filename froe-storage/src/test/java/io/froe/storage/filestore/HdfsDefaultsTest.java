@@ -1,5 +1,6 @@
 package io.froe.storage.filestore;
 
+import org.apache.hadoop.ipc.RPC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -45,6 +46,14 @@ class HdfsDefaultsTest {
     assertThat(client.get("dfs.client.pipeline.recovery.max-retries")).isEqualTo("0");
     assertThat(client.get("dfs.client.socket-timeout")).isEqualTo("2000");
     assertThat(client.get("ipc.client.rpc-timeout.ms")).isEqualTo("9000");
+  }
+
+  /** A shorter timeout would end a NameNode sooner; a longer one delays a reconnection. */
+  @Test
+  void givesDaemonsTheRpcTimeoutOfAJournalWrite() {
+    Configuration daemon = HdfsDefaults.createConfiguration(Settings.DEFAULTS);
+
+    assertThat(RPC.getRpcTimeout(daemon)).isEqualTo(20_000);
   }
 
   @ParameterizedTest
