@@ -1,5 +1,7 @@
 package io.froe.storage.filestore;
 
+import java.net.SocketException;
+import java.io.EOFException;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.froe.runtime.Environment;
@@ -126,6 +128,9 @@ final class DataNodeProber {
   private Object sendPing(DatanodeInfo node) throws IOException {
     ClientDatanodeProtocol proxy = createProxy(node);
     try {
+      return proxy.getDatanodeInfo();
+    } catch (EOFException | SocketException e) {
+      // Hadoop notices only in a call that a restarted node has closed the cached connection.
       return proxy.getDatanodeInfo();
     } finally {
       RPC.stopProxy(proxy);

@@ -112,6 +112,29 @@ class HdfsFileStoreIT extends FileStoreContract {
   }
 
   @Test
+  @Tag("full")
+  void findsARestartedDataNodeResponsive() throws IOException {
+    writeDataFile("/restarted");
+    List<Node> nodes = hdfs.findReplicaNodes("/restarted").subList(0, 1);
+    hdfs.killNodes(nodes);
+    hdfs.startNodes(nodes);
+    // A client with another timeout has its own connection, and loads the node's code.
+    Settings settings =
+        Settings.createFrom(
+            Map.of(
+                HdfsSettings.NAMENODES.key(),
+                hdfs.settings.get(HdfsSettings.NAMENODES),
+                "hdfs.dfs.client.socket-timeout",
+                "3000"));
+    try (HdfsFileStore otherStore = HdfsFileStore.connect(settings)) {
+      Polling.waitUntil(
+          "the replicas respond", TIMEOUT, () -> otherStore.areReplicasResponsive("/restarted"));
+    }
+
+    assertThat(hdfs.store.areReplicasResponsive("/restarted")).isTrue();
+  }
+
+  @Test
   void readsTheOnlyIntactReplica() throws IOException {
     byte[] bytes = writeDataFile("/two-corrupt");
     for (Node node : hdfs.findReplicaNodes("/two-corrupt").subList(0, 2)) {
