@@ -10,6 +10,8 @@ processes showed none of the first two, because the page cache survives a kill.
 | Chaos with `--ha`: the active NameNode exited when a rack was paused, and nothing served for 80 s | A JournalNode had restarted 96 s earlier. HDFS writes to it again only from the next segment, every 2 minutes, so the paused one cost the quorum. The first guess was the ZooKeeper wipe just before | The active NameNode starts a segment as soon as an excluded JournalNode listens | `HighAvailabilityIT` |
 | After a ZooKeeper wipe the active NameNode exited | The standby won the new election, which had no record of an active NameNode to demote. The JournalNodes fenced the old one | A standby that rejoins waits until the lock is taken, its peer is down, or 30 s have passed | `HighAvailabilityIT` |
 | With a fixed delay of 8 s as that fix, the standby still won | The active NameNode's failover controller never rejoined: it kept reconnecting with its old session. On a standby, the same would have disabled failover silently | A supervisor with a Curator client restarts the controller when the election's parent node has changed | `HighAvailabilityIT` |
+| A NameNode that was paused soon after a wipe was replaced only after 30 s | The standby took its peer for alive, because the kernel accepts the connections of a paused process | It waits only while the peer answers a call as active | `NameNodeFailoverIT` |
+| A failover 20 s after a JournalNode's partition of 65 s took 25 s | The standby kept its connection, on which TCP's next retransmission came about 105 s after the partition began. Hadoop's RPC timeout is 120 s | Daemons have an RPC timeout of 20 s, the time after which a journal write fails anyway | `HdfsDefaultsTest` checks the value. In a network namespace, a failover 10 s after such a partition took 32 s before and 5 s after, once each. A `blackhole` rule showed nothing, because TCP knows that those packets were not sent |
 | `dfsadmin -refreshNodes` reported success, and decommissioned nothing | It reads the exclude file's name from XML files on the class path, not from the NameNode's configuration | The NameNode watches `excluded-hosts` itself | By hand only |
 
 ## Choices
