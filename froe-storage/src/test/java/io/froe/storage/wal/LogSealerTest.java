@@ -383,7 +383,7 @@ class LogSealerTest {
     SimulatedProcess process = log.simulation.createProcess("coordinator");
     log.simulation.triggerOnProbe("wal.seal-finished", unused -> log.hdfs.setNameNodeAvailable(false));
     SealWarmUp.scheduleWarmUp(process, log.hdfs.connect(process), log.settings, "host:9000");
-    log.simulation.runFor(ofSeconds(120));
+    log.simulation.runFor(ofSeconds(100));
     assertThat(log.hdfs.listFiles("/")).isNotEmpty();
 
     log.hdfs.setNameNodeAvailable(true);
