@@ -82,6 +82,14 @@ Two more fixes are in [Faults that HDFS and ZooKeeper do not survive](hdfs-and-z
 | A DataNode syncs checksums, then data, then the directory | `BlockReceiver.flushOrSync` |
 | `JournalRejoiner` recognizes an excluded JournalNode | `IPCLoggerChannel.appendReport` |
 
+## Kerberos
+
+One local HA cluster ran with an MIT KDC, `privacy` for RPC and data transfers, block tokens of one minute,
+and neither local reads nor a block cache. It recovered a killed server, then another one together with a
+restart of all DataNodes, which needs the replica-length call. It read an SSTable 65 s after opening it,
+without a warning, and served after a wipe of ZooKeeper. The expiry of tickets, local reads and Hadoop's
+short-circuit reads were not run.
+
 ## Not fixed
 
 - A retried `complete` can also return before its sync. If that NameNode then fails, the file stays open.
@@ -91,3 +99,4 @@ Two more fixes are in [Faults that HDFS and ZooKeeper do not survive](hdfs-and-z
 - A `RetriableException`, such as an HA NameNode's safe mode, is retried for about 2 s only. The callers repeat the call.
 - `ReplicaPeers` has 32 threads, and a silent peer holds one for up to 2 s. Beyond that, healthy peers
   count as silent too, which can only postpone a recovery.
+- A new standby NameNode exits if the download of its first image fails. By reading, its next start repeats the download.

@@ -1,6 +1,5 @@
 package io.froe.cli.daemon;
 
-import io.froe.runtime.filestore.TemporaryFiles;
 import com.google.bigtable.admin.v2.GcRule;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.Mutation;
@@ -26,6 +25,7 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
+import io.froe.runtime.filestore.TemporaryFiles;
 import io.froe.server.TableServer;
 import io.froe.server.api.direct.LocalOwner;
 import io.froe.server.api.stream.StalledScans;

@@ -1,12 +1,12 @@
 package io.froe.storage.filestore;
 
-import java.net.SocketException;
-import java.io.EOFException;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileStore;
+import java.io.EOFException;
 import java.io.IOException;
+import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;

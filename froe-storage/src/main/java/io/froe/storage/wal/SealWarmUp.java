@@ -1,11 +1,11 @@
 package io.froe.storage.wal;
 
-import io.froe.runtime.filestore.TemporaryFiles;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
+import io.froe.runtime.filestore.TemporaryFiles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

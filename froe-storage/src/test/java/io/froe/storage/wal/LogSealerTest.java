@@ -381,7 +381,8 @@ class LogSealerTest {
   @Test
   void deletesTheFilesOfAWarmUpAfterANameNodeOutage() {
     SimulatedProcess process = log.simulation.createProcess("coordinator");
-    log.simulation.triggerOnProbe("wal.seal-finished", unused -> log.hdfs.setNameNodeAvailable(false));
+    log.simulation.triggerOnProbe(
+        "wal.seal-finished", unused -> log.hdfs.setNameNodeAvailable(false));
     SealWarmUp.scheduleWarmUp(process, log.hdfs.connect(process), log.settings, "host:9000");
     log.simulation.runFor(ofSeconds(100));
     assertThat(log.hdfs.listFiles("/")).isNotEmpty();

@@ -1,24 +1,24 @@
 package io.froe.testing.filestore;
 
-import io.froe.cli.command.Polling;
-import io.froe.cli.command.Ports;
-import com.google.common.net.HostAndPort;
-import java.time.Duration;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.Future;
-import java.util.ArrayList;
-import io.froe.storage.wal.LogSealer;
-import io.froe.cli.config.Role;
 import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.net.HostAndPort;
 import io.froe.cli.cluster.Node;
+import io.froe.cli.command.Polling;
+import io.froe.cli.command.Ports;
+import io.froe.cli.config.Role;
 import io.froe.protocol.SealedLog;
+import io.froe.storage.wal.LogSealer;
 import io.froe.testing.filestore.HdfsFixture.CountingLog;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
