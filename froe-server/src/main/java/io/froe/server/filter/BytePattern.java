@@ -15,28 +15,50 @@ final class BytePattern {
   private static final int MAX_EXPANDED_SIZE = 100_000;
   private static final int MAX_GROUP_DEPTH = 200;
 
-  /** Quoted text, an escape, a character class, a counted repetition, or one character. */
+  /** Quoted text, an escape, a character class, flags, a counted repetition, or one character. */
   private static final Pattern TOKEN =
       Pattern.compile(
           "(?s)\\\\Q.*?(?:\\\\E|$)|\\\\[xpP]\\{[^}]*\\}|\\\\.|\\[\\^?\\]?(?:\\[:[^\\]]*:\\]|\\\\.|[^\\]])*\\]"
-              + "|\\{(?:[0-9]+,)?([0-9]{1,9}),?\\}|.");
+              + "|\\(\\?[a-zA-Z-]*\\)|\\{(?:[0-9]+,)?([0-9]{1,9}),?\\}|.");
 
+  /**
+   * A token with an escape above 255. RE2 rejects those in Latin-1, and RE2/J never finishes
+   * folding the case of some.
+   */
+  private static final Pattern WIDE_ESCAPE =
+      Pattern.compile("(?s)(?:[^\\\\]|\\\\.)*\\\\x\\{0*[1-9a-fA-F][0-9a-fA-F]{2,}\\}.*");
+
+  private final String field;
   private final Pattern pattern;
 
-  private BytePattern(Pattern pattern) {
+  private BytePattern(String field, Pattern pattern) {
+    this.field = field;
     this.pattern = pattern;
   }
 
   static BytePattern compile(String field, ByteString regex) {
     try {
-      return new BytePattern(Pattern.compile(translateRegex(field, regex.toString(ISO_8859_1))));
+      return new BytePattern(
+          field, Pattern.compile(translateRegex(field, regex.toString(ISO_8859_1))));
     } catch (PatternSyntaxException e) {
       throw FilterCompiler.createError(field + " is not an RE2 expression: " + e.getMessage());
+    } catch (StackOverflowError e) {
+      throw createComplexityError(field);
     }
   }
 
   boolean matches(ByteString input) {
-    return pattern.matches(input.toString(ISO_8859_1));
+    try {
+      return pattern.matches(input.toString(ISO_8859_1));
+    } catch (StackOverflowError e) {
+      throw createComplexityError(field);
+    }
+  }
+
+  /** RE2/J recurses for each optional element, and an error on a read thread halts the server. */
+  private static RuntimeException createComplexityError(String field) {
+    return FilterCompiler.createError(
+        field + " is too complex: it has too many alternatives or optional elements in a row");
   }
 
   /** Rewrites {@code \C}, which RE2/J lacks, and rejects an expression that expands too far. */
@@ -47,6 +69,10 @@ final class BytePattern {
     long lastAtomSize = 0;
     for (Matcher tokens = TOKEN.matcher(regex); tokens.find(); ) {
       String token = tokens.group();
+      if (token.contains("\\x{") && !token.startsWith("\\Q") && WIDE_ESCAPE.matches(token)) {
+        throw FilterCompiler.createError(
+            field + " has an escape that is not a byte in token=" + token);
+      }
       output.append(token.equals("\\C") ? "(?s:.)" : token);
       if (tokens.group(1) != null) {
         long count = Math.max(1, Long.parseLong(tokens.group(1)));
@@ -56,11 +82,12 @@ final class BytePattern {
         outerSizes.push(size);
         size = 0;
       } else if (token.equals(")") && !outerSizes.isEmpty()) {
-        lastAtomSize = size;
-        size += outerSizes.pop();
-      } else {
+        lastAtomSize = Math.max(1, size);
+        size = lastAtomSize + outerSizes.pop();
+      } else if (!token.startsWith("(?") && !token.equals("\\Q\\E")) {
+        // A repetition after flags or empty quoted text applies to the atom before them.
         lastAtomSize = 1;
-        size++;
+        size += token.startsWith("\\Q") ? token.length() : 1;
       }
       FilterCompiler.checkFilter(
           size <= MAX_EXPANDED_SIZE && outerSizes.size() <= MAX_GROUP_DEPTH,

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -55,6 +56,7 @@ class CompiledFilterTest {
           column_range_filter {family_name: 'f' end_qualifier_closed: 'a'} | 12
           timestamp_range_filter {start_timestamp_micros: 2 end_timestamp_micros: 5} | 12
           value_regex_filter: '[24]' | 24
+          value_regex_filter: '(?i)[\\\\x{0034}-\\\\x{ff}]\\\\Q\\\\E' | 45
           value_range_filter {start_value_closed: '2' end_value_open: '4'} | 23
           value_bitmask_filter {mask: '\\001'} | 135
           cells_per_row_offset_filter: 3 | 45
@@ -83,6 +85,11 @@ class CompiledFilterTest {
           """
           value_regex_filter: '(' | value_regex_filter is not an RE2 expression
           value_regex_filter: '((a{1000}){1000}){1000}' | exceeds the limit
+          value_regex_filter: '((){1000}){200}' | exceeds the limit
+          value_regex_filter: '(a{1000})(?i){200}' | exceeds the limit
+          value_regex_filter: '(a{1000})\\\\Q\\\\E{200}' | exceeds the limit
+          value_regex_filter: '((\\\\Qabcdefgh\\\\E){1000}){50}' | exceeds the limit
+          value_regex_filter: '[a-\\\\x{100}]' | is not a byte
           cells_per_row_limit_filter: 0 | cells_per_row_limit_filter=0
           row_sample_filter: 1.5 | row_sample_filter=1.5
           apply_label_transformer: 'X' | apply_label_transformer=X
@@ -105,6 +112,19 @@ class CompiledFilterTest {
     CompiledFilter doubling =
         compileFilter("chain {" + "filters {interleave {filters {} filters {}}}".repeat(60) + "}");
     assertThatThrownBy(() -> doubling.apply(ROW)).hasMessageContaining("duplicate cells");
+  }
+
+  @Test
+  void rejectsRegexThatOverflowsTheStack() {
+    assertThatThrownBy(() -> compileFilter("value_regex_filter: '((a?){1000}){45}'").apply(ROW))
+        .hasMessageContainingAll("INVALID_ARGUMENT", "value_regex_filter is too complex");
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void rejectsRegexWhoseCaseFoldingNeverEnds() {
+    assertThatThrownBy(() -> compileFilter("value_regex_filter: '(?i)\\\\x{1c80}'"))
+        .hasMessageContainingAll("INVALID_ARGUMENT", "is not a byte");
   }
 
   @Test
