@@ -33,6 +33,9 @@ final class FamilyEditor {
   private static final int MAX_GC_RULE_CHANGE_COUNT = 1000;
   private static final long MAX_AGE_SECONDS = 315_576_000_000L;
 
+  /** A level is two messages, and protobuf parses 100, including those that enclose the rule. */
+  private static final int MAX_GC_RULE_DEPTH = 40;
+
   private final TableDescriptor original;
   // In id order.
   private final Map<String, FamilyDescriptor> familiesByName = new LinkedHashMap<>();
@@ -145,7 +148,7 @@ final class FamilyEditor {
         family.getName(),
         rule.getSerializedSize(),
         MAX_GC_RULE_BYTES);
-    checkGcRule(family.getName(), rule);
+    checkGcRule(family.getName(), rule, /* depth= */ 1);
     if (rule.getRuleCase() == GcRule.RuleCase.RULE_NOT_SET) {
       family.clearGcRule();
     } else {
@@ -154,7 +157,13 @@ final class FamilyEditor {
     familiesByName.put(family.getName(), family.build());
   }
 
-  private static void checkGcRule(String family, GcRule rule) {
+  private static void checkGcRule(String family, GcRule rule, int depth) {
+    checkRequest(
+        depth <= MAX_GC_RULE_DEPTH,
+        INVALID_ARGUMENT,
+        "the gc_rule of family=%s is nested deeper than the limit of %s",
+        family,
+        MAX_GC_RULE_DEPTH);
     switch (rule.getRuleCase()) {
       case MAX_NUM_VERSIONS ->
           checkRequest(
@@ -175,19 +184,19 @@ final class FamilyEditor {
             age.getSeconds(),
             age.getNanos());
       }
-      case INTERSECTION -> checkGcRules(family, rule.getIntersection().getRulesList());
-      case UNION -> checkGcRules(family, rule.getUnion().getRulesList());
+      case INTERSECTION -> checkGcRules(family, rule.getIntersection().getRulesList(), depth);
+      case UNION -> checkGcRules(family, rule.getUnion().getRulesList(), depth);
       case RULE_NOT_SET -> {}
     }
   }
 
-  private static void checkGcRules(String family, List<GcRule> rules) {
+  private static void checkGcRules(String family, List<GcRule> rules, int parentDepth) {
     checkRequest(
         !rules.isEmpty(),
         INVALID_ARGUMENT,
         "a union or intersection in the gc_rule of family=%s has no rules",
         family);
-    rules.forEach(rule -> checkGcRule(family, rule));
+    rules.forEach(rule -> checkGcRule(family, rule, parentDepth + 1));
   }
 
   /** Accepts the sum, minimum and maximum of 64-bit integers, and fills in the state type. */
@@ -195,9 +204,10 @@ final class FamilyEditor {
     Type.Aggregate aggregate = type.getAggregateType();
     checkRequest(
         aggregate.getInputType().hasInt64Type()
+            && !aggregate.getInputType().getInt64Type().getEncoding().hasOrderedCodeBytes()
             && (aggregate.hasSum() || aggregate.hasMin() || aggregate.hasMax()),
         UNIMPLEMENTED,
-        "the value_type of family=%s is not a sum, min or max aggregate of Int64",
+        "the value_type of family=%s is not a sum, min or max aggregate of big-endian Int64",
         family);
     return Type.newBuilder()
         .setAggregateType(aggregate.toBuilder().setStateType(aggregate.getInputType()))

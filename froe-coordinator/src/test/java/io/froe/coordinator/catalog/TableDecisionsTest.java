@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.bigtable.admin.v2.ColumnFamily;
 import com.google.bigtable.admin.v2.CreateTableRequest;
 import com.google.bigtable.admin.v2.GcRule;
+import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest.Modification;
 import com.google.bigtable.admin.v2.Type;
 import com.google.protobuf.ByteString;
@@ -15,6 +16,7 @@ import io.froe.protocol.CatalogRecord;
 import io.froe.protocol.FamilyDescriptor;
 import io.froe.protocol.GcRuleChange;
 import io.froe.protocol.TableDescriptor;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -56,6 +58,36 @@ final class TableDecisionsTest {
     Type.Builder bytes = Type.newBuilder().setBytesType(Type.Bytes.getDefaultInstance());
     assertRejected(
         createWithFamily("f", ColumnFamily.newBuilder().setValueType(bytes)), "UNIMPLEMENTED");
+  }
+
+  @Test
+  void rejectsGcRuleThatProtobufCouldNotParseInRoutes() throws IOException {
+    GcRule.Builder rule = GcRule.newBuilder().setMaxAge(Duration.newBuilder().setSeconds(1));
+    for (int depth = 0; depth < 48; depth++) {
+      rule = GcRule.newBuilder().setUnion(GcRule.Union.newBuilder().addRules(rule));
+    }
+    ModifyColumnFamiliesRequest.Builder request = ModifyColumnFamiliesRequest.newBuilder();
+    request.addModificationsBuilder().setId("g").getCreateBuilder().setGcRule(rule);
+    Modification received =
+        ModifyColumnFamiliesRequest.parseFrom(request.build().toByteString()).getModifications(0);
+
+    assertThatThrownBy(() -> modifyFamilies(received.toBuilder()))
+        .hasMessageStartingWith("INVALID_ARGUMENT: the gc_rule of family=g is nested deeper");
+  }
+
+  @Test
+  void rejectsAggregateThatIsNotBigEndian() {
+    ColumnFamily.Builder family = ColumnFamily.newBuilder();
+    family
+        .getValueTypeBuilder()
+        .getAggregateTypeBuilder()
+        .setSum(Type.Aggregate.Sum.getDefaultInstance())
+        .getInputTypeBuilder()
+        .getInt64TypeBuilder()
+        .getEncodingBuilder()
+        .setOrderedCodeBytes(Type.Int64.Encoding.OrderedCodeBytes.getDefaultInstance());
+
+    assertRejected(createWithFamily("f", family), "UNIMPLEMENTED: the value_type of family=f");
   }
 
   @Test
