@@ -16,6 +16,7 @@ import io.grpc.Server;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.epoll.EpollIoHandler;
@@ -26,6 +27,8 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +102,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
 
   @Override
   public void listen(String endpoint, List<ServerServiceDefinition> services) throws IOException {
+    checkHost(HostAndPort.fromString(endpoint).getHost());
     InetSocketAddress address = resolveAddress(endpoint);
     credentials.checkListenAddress(address);
     NettyServerBuilder builder =
@@ -111,6 +115,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
             .permitKeepAliveWithoutCalls(true)
             .addStreamTracerFactory(partialRequestLimiter)
             .intercept(partialRequestLimiter)
+            .intercept(new StatusShortener())
             .addServices(services);
     if (pollingThreads != null) {
       builder
@@ -185,11 +190,28 @@ public final class GrpcTransport implements Transport, AutoCloseable {
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
             .keepAliveTime(KEEPALIVE_SECONDS, SECONDS)
-            .keepAliveTimeout(KEEPALIVE_SECONDS, SECONDS);
+            .keepAliveTimeout(KEEPALIVE_SECONDS, SECONDS)
+            // This is also the only timeout of a connection's handshake, which carries no call.
+            .keepAliveWithoutCalls(true)
+            // Expires before the keepalive, whose failure would not prove that nothing was sent.
+            .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, KEEPALIVE_SECONDS * 1000);
     if (pollingThreads != null) {
       builder.eventLoopGroup(pollingThreads).channelType(EpollSocketChannel.class);
     }
     return new Peer(builder.build(), new AtomicLong(System.nanoTime()));
+  }
+
+  /** Throws unless other processes can create a channel to {@code host}. */
+  private static void checkHost(String host) throws IOException {
+    try {
+      URI unused = new URI(null, host, null, null);
+    } catch (URISyntaxException e) {
+      throw new IOException(
+          "gRPC cannot connect to host="
+              + host
+              + ": expected an IP address, or a name of letters, digits, hyphens and dots",
+          e);
+    }
   }
 
   private static InetSocketAddress resolveAddress(String endpoint) {
