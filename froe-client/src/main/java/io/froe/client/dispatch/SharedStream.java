@@ -33,6 +33,9 @@ public final class SharedStream<Q, R> {
   /** Higher than for reads, because each write waits for a log sync. */
   public static final int MAX_UNANSWERED_WRITES = 2048;
 
+  /** Responses are requested in groups, because gRPC takes no count as unlimited. */
+  private static final int RESPONSE_GROUP_SIZE = 2 * MAX_UNANSWERED_WRITES;
+
   private final Supplier<Channel> channel;
   private final MethodDescriptor<Q, R> method;
   private final ToLongFunction<R> numberGetter;
@@ -94,6 +97,9 @@ public final class SharedStream<Q, R> {
 
     volatile boolean hasEnded;
 
+    /** Confined to the listener's methods, which gRPC calls one at a time. */
+    private long responseCount;
+
     StreamCall() {
       // The call carries the requests of many callers, so it must not inherit one's cancellation.
       Context callerContext = Context.ROOT.attach();
@@ -146,6 +152,9 @@ public final class SharedStream<Q, R> {
 
     @Override
     public void onMessage(R message) {
+      if (++responseCount % RESPONSE_GROUP_SIZE == 0) {
+        call.request(RESPONSE_GROUP_SIZE); // The only thread-safe method of a call.
+      }
       CompletableFuture<R> response;
       synchronized (this) {
         response = responsesByNumber.remove(numberGetter.applyAsLong(message));
@@ -163,7 +172,7 @@ public final class SharedStream<Q, R> {
     private void startCall() {
       call.start(this, new Metadata());
       // The server sends one message for each request, so the requests bound what arrives.
-      call.request(Integer.MAX_VALUE);
+      call.request(2 * RESPONSE_GROUP_SIZE);
     }
 
     /** Fails the unanswered requests. Returns false if the call had already ended. */
