@@ -143,6 +143,12 @@ public final class Dispatcher implements AutoCloseable {
 
   /** Executes a read or a conditional write. The future fails with a {@link FroeException}. */
   public CompletableFuture<RangeResponse> executeRequest(RangeRequest request, long deadlineNanos) {
+    if (FilterDepth.exceedsLimit(request)) {
+      return CompletableFuture.failedFuture(
+          new FroeException(
+              Code.INVALID_ARGUMENT,
+              "invalid filter: it is nested deeper than the limit of " + FilterDepth.MAX_DEPTH));
+    }
     RangeCall call = new RangeCall(deadlineTracker, request, deadlineNanos);
     startCall(call, List.of(call.operation));
     return call.result;

@@ -3,8 +3,10 @@ package io.froe.server.api;
 import static io.froe.server.api.ApiCluster.TABLE;
 import static io.froe.server.api.ApiCluster.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.bigtable.v2.Row;
+import com.google.bigtable.v2.RowFilter;
 import com.google.protobuf.ByteString;
 import io.froe.client.FroeClient;
 import io.froe.protocol.DirectServiceGrpc;
@@ -118,6 +120,21 @@ final class ReadStreamTest {
     // A read that has timed out is retried in a call of its own, so later reads open the stream.
     assertEachReadGetsItsRow(startReads(1));
     assertThat(cluster.network.getCallCount("ReadPages")).isGreaterThan(1);
+  }
+
+  @Test
+  void rejectsFilterThatProtobufCannotParseWithoutBreakingTheStream() throws IOException {
+    RowFilter.Builder filter = RowFilter.newBuilder().setPassAllFilter(true);
+    for (int depth = 0; depth < 60; depth++) {
+      filter = RowFilter.newBuilder().setChain(RowFilter.Chain.newBuilder().addFilters(filter));
+    }
+
+    CompletableFuture<?> read = client.readRow(TABLE, toBytes("a0"), filter.build());
+
+    assertThatThrownBy(() -> cluster.simulation.await(read))
+        .hasMessageContainingAll("INVALID_ARGUMENT", "limit of 20");
+    assertEachReadGetsItsRow(startReads(20));
+    assertThat(cluster.network.getCallCount("ReadPages")).isEqualTo(1);
   }
 
   @Test
