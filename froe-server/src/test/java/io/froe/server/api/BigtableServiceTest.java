@@ -25,6 +25,8 @@ import com.google.bigtable.v2.SampleRowKeysRequest;
 import com.google.bigtable.v2.SampleRowKeysResponse;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Timestamp;
+import io.froe.client.routing.RoutingTable;
+import io.froe.protocol.RoutingUpdate;
 import io.froe.server.api.bigtable.RowDropper;
 import io.froe.simulation.NetworkFault;
 import io.grpc.CallOptions;
@@ -119,6 +121,23 @@ final class BigtableServiceTest {
     bulk.clientCall.cancel("test", null);
     cluster.simulation.runFor(ofMillis(200));
     cluster.completeReplay(1);
+    cluster.simulation.runFor(ofSeconds(1));
+
+    assertThat(countCells()).isZero();
+  }
+
+  @Test
+  void dropsBatchThatIsCancelledWhileItWaitsForItsTable() {
+    RoutingTable routes = cluster.servers.get(0).routingTable;
+    RoutingUpdate snapshot = routes.getUpdatesAfter(null).get(0);
+    routes.apply(snapshot.toBuilder().clearTables().build());
+    RecordedCall<?> call =
+        startCall(BigtableGrpc.getMutateRowsMethod(), createBatch(List.of("a")), 1);
+    cluster.simulation.runFor(ofMillis(100));
+
+    call.clientCall.cancel("test", null);
+    cluster.simulation.runFor(ofMillis(100));
+    routes.apply(snapshot);
     cluster.simulation.runFor(ofSeconds(1));
 
     assertThat(countCells()).isZero();

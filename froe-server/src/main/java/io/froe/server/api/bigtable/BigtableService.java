@@ -106,6 +106,9 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
         deadlineNanos,
         observer,
         table -> {
+          if (cancellation.isDone()) {
+            return;
+          }
           CompletableFuture<Void> completion =
               dispatcher.writeEntries(
                   request.getTableName(), request.getEntriesList(), deadlineNanos, stream);
