@@ -16,6 +16,7 @@ import com.google.bigtable.admin.v2.ListTablesRequest;
 import com.google.bigtable.admin.v2.ListTablesResponse;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
 import com.google.bigtable.admin.v2.Table;
+import com.google.bigtable.admin.v2.UpdateTableMetadata;
 import com.google.bigtable.admin.v2.UpdateTableRequest;
 import com.google.longrunning.Operation;
 import com.google.protobuf.Any;
@@ -81,6 +82,11 @@ public final class TableAdminService extends BigtableTableAdminGrpc.BigtableTabl
                     Operation.newBuilder()
                         .setName("operations/" + change.getTable().getName() + "/update")
                         .setDone(true)
+                        .setMetadata(
+                            Any.pack(
+                                UpdateTableMetadata.newBuilder()
+                                    .setName(change.getTable().getName())
+                                    .build()))
                         .setResponse(
                             Any.pack(convertTable(change.getTable(), Table.View.SCHEMA_VIEW)))
                         .build()),

@@ -11,6 +11,7 @@ import com.google.bigtable.admin.v2.GenerateConsistencyTokenRequest;
 import com.google.bigtable.admin.v2.ListTablesRequest;
 import com.google.bigtable.admin.v2.ListTablesResponse;
 import com.google.bigtable.admin.v2.Table;
+import com.google.bigtable.admin.v2.UpdateTableMetadata;
 import com.google.bigtable.admin.v2.UpdateTableRequest;
 import com.google.longrunning.Operation;
 import com.google.protobuf.FieldMask;
@@ -51,6 +52,15 @@ final class TableAdminApiTest {
     simulation.await(client.deleteTable(name));
     assertThatThrownBy(() -> updateTable(name, "deletion_protection", /* isProtected= */ true))
         .hasMessageContaining("NOT_FOUND");
+  }
+
+  @Test
+  void returnsMetadataWithTheOperationOfAnUpdate() throws IOException {
+    String name = createTable("t");
+
+    Operation operation = updateTable(name, "deletion_protection", /* isProtected= */ true);
+
+    assertThat(operation.getMetadata().unpack(UpdateTableMetadata.class).getName()).isEqualTo(name);
   }
 
   @Test
