@@ -33,6 +33,7 @@ import org.apache.curator.utils.ZKPaths;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -171,6 +172,21 @@ public final class CuratorLockService implements LockService, AutoCloseable {
     client.start();
     long intervalMillis = Math.max(1, sessionTimeout.toMillis() / RUNS_PER_SESSION_TIMEOUT);
     executor.scheduleWithFixedDelay(this::queueRun, intervalMillis, intervalMillis, MILLISECONDS);
+    long timeoutMillis = Math.max(1, sessionTimeout.toMillis());
+    executor.scheduleWithFixedDelay(
+        this::retryFailedAuthentication, timeoutMillis, timeoutMillis, MILLISECONDS);
+  }
+
+  /** A failed SASL exchange ends ZooKeeper's client, and Curator replaces only an expired one. */
+  private void retryFailedAuthentication() {
+    try {
+      if (client.getZookeeperClient().getZooKeeper().getState() == ZooKeeper.States.AUTH_FAILED) {
+        logger.warn("Authentication with ZooKeeper failed; starting a new session");
+        client.getZookeeperClient().reset();
+      }
+    } catch (Exception e) {
+      logger.warn("Cannot start a new ZooKeeper session: {}", e.toString());
+    }
   }
 
   private void handleState(ConnectionState state) {

@@ -18,11 +18,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import javax.security.auth.login.AppConfigurationEntry;
+import javax.security.auth.login.Configuration;
 import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.auth.DigestLoginModule;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -123,6 +128,23 @@ class CuratorLockServiceTest {
     awaitLastValue(endpoints, formatEndpoint(2));
   }
 
+  @Test
+  void connectsAgainAfterFailedAuthentication() throws Exception {
+    List<Optional<Set<Long>>> locks = new CopyOnWriteArrayList<>();
+    Configuration.setConfiguration(new LoginWithoutCredentials());
+    try {
+      connectService("2s").watchServerLocks(locks::add);
+      ZKDatabase database = zooKeeper.getZooKeeperServer().getZKDatabase();
+      assertThat(Polling.pollUntil(TIMEOUT, () -> database.getSessionCount() > 0)).isTrue();
+    } finally {
+      Configuration.setConfiguration(null);
+    }
+
+    connectService("30s").holdServerLock(7);
+
+    awaitLastValue(locks, Optional.of(Set.of(7L)));
+  }
+
   private void startZooKeeper(String directoryName) throws Exception {
     Path dataDirectory = directory.resolve(directoryName);
     ZooKeeperServer server =
@@ -151,5 +173,18 @@ class CuratorLockServiceTest {
     assertThat(Polling.pollUntil(TIMEOUT, () -> expected.equals(Iterables.getLast(values, null))))
         .as("the last of %s is %s", values, expected)
         .isTrue();
+  }
+
+  /** Fails a client's SASL exchange after it has connected, as an unreachable KDC does. */
+  private static final class LoginWithoutCredentials extends Configuration {
+    @Override
+    public AppConfigurationEntry[] getAppConfigurationEntry(String name) {
+      return new AppConfigurationEntry[] {
+        new AppConfigurationEntry(
+            DigestLoginModule.class.getName(),
+            AppConfigurationEntry.LoginModuleControlFlag.REQUIRED,
+            Map.of())
+      };
+    }
   }
 }
