@@ -40,7 +40,7 @@ Its author added a second accepted status after a failure. A review by another a
 
 ## Options for incomplete requests
 
-These were weighed by reasoning; only the last was built.
+These were weighed by reasoning; only the last was built. The next section changes its order.
 
 | option | objection |
 |---|---|
@@ -48,6 +48,26 @@ These were weighed by reasoning; only the last was built.
 | Delay reading a call until it is admitted | gRPC refills the connection's window by itself, so each call still buffers up to its own 8 MB |
 | Refuse new calls while memory is short | The headers of all calls arrive before their data |
 | **Refuse the call that has been silent longest** | The bytes that it had sent are wasted. A stalled client is the first to lose its memory, and the oldest call is exempt so that a very large request completes |
+
+## Frames retain their buffers
+
+`OverloadIT` later failed again, with all 256 MB of direct memory in use under a limit of 25 MB. gRPC keeps each frame as a slice of the buffer in which it arrived, so one counted frame of 16 KB retains 64 KB to over 1 MB, mostly the bytes of calls that were already refused. A call's first frame was not counted at all.
+
+The limiter now counts first frames, and refuses all calls but the oldest while the JVM's direct memory exceeds a quarter of the heap plus 128 MB. Copying each frame would remove the cause, but needs gRPC's internal API.
+
+To reproduce it, a bare transport served about 3,500 calls of 200 KB in 8 s to a client that repeated each refused call at once. Single runs, several side by side; each cell has the peak direct memory and the completed calls:
+
+| heap, calls in flight | before | with the memory check | also refusing the newest call first |
+|---|---|---|---|
+| 256 MB, 300 | 109 MB; 3,474 | | 119 MB; 2,234 |
+| 256 MB, 1,000 | exhausted; 22 | 195 MB; 22 | 195 MB; 241 |
+| 256 MB, 2,600 | exhausted; 124 | 193 MB; 2 | 189 MB; 154 |
+| 256 MB, 20,000 | exhausted; 0 | 173 MB; 0 | 111 MB; 0 |
+| 2 GB, 1,000 | 385 MB; 3,517 | | 389 MB; 3,496 |
+| 2 GB, 2,600 | 1,035 MB; 2,368 | | 641 MB; 868 |
+| 2 GB, 8,000 | 2,025 MB; 169 | | 641 MB; 145 |
+
+With frames in rotation, the call that has been silent longest is the next to continue, so that order let almost none complete. Now the newest goes first, unless one has been silent for 5 s. That costs some throughput just above the limit. Far above it, a client without backoff still gets few calls through, because refused bytes fill its connection. Only a limit on the calls of a connection would prevent that.
 
 ## Result
 

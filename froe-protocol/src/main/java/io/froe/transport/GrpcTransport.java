@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
+import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
@@ -24,6 +25,8 @@ import io.grpc.netty.shaded.io.netty.channel.epoll.EpollServerSocketChannel;
 import io.grpc.netty.shaded.io.netty.channel.epoll.EpollSocketChannel;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -46,6 +49,10 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   private static final long RECONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final int KEEPALIVE_SECONDS = 10;
 
+  /** The JVM allows as much direct memory as heap. The constant covers Netty's idle pools. */
+  private static final long DIRECT_MEMORY_THRESHOLD_BYTES =
+      Runtime.getRuntime().maxMemory() / 4 + (128 << 20);
+
   private final Credentials credentials;
   private final BulkStreams bulkStreams;
   private final @Nullable EventLoopGroup pollingThreads;
@@ -65,7 +72,16 @@ public final class GrpcTransport implements Transport, AutoCloseable {
                 pollingThreadCount,
                 new DefaultThreadFactory("froe-poller", true),
                 EpollIoHandler.newFactory(0, () -> (selectNow, hasTasks) -> selectNow.get()));
-    partialRequestLimiter = new PartialRequestLimiter(partialRequestBytes);
+    BufferPoolMXBean directMemory =
+        ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+            .filter(pool -> pool.getName().equals("direct"))
+            .findAny()
+            .orElseThrow();
+    partialRequestLimiter =
+        new PartialRequestLimiter(
+            partialRequestBytes,
+            () -> directMemory.getMemoryUsed() > DIRECT_MEMORY_THRESHOLD_BYTES,
+            Ticker.systemTicker());
     this.credentials = credentials;
     bulkStreams = new BulkStreams(credentials);
   }

@@ -1,5 +1,8 @@
 package io.froe.transport;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ticker;
 import io.grpc.Context;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
@@ -8,11 +11,15 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,23 +27,33 @@ import org.jspecify.annotations.Nullable;
  * calls on a connection, so a client with thousands of batches in flight would otherwise fill the
  * server's direct memory before the first batch is complete and can be refused.
  *
- * <p>Above the limit, the calls that have been silent longest end with {@code UNAVAILABLE}, and
- * their service never sees them. The oldest call is exempt, so a request larger than the limit
- * completes. A call's first frame is not counted, so small requests take no shared lock.
+ * <p>Above the limit, stalled calls and then the newest ones end with {@code UNAVAILABLE}, so that
+ * the others complete. Their service never sees them. The oldest call is exempt, so a request
+ * larger than the limit completes.
+ *
+ * <p>A frame retains the whole buffer in which it was received, which can be a hundred times its
+ * size. So while direct memory is short, the limit is zero.
  *
  * <p>A server installs this both as a tracer factory and as an interceptor. Thread-safe.
  */
 final class PartialRequestLimiter extends ServerStreamTracer.Factory implements ServerInterceptor {
   private static final Context.Key<Request> REQUEST_KEY = Context.key("partial-request");
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
 
+  private final Ticker ticker;
   private final long limitBytes;
+  private final BooleanSupplier isMemoryShort;
 
   // Guarded by this. Both sets hold the same requests.
-  private final Set<Request> requestsByStart = new LinkedHashSet<>();
+  private final NavigableSet<Request> requestsByStart =
+      new TreeSet<>(Comparator.comparingLong(request -> request.ordinal));
   private final Set<Request> requestsByLastFrame = new LinkedHashSet<>();
   private long totalBytes;
+  private long lastOrdinal;
 
-  PartialRequestLimiter(long limitBytes) {
+  PartialRequestLimiter(long limitBytes, BooleanSupplier isMemoryShort, Ticker ticker) {
+    this.ticker = ticker;
+    this.isMemoryShort = isMemoryShort;
     this.limitBytes = limitBytes;
   }
 
@@ -57,14 +74,14 @@ final class PartialRequestLimiter extends ServerStreamTracer.Factory implements 
     return new SimpleForwardingServerCallListener<>(listener) {
       @Override
       public void onMessage(Q message) {
-        if (request.finishReceiving()) {
+        if (removeRequest(request)) {
           super.onMessage(message);
         }
       }
 
       @Override
       public void onHalfClose() {
-        if (request.finishReceiving()) {
+        if (removeRequest(request)) {
           super.onHalfClose();
         }
       }
@@ -73,35 +90,40 @@ final class PartialRequestLimiter extends ServerStreamTracer.Factory implements 
 
   /** Returns the requests that the caller must refuse. */
   private synchronized List<Request> addBytes(Request request, long bytes) {
-    if (request.isRefused || request.isFinished) {
+    if (request.isFinished) {
       return List.of();
     }
-    requestsByStart.add(request);
-    requestsByLastFrame.remove(request);
+    boolean isFirstFrame = !requestsByLastFrame.remove(request);
+    if (isFirstFrame) {
+      request.ordinal = ++lastOrdinal;
+      requestsByStart.add(request);
+    }
     requestsByLastFrame.add(request);
+    request.lastFrameNanos = ticker.read();
     request.countedBytes += bytes;
     totalBytes += bytes;
-    Request oldest = requestsByStart.iterator().next();
+    // A first frame may be a whole request, so it is never refused by itself.
+    long allowedBytes =
+        (isMemoryShort.getAsBoolean() ? 0 : limitBytes) + (isFirstFrame ? bytes : 0);
     List<Request> refused = new ArrayList<>();
-    Iterator<Request> candidates = requestsByLastFrame.iterator();
-    while (totalBytes - oldest.countedBytes > limitBytes) {
-      Request candidate = candidates.next();
-      if (!candidate.equals(oldest)) {
-        candidates.remove();
-        requestsByStart.remove(candidate);
-        totalBytes -= candidate.countedBytes;
-        candidate.isRefused = true;
-        refused.add(candidate);
+    while (totalBytes - requestsByStart.first().countedBytes > allowedBytes) {
+      Request victim = requestsByLastFrame.iterator().next();
+      if (request.lastFrameNanos - victim.lastFrameNanos < STALL_TIMEOUT.toNanos()) {
+        victim =
+            isFirstFrame ? requireNonNull(requestsByStart.lower(request)) : requestsByStart.last();
       }
+      removeRequest(victim);
+      victim.isRefused = true;
+      refused.add(victim);
     }
     return refused;
   }
 
-  /** Returns false if the request was refused. */
+  /** Returns false if the request was refused. After this it cannot be. */
   private synchronized boolean removeRequest(Request request) {
     request.isFinished = true;
-    if (requestsByStart.remove(request)) {
-      requestsByLastFrame.remove(request);
+    if (requestsByLastFrame.remove(request)) {
+      requestsByStart.remove(request);
       totalBytes -= request.countedBytes;
     }
     return !request.isRefused;
@@ -112,10 +134,9 @@ final class PartialRequestLimiter extends ServerStreamTracer.Factory implements 
     /** Null for a call with a stream of requests, which bounds its own memory. */
     volatile @Nullable ServerCall<?, ?> call;
 
-    /** Written only by the connection's thread. */
-    private volatile long frameCount;
-
     // Guarded by the limiter.
+    long ordinal;
+    long lastFrameNanos;
     long countedBytes;
     boolean isRefused;
     boolean isFinished;
@@ -126,21 +147,15 @@ final class PartialRequestLimiter extends ServerStreamTracer.Factory implements 
     }
 
     @Override
-    @SuppressWarnings("NonAtomicVolatileUpdate") // One writer.
     public void inboundWireSize(long bytes) {
-      if (call != null && ++frameCount > 1) {
+      if (call != null) {
         addBytes(this, bytes).forEach(Request::refuseCall);
       }
     }
 
     @Override
     public void streamClosed(Status status) {
-      finishReceiving();
-    }
-
-    /** Returns false if the request was refused. After this it cannot be. */
-    boolean finishReceiving() {
-      return frameCount <= 1 || removeRequest(this);
+      removeRequest(this);
     }
 
     private void refuseCall() {
@@ -150,7 +165,7 @@ final class PartialRequestLimiter extends ServerStreamTracer.Factory implements 
             Status.UNAVAILABLE.withDescription(
                 "the server is overloaded: requests that are still arriving exceed limitBytes="
                     + limitBytes
-                    + "; this one was not executed"),
+                    + " or the direct memory; this one was not executed"),
             new Metadata());
       }
     }
