@@ -27,3 +27,7 @@ The independent check then lost 893 cells on real machines, because the number o
 It also found that a jump of the coordinator's own clock drained healthy servers for 0.6 s: offsets from before the jump were compared with offsets from after it. All offsets are now taken against the monotonic clock.
 
 The first version confirmed the time only at the coordinator's next 200 ms tick, so the first write to a new cluster was refused and an existing test failed. The coordinator now checks at each heartbeat until it has a time.
+
+## Tokens under a wrong clock
+
+A server that had booted 3 h ahead got a range 0.55 s before the coordinator noticed its clock, and refused a caller's valid token for good. The refusal had been retryable only after a *jump* of the clock. It is now retryable whenever the server's clock is over 10 s from the cluster's time, or there is no such time, which also removed the separate detection of jumps. `ClockJumpTest` has both cases.

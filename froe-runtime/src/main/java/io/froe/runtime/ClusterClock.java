@@ -36,7 +36,16 @@ public final class ClusterClock {
 
   /** Returns the wall time, or the cluster's time if they are far apart. */
   public long getMicros() {
+    return correctTime(environment.getWallMicros());
+  }
+
+  /** Returns whether the wall time is far from the cluster's time, or there is none to check it. */
+  public boolean isWallClockSuspect() {
     long wallMicros = environment.getWallMicros();
+    return isUnconfirmed || correctTime(wallMicros) != wallMicros;
+  }
+
+  private long correctTime(long wallMicros) {
     Long offset = offsetMicros;
     if (offset == null) {
       return wallMicros;

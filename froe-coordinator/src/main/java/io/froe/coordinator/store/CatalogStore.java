@@ -161,7 +161,7 @@ public final class CatalogStore {
     try {
       for (FileEntry entry : fileStore.listDirectory(StorePaths.LOG_ROOT)) {
         if (entry.name().endsWith(StorePaths.SEALED_SUFFIX)) {
-          serverLogSealer.noteRenamed(StorePaths.LOG_ROOT + "/" + entry.name());
+          serverLogSealer.noteListedRename(StorePaths.LOG_ROOT + "/" + entry.name());
         }
       }
     } catch (IOException e) {

@@ -21,14 +21,6 @@ public interface RangeHost {
   /** Reports that a request waits for the replay of {@code range}. */
   void notifyWaiting(Range range);
 
-  /**
-   * Returns whether the wall clock has jumped since the coordinator, which compares the servers'
-   * clocks, last gave this server a range.
-   */
-  default boolean hasClockJumped() {
-    return false;
-  }
-
   /** Returns whether new writes must be refused or delayed. */
   boolean isOverloaded();
 

@@ -29,7 +29,6 @@ public final class RangeHosting implements RangeHost {
   private final RangeContext context;
   private final Replayer replayer;
   private final HostedRanges ranges = new HostedRanges();
-  private final ClockWatch clockWatch;
   private final MaintenanceScheduler scheduler;
   private final WriteThrottle throttle;
   private final HeartbeatSender heartbeats;
@@ -52,7 +51,6 @@ public final class RangeHosting implements RangeHost {
     this.context = context;
     this.replayer = replayer;
     eventThread = session.getEventThread();
-    clockWatch = new ClockWatch(environment);
     LogBacklog backlog =
         new LogBacklog(environment, settings, eventThread, context.getLog(), commits);
     scheduler =
@@ -128,11 +126,6 @@ public final class RangeHosting implements RangeHost {
   }
 
   @Override
-  public boolean hasClockJumped() {
-    return clockWatch.hasClockJumped();
-  }
-
-  @Override
   public boolean isOverloaded() {
     return throttle.isOverloaded();
   }
@@ -144,10 +137,6 @@ public final class RangeHosting implements RangeHost {
 
   private void applyMessage(CoordinatorMessage message) {
     context.getClock().setClusterTime(message.getClusterTimeMicros());
-    if (message.getAssignmentsList().stream()
-        .anyMatch(assignment -> ranges.findEpoch(assignment.getRange().getEpoch()) == null)) {
-      clockWatch.acceptClock();
-    }
     CompletableFuture<Void> schemaChange = applier.applyMessage(message);
     long index = message.getVersion().getIndex();
     if (schemaChange.isDone() && earlierMessages.isDone()) {

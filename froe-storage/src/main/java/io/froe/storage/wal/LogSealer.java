@@ -90,8 +90,9 @@ public final class LogSealer {
   }
 
   /**
-   * Notes that a log directory has been renamed to {@code sealedDirectory}, so that the wait for a
-   * file that cannot be closed counts from now, not from a later attempt to seal it. Never blocks.
+   * Notes that a log directory has been durably renamed to {@code sealedDirectory}, so that the
+   * wait for a file that cannot be closed counts from now, not from a later attempt to seal it.
+   * Never blocks.
    *
    * @return the time since the first such note
    */
@@ -100,6 +101,13 @@ public final class LogSealer {
     long now = environment.getMonotonicNanos();
     Long firstNanos = renameNanosByDirectory.asMap().putIfAbsent(sealedDirectory, now);
     return Duration.ofNanos(firstNanos == null ? 0 : now - firstNanos);
+  }
+
+  /** Notes a rename that a listing showed, unless a NameNode failover could still undo it. */
+  public void noteListedRename(String sealedDirectory) throws IOException {
+    if (fileStore.confirmDurable(sealedDirectory)) {
+      noteRenamed(sealedDirectory);
+    }
   }
 
   /**
@@ -130,8 +138,6 @@ public final class LogSealer {
     IOException failure;
     try {
       fileStore.rename(source, destination);
-      // An earlier note saw a rename that a NameNode failover has undone.
-      renameNanosByDirectory.invalidate(destination);
       return true;
     } catch (IOException e) {
       failure = e;

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.SealedLog;
+import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.simulation.Breakpoint;
@@ -391,6 +392,26 @@ class LogSealerTest {
     log.simulation.runFor(ofSeconds(30));
 
     assertThat(log.hdfs.listFiles("/")).isEmpty();
+  }
+
+  @Test
+  void ignoresAListedRenameThatIsNotDurable() throws IOException {
+    SimulatedProcess process = log.simulation.createProcess("coordinator");
+    var store = log.hdfs.connect(process);
+    LogSealer sealer = new LogSealer(process, store, log.settings);
+    log.simulation.await(
+        Environment.submitTask(
+            process.createExecutor("notes", 1),
+            () -> {
+              store.createDirectories("/durable");
+              sealer.noteListedRename("/durable");
+              sealer.noteListedRename("/undone");
+              return true;
+            }));
+    log.simulation.runFor(ofSeconds(10));
+
+    assertThat(sealer.noteRenamed("/durable")).isPositive();
+    assertThat(sealer.noteRenamed("/undone")).isZero();
   }
 
   /** Leaves two closed files, the current file and a standby file of a crashed writer. */

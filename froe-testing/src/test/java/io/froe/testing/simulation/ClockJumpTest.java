@@ -38,30 +38,56 @@ class ClockJumpTest {
       SimulatedTable table = cluster.createTable();
       table.putRow("row", "value");
       String owner = table.findOwner("row");
-      MutateRowRequest.Builder request =
-          MutateRowRequest.newBuilder()
-              .setTableName(table.getName())
-              .setRowKey(ByteString.copyFromUtf8("row"));
-      request.addMutationsBuilder().getDeleteFromRowBuilder();
-      request
-          .getIdempotencyBuilder()
-          .setToken(ByteString.copyFromUtf8("12345678"))
-          .getStartTimeBuilder()
-          .setSeconds(cluster.getClientProcess().getWallMicros() / 1_000_000);
-
       cluster.setClockOffset(owner, Duration.ofHours(1));
-      Transport transport = cluster.getClientTransport();
-      CompletableFuture<?> write =
-          UnaryCalls.startCall(
-              transport.getChannel(SimulatedCluster.getEndpoint(owner)),
-              BigtableGrpc.getMutateRowMethod(),
-              request.build(),
-              transport.createDeadline(Duration.ofSeconds(30)));
+      CompletableFuture<?> write = startDeleteWithToken(cluster, table, owner);
       cluster.runUntil(write::isDone);
 
       assertThat(write).isCompleted();
       assertThat(table.findOwner("row")).isNotEqualTo(owner);
       assertThat(table.getRow("row")).isEmpty();
     }
+  }
+
+  @Test
+  void appliesWriteWithCallerTokenAfterItsOwnerBootsWithAWrongClock() throws IOException {
+    try (SimulatedCluster cluster =
+        SimulatedCluster.createBuilder(1).setServerCount(3).startCluster()) {
+      SimulatedTable table = cluster.createTable();
+      table.putRow("row", "value");
+      cluster.getServerNames().forEach(name -> cluster.getProcess(name).crash());
+      cluster.startNode("server-0");
+      cluster.setClockOffset("server-0", Duration.ofHours(3));
+      cluster.getSimulation().runFor(Duration.ofSeconds(30));
+      assertThat(table.findOwner("row")).isEqualTo("server-0");
+
+      CompletableFuture<?> write = startDeleteWithToken(cluster, table, "server-0");
+      cluster.getSimulation().runFor(Duration.ofSeconds(1));
+      cluster.startStoppedNodes();
+      cluster.runUntil(write::isDone);
+
+      assertThat(write).isCompleted();
+      assertThat(table.getRow("row")).isEmpty();
+    }
+  }
+
+  private static CompletableFuture<?> startDeleteWithToken(
+      SimulatedCluster cluster, SimulatedTable table, String serverName) {
+    MutateRowRequest.Builder request =
+        MutateRowRequest.newBuilder()
+            .setTableName(table.getName())
+            .setRowKey(ByteString.copyFromUtf8("row"));
+    request.addMutationsBuilder().getDeleteFromRowBuilder();
+    request
+        .getIdempotencyBuilder()
+        .setToken(ByteString.copyFromUtf8("12345678"))
+        .getStartTimeBuilder()
+        .setSeconds(cluster.getClientProcess().getWallMicros() / 1_000_000);
+
+    Transport transport = cluster.getClientTransport();
+    return UnaryCalls.startCall(
+        transport.getChannel(SimulatedCluster.getEndpoint(serverName)),
+        BigtableGrpc.getMutateRowMethod(),
+        request.build(),
+        transport.createDeadline(Duration.ofSeconds(30)));
   }
 }

@@ -100,7 +100,7 @@ final class BatchWriter {
     } catch (InvalidRequestException | RuntimeException e) {
       return e instanceof InvalidRequestException refusal
               && !entry.getIdempotency().getToken().isEmpty()
-              && !host.hasClockJumped()
+              && !host.getRangeContext().getClock().isWallClockSuspect()
           ? Rejections.convertExternalTokenRefusal(refusal)
           : Rejections.convertException(e, /* isWrite= */ true);
     }
