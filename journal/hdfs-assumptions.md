@@ -22,6 +22,9 @@ so its response follows the sync of all earlier edits; a successor that lacks th
 Turning `dfs.namenode.edits.asynclogging` off was rejected: it covers neither reads nor an existing HDFS.
 Test: `NameNodeFailoverIT.reportsNoChangeBeforeTheJournalNodesHaveIt`.
 
+A new coordinator also starts the wait for an unclosable log when a listing shows the log as renamed. That
+rename could be undone and repeated, which shortened the wait. It is now confirmed in the same way first.
+
 `create` and `addBlock` need no such step, because the first `hsync` of a block calls `fsync` on the
 NameNode, which also logs an edit in every attempt.
 
