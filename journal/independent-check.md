@@ -215,3 +215,28 @@ Not covered: TLS and Kerberos, Google's client libraries, backlogs of full size,
 is off by more than `token.window`, and P5 on separate machines by this recorder. No run confirmed that
 a second write connection opened, or that two threads filled segments of one range at once;
 `ClientFaultTest` and `RunAssemblerTest` cover those.
+
+## Checks on commits `95c9482` and `24fb5e4`
+
+Two further models that wrote none of the store reviewed the changes since `6ba39f3`, and ran a third recorder
+beside `bin/froe chaos --endpoints`. No changed test is looser. [Testing](../docs/testing.md#results) has the figures of `24fb5e4`.
+
+On `95c9482` (seeds 15000 and 15001, 56 faults, 3.44 million writes), Froe's checker found nothing lost, duplicated
+or stale. The independent checker's search did not finish. A silent NameNode healed in 10 to 15 s, instead of 31 to 36 s.
+
+| Finding | Status |
+|---|---|
+| **Violation on `95c9482`.** A server that booted 3 h ahead got a range before its clock was flagged, and refused a valid token with `FAILED_PRECONDITION` | Fixed in `24fb5e4`. Six boots with a wrong clock passed |
+| By review: `LogSealer` could keep the time of a rename that a NameNode failover had undone | Fixed in `24fb5e4`. Its test uses a missing directory, so it cannot distinguish `confirmDurable` from `exists` |
+| Seed 17001: the searches of two rows with 24 writes each exceeded 500,000 states, which counts as a violation | With a bound of 60 million, the same history has a valid order for both. Of 8,056 negative controls, 8,046 were rejected and 10 exceeded the bound |
+| The safeguard patches `rename` and `lease-recovery` do not apply | Open |
+| Seed 17000: a log file with one replica | Open; see below |
+
+A sync failed because the middle DataNode of its pipeline had a slow disk. The lease recovery, 4 s later, failed on the
+first and the middle DataNode with `Block length mismatch, len=9728`, and a copy from the last one to the slow one timed out.
+The last DataNode and the log's server lost their power 11 s after the recovery. The seal then found no readable replica,
+although two of the pipeline's DataNodes were running, and finished only after the third was back. The outage of 25 s was
+below the heal bound because the fault was short, and only the third recorder's probes saw it. The cause of the mismatch
+is unknown, as is whether the two excluded replicas were still on disk.
+
+Not covered: TLS and Kerberos, Google's client libraries, backlogs of full size, and destroyed disks on separate machines.
