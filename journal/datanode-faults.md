@@ -95,3 +95,9 @@ the runbook copies the tables out. A repair command would have to guess which da
 ## A replaced NameNode
 
 The timed sealing fallback is safe only if the writer's directory check cannot succeed after the rename. An HA NameNode that was replaced without noticing answers reads until its next write. So the check that extends the writer's validity sets the directory's time, which the JournalNodes reject. It runs every 2 s; the checks in between stay reads.
+
+## A lease recovery drops replicas whose sync was interrupted (open)
+
+The [independent check](independent-check.md) of `24fb5e4` saw a log file closed with one of its three replicas. On a dropped one, the block file had 9,728 bytes, but the replica's `bytesOnDisk` was still 6,144. `initReplicaRecovery` refuses such a replica in `checkReplicaFiles`, although it holds every acknowledged byte, and the recovery continues without it. Most likely the receiver was interrupted between writing a packet and counting it, a window that a slow fsync widens; this is not reproduced yet. Two attempts to copy the remaining replica back then timed out, waiting for the handler thread of the failed recovery.
+
+Until HDFS has copied it, acknowledged writes are on one disk, which P1 does not allow. Two fixes are candidates. The hosted DataNode can reconcile the two lengths before a recovery. More generally, a writer can keep a failed file's records until that file has three replicas again, or flush their ranges.

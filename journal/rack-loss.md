@@ -91,7 +91,7 @@ The small cluster had 61 to 100 ms in the first seconds after loading the backlo
 ## `bench rack` against HBase
 - **A ratio of 59 was an artifact.** At 8 servers HBase's client saw the heal after 181 s, and Froe needed 3.1 s. HBase's master had finished after 29 s: the benchmark sent a new probe to each of 800 regions every 100 ms without waiting, and each had to locate its region. With one outstanding probe for each region the client's time is within 3 s of the master's. Three runs at 16 servers, which all passed 150 s without a heal, came before that change and say nothing about HBase.
 - **At 40 servers** HBase split 179 of 520 files in 135 s. The NameNode then found no storage for new blocks with most of the disk free, which fits a reservation of 128 MB for each open output file. It now gets blocks of 4 MB.
-- **Froe's profile at 40 servers** (CPU seconds by thread, in 15 s around a heal of 10.8 s): the servers' optimizing compilers 112, DataNodes 55, the servers' gRPC threads 31, and split, fetch and sort together 42. Each survivor had written 48 MB, less than `split.warm-up-size`, so none had compiled the recovery before the fault, and 20 JVMs did so at once. A server under the target load passes that size in two minutes. `--set split.warm-up-size=24MB` should show the gain, and was not run.
+- **Froe's profile at 40 servers** (CPU seconds by thread, in 15 s around a heal of 10.8 s): the servers' optimizing compilers 112, DataNodes 55, the servers' gRPC threads 31, and split, fetch and sort together 42. Each survivor had written 48 MB, less than `split.warm-up-size`, so none had compiled the recovery before the fault, and 20 JVMs did so at once. A server under the target load passes that size in two minutes. With `--set split.warm-up-size=24MB`, one run healed in 8.1 s and 215 CPU s, against 10.2 and 14.9 s (285 and 411 CPU s) without it.
 
 ## Unexplained
 - In the cold start of 13 servers, the last client probe succeeded 13 s after the coordinator saw all ranges serve.
