@@ -229,7 +229,7 @@ or stale. The independent checker's search did not finish. A silent NameNode hea
 | **Violation on `95c9482`.** A server that booted 3 h ahead got a range before its clock was flagged, and refused a valid token with `FAILED_PRECONDITION` | Fixed in `24fb5e4`. Six boots with a wrong clock passed |
 | By review: `LogSealer` could keep the time of a rename that a NameNode failover had undone | Fixed in `24fb5e4`. Its test uses a missing directory, so it cannot distinguish `confirmDurable` from `exists` |
 | Seed 17001: the searches of two rows with 24 writes each exceeded 500,000 states, which counts as a violation | With a bound of 60 million, the same history has a valid order for both. Of 8,056 negative controls, 8,046 were rejected and 10 exceeded the bound |
-| The safeguard patches `rename` and `lease-recovery` do not apply | Open |
+| The safeguard patches `rename` and `lease-recovery` do not apply | Updated; `ZombieServerTest` detects both |
 | Seed 17000: a log file with one replica | Open; see below |
 
 A sync failed because the middle DataNode of its pipeline had a slow disk. The lease recovery, 4 s later, failed on the
