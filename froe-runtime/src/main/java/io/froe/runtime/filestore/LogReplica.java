@@ -1,0 +1,20 @@
+package io.froe.runtime.filestore;
+
+import java.io.IOException;
+
+/** One storage node's replica of a log file. Thread-safe. */
+public interface LogReplica {
+  /** Returns the name of the storage node, as in {@link WritableFile#getPipelineNodes}. */
+  String getNodeName();
+
+  /**
+   * Asks the node to acknowledge no further sync of the file. Changes no stored byte, and can be
+   * repeated. Blocks for at most the store's timeout for one node.
+   *
+   * @throws IOException if the node does not respond, or has no replica
+   */
+  ReplicaReport fenceReplica() throws IOException;
+
+  /** Opens the first {@code length} bytes of this replica alone. */
+  ReadableFile openReplica(long length) throws IOException;
+}
