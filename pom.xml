@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.froe</groupId>
   <artifactId>froe</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0-SNAPSHOT</version>
   <packaging>pom</packaging>
   <name>Froe</name>
   <description>A Bigtable-style table store on HDFS and ZooKeeper.</description>
@@ -16,6 +16,8 @@
     <module>froe-storage</module>
     <module>froe-coordinator</module>
     <module>froe-server</module>
+    <module>froe-hdfs</module>
+    <module>froe-daemon</module>
     <module>froe-cli</module>
     <module>froe-bench</module>
     <module>froe-testing</module>
@@ -101,6 +103,16 @@
       <dependency>
         <groupId>io.froe</groupId>
         <artifactId>froe-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.froe</groupId>
+        <artifactId>froe-hdfs</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.froe</groupId>
+        <artifactId>froe-daemon</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.froe</groupId>
     <artifactId>froe</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0-SNAPSHOT</version>
   </parent>
   <artifactId>froe-simulation</artifactId>
   <description>Deterministic implementations of the injected interfaces.</description>

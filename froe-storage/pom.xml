@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.froe</groupId>
     <artifactId>froe</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0-SNAPSHOT</version>
   </parent>
   <artifactId>froe-storage</artifactId>
   <description>The file store, log, memtables, SSTables, ranges and log splitting.</description>

@@ -1,9 +1,14 @@
 package io.froe.runtime;
 
+import com.google.common.net.HostAndPort;
 import java.time.Duration;
+import java.util.List;
 
 /** Settings that more than one role reads. */
 public final class RuntimeSettings {
+  /** Every role serves HTTP at {@link #NODE_PORT} plus this offset. */
+  public static final int HTTP_PORT_OFFSET = 1;
+
   public static final Setting<String> NODE_NAME =
       Setting.defineString(
           "node.name", "", "Name of this process, unique in the cluster. Empty: its endpoint.");
@@ -42,6 +47,15 @@ public final class RuntimeSettings {
           0,
           "Network threads that poll without blocking, on a core each. With 0, the threads block.");
 
+  public static final Setting<List<HostAndPort>> ZOOKEEPER_ENDPOINTS =
+      new Setting<>(
+          "zookeeper.endpoints",
+          "127.0.0.1:2181",
+          "Comma-separated host:port of every ZooKeeper server.",
+          Setting::parseEndpoints);
+  public static final Setting<String> ZOOKEEPER_ROOT =
+      Setting.defineString(
+          "zookeeper.root", "/froe", "Parent of this cluster's nodes in ZooKeeper.");
   public static final Setting<Duration> LOCK_SESSION_TIMEOUT =
       Setting.defineDuration(
           "lock.session-timeout", "4s", "Silence after which a process loses its ZooKeeper lock.");

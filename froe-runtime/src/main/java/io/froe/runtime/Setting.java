@@ -3,10 +3,13 @@ package io.froe.runtime;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.net.HostAndPort;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -114,6 +117,21 @@ public record Setting<T>(
     return text.strip().equals("0")
         ? Duration.ZERO
         : Duration.ofNanos(parseQuantity(text.strip(), NANOS_BY_UNIT));
+  }
+
+  /** Parses a comma-separated list of {@code host:port}. */
+  public static List<HostAndPort> parseEndpoints(String text) {
+    List<HostAndPort> endpoints =
+        Splitter.on(',')
+            .trimResults()
+            .omitEmptyStrings()
+            .splitToStream(text)
+            .map(HostAndPort::fromString)
+            .toList();
+    for (HostAndPort endpoint : endpoints) {
+      checkArgument(endpoint.hasPort(), "expected host:port, but %s has no port", endpoint);
+    }
+    return endpoints;
   }
 
   private static long parseQuantity(String text, Map<String, Long> factorsByUnit) {

@@ -2,7 +2,7 @@ package io.froe.cli.cluster;
 
 import io.froe.cli.command.OutputOptions;
 import io.froe.cli.command.Report;
-import io.froe.cli.config.Role;
+import io.froe.daemon.config.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -4,8 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.froe.cli.config.ConfigFiles;
-import io.froe.cli.config.Role;
+import io.froe.daemon.config.ConfigFiles;
+import io.froe.daemon.config.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,13 +6,15 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
 import io.froe.cli.admin.AdminClient;
-import io.froe.cli.command.Polling;
-import io.froe.cli.command.Ports;
-import io.froe.cli.config.ConfigFiles;
-import io.froe.cli.config.DaemonSettings;
-import io.froe.cli.config.Role;
+import io.froe.daemon.config.ConfigFiles;
+import io.froe.daemon.config.DaemonSettings;
+import io.froe.daemon.config.Role;
+import io.froe.hdfs.HdfsDaemonSettings;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
+import io.froe.runtime.process.Polling;
+import io.froe.runtime.process.PortRange;
+import io.froe.runtime.process.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -300,7 +302,8 @@ public final class LocalCluster implements AutoCloseable {
               .getNodeSettings(process.getNode())
               .withValue(DaemonSettings.LOGGING_FILE, process.getLogFile().toString())
               .withValue(
-                  DaemonSettings.SYNCED_LENGTH_DIRECTORY, getSyncedLengthDirectory().toString());
+                  HdfsDaemonSettings.SYNCED_LENGTH_DIRECTORY,
+                  getSyncedLengthDirectory().toString());
       ConfigFiles.writeProperties(process.getConfigFile(), settings.getExplicitValues());
       Files.createDirectories(process.getNode().dataDirectory());
     }

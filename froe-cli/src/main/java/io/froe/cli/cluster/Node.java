@@ -1,6 +1,7 @@
 package io.froe.cli.cluster;
 
-import io.froe.cli.config.Role;
+import io.froe.daemon.config.Role;
+import io.froe.runtime.RuntimeSettings;
 import java.nio.file.Path;
 
 /**
@@ -14,6 +15,6 @@ public record Node(String name, Role role, String rack, String host, int port, P
   }
 
   public String getHttpEndpoint() {
-    return host + ":" + (port + Role.HTTP_PORT_OFFSET);
+    return host + ":" + (port + RuntimeSettings.HTTP_PORT_OFFSET);
   }
 }

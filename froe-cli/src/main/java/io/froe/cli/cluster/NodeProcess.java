@@ -3,10 +3,10 @@ package io.froe.cli.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
-import io.froe.cli.command.Polling;
-import io.froe.cli.command.Ports;
-import io.froe.cli.config.ConfigFiles;
-import io.froe.cli.daemon.JavaCommand;
+import io.froe.daemon.JavaCommand;
+import io.froe.daemon.config.ConfigFiles;
+import io.froe.runtime.process.Polling;
+import io.froe.runtime.process.Ports;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;

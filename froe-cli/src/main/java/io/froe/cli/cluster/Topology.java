@@ -4,9 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Joiner;
 import com.google.common.collect.ImmutableSet;
-import io.froe.cli.config.DaemonSettings;
-import io.froe.cli.config.Role;
-import io.froe.cli.config.SettingsCatalog;
+import io.froe.daemon.config.Role;
+import io.froe.daemon.config.SettingsCatalog;
+import io.froe.hdfs.HdfsDaemonSettings;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.storage.filestore.HdfsSettings;
@@ -52,7 +52,7 @@ public final class Topology {
   public Settings getSharedSettings() {
     Map<String, String> values = new HashMap<>();
     values.put(HdfsSettings.NAMENODES.key(), joinEndpoints(Role.NAMENODE));
-    values.put(DaemonSettings.ZOOKEEPER_ENDPOINTS.key(), joinEndpoints(Role.ZOOKEEPER));
+    values.put(RuntimeSettings.ZOOKEEPER_ENDPOINTS.key(), joinEndpoints(Role.ZOOKEEPER));
     // An existing HDFS or ZooKeeper has no nodes here; the overrides name it.
     values.values().removeIf(String::isEmpty);
     values.putAll(selectOverrides(""));
@@ -67,13 +67,13 @@ public final class Topology {
     values.put(RuntimeSettings.NODE_RACK.key(), node.rack());
     values.put(RuntimeSettings.NODE_DIRECTORY.key(), node.dataDirectory().toString());
     if (node.role() == Role.DATANODE) {
-      values.put(DaemonSettings.DATANODE_HOST_NAME.key(), dataNodeHostNames.apply(node));
+      values.put(HdfsDaemonSettings.DATANODE_HOST_NAME.key(), dataNodeHostNames.apply(node));
     }
     if (node.role() == Role.NAMENODE) {
-      values.put(DaemonSettings.RACKS_BY_HOST.key(), joinRacks());
+      values.put(HdfsDaemonSettings.RACKS_BY_HOST.key(), joinRacks());
     }
     if (node.role() == Role.NAMENODE || node.role() == Role.JOURNALNODE) {
-      values.put(DaemonSettings.JOURNAL_ENDPOINTS.key(), joinEndpoints(Role.JOURNALNODE));
+      values.put(HdfsDaemonSettings.JOURNAL_ENDPOINTS.key(), joinEndpoints(Role.JOURNALNODE));
     }
     return Settings.createFrom(values)
         .withValues(getSharedSettings().getExplicitValues())

@@ -3,7 +3,7 @@ package io.froe.cli.command;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
-import io.froe.cli.config.DaemonSettings;
+import io.froe.runtime.Setting;
 import io.froe.runtime.Settings;
 import java.io.IOException;
 import java.time.Duration;
@@ -32,7 +32,7 @@ public final class ConnectionOptions {
   private @Nullable Duration timeout;
 
   public List<String> getEndpoints() {
-    List<HostAndPort> parsed = DaemonSettings.parseEndpoints(endpoints);
+    List<HostAndPort> parsed = Setting.parseEndpoints(endpoints);
     checkArgument(!parsed.isEmpty(), "--endpoint is empty, expected HOST:PORT");
     return parsed.stream().map(HostAndPort::toString).toList();
   }

@@ -1,13 +1,10 @@
 package io.froe.cli.command;
 
-import com.google.common.base.Throwables;
 import io.froe.client.status.FroeException;
 import io.froe.runtime.Failures;
 import io.grpc.Status;
 import java.io.UncheckedIOException;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
-import java.util.Objects;
 
 /** The exit codes of all commands, and the translation of a failure into a code and a message. */
 public final class ExitCodes {
@@ -44,21 +41,7 @@ public final class ExitCodes {
 
   /** Returns a message without a stack trace, unless {@code failure} is a defect. */
   public static String describeFailure(Throwable failure) {
-    Throwable cause = unwrapFailure(failure);
-    if (cause instanceof NoSuchFileException) {
-      return cause.getMessage() + ": no such file or directory";
-    }
-    if (cause instanceof AccessDeniedException) {
-      return cause.getMessage() + ": permission denied";
-    }
-    boolean isDefect =
-        cause instanceof NullPointerException
-            || cause instanceof IndexOutOfBoundsException
-            || cause instanceof ClassCastException;
-    if (isDefect) {
-      return Throwables.getStackTraceAsString(cause);
-    }
-    String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    String message = Failures.describeFailure(unwrapFailure(failure));
     // This is how gRPC reports that a TLS server has closed a plaintext connection.
     return message.contains("Network closed for unknown reason")
         ? message + ". If the cluster uses TLS, pass --config with security.ca-file"

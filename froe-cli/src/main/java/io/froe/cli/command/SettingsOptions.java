@@ -1,7 +1,7 @@
 package io.froe.cli.command;
 
-import io.froe.cli.config.ConfigFiles;
-import io.froe.cli.config.SettingsCatalog;
+import io.froe.daemon.config.ConfigFiles;
+import io.froe.daemon.config.SettingsCatalog;
 import io.froe.runtime.Settings;
 import java.io.IOException;
 import java.nio.file.Path;

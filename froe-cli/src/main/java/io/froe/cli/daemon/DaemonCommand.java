@@ -1,7 +1,9 @@
 package io.froe.cli.daemon;
 
 import io.froe.cli.command.ExitCodes;
-import io.froe.cli.config.Role;
+import io.froe.daemon.DaemonMain;
+import io.froe.daemon.JavaCommand;
+import io.froe.daemon.config.Role;
 import io.froe.runtime.Settings;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,2 +1,2 @@
-/** Runs one role in this process. Depends on config, lock, the server and the coordinator. */
+/** The commands that run a daemon and list the settings. Depends on the daemon module. */
 package io.froe.cli.daemon;

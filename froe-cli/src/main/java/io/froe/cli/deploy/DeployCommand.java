@@ -8,9 +8,10 @@ import io.froe.cli.cluster.Topology;
 import io.froe.cli.command.ExitCodes;
 import io.froe.cli.command.OutputOptions;
 import io.froe.cli.command.Report;
-import io.froe.cli.config.ConfigFiles;
-import io.froe.cli.config.DaemonSettings;
-import io.froe.cli.config.Role;
+import io.froe.daemon.config.ConfigFiles;
+import io.froe.daemon.config.DaemonSettings;
+import io.froe.daemon.config.Role;
+import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.storage.filestore.HdfsSettings;
@@ -117,7 +118,7 @@ public final class DeployCommand implements Callable<Integer> {
   private void checkComplete(List<Node> nodes) {
     checkCount(nodes, Role.SERVER, 1);
     checkCount(nodes, Role.COORDINATOR, 1);
-    if (!overrides.containsKey(DaemonSettings.ZOOKEEPER_ENDPOINTS.key())) {
+    if (!overrides.containsKey(RuntimeSettings.ZOOKEEPER_ENDPOINTS.key())) {
       checkCount(nodes, Role.ZOOKEEPER, 1);
     }
     if (!overrides.containsKey(HdfsSettings.NAMENODES.key())

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import io.froe.cli.config.Role;
+import io.froe.daemon.config.Role;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.froe.cli.cluster.Node;
-import io.froe.cli.config.Role;
+import io.froe.daemon.config.Role;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;

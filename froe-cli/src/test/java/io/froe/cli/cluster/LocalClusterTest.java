@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import io.froe.cli.command.Ports;
 import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.process.PortRange;
+import io.froe.runtime.process.Ports;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Path;

@@ -2,10 +2,11 @@ package io.froe.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.froe.cli.command.Polling;
-import io.froe.cli.config.ConfigFiles;
-import io.froe.cli.config.Role;
-import io.froe.cli.daemon.JavaCommand;
+import io.froe.daemon.JavaCommand;
+import io.froe.daemon.config.ConfigFiles;
+import io.froe.daemon.config.Role;
+import io.froe.runtime.process.Polling;
+import io.froe.runtime.process.PortRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

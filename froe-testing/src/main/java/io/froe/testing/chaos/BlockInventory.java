@@ -2,7 +2,7 @@ package io.froe.testing.chaos;
 
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.cli.cluster.Node;
-import io.froe.cli.config.Role;
+import io.froe.daemon.config.Role;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.storage.filestore.HdfsDefaults;
 import io.froe.storage.filestore.HdfsSettings;

@@ -1,7 +1,7 @@
 package io.froe.testing.chaos;
 
 import io.froe.cli.cluster.Node;
-import io.froe.cli.config.Role;
+import io.froe.daemon.config.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

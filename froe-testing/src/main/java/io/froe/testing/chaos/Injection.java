@@ -3,7 +3,7 @@ package io.froe.testing.chaos;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.cli.cluster.Node;
-import io.froe.cli.config.Role;
+import io.froe.daemon.config.Role;
 import io.froe.protocol.RangeStatus;
 import io.froe.protocol.ServerState;
 import io.froe.testing.history.Workload;

@@ -2,7 +2,7 @@ package io.froe.testing.chaos;
 
 import com.google.protobuf.ByteString;
 import io.froe.cli.cluster.Node;
-import io.froe.cli.config.Role;
+import io.froe.daemon.config.Role;
 import io.froe.protocol.AdminServiceGrpc.AdminServiceBlockingStub;
 import io.froe.protocol.FenceServerRequest;
 import io.froe.protocol.MoveRangeRequest;

@@ -4,9 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.froe.cli.config.SettingsCatalog;
 import io.froe.client.FroeClient;
 import io.froe.coordinator.Coordinator;
+import io.froe.daemon.config.SettingsCatalog;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.server.TableServer;

@@ -1,5 +1,9 @@
 package io.froe.testing.architecture;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -7,7 +11,10 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.time.Clock;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -36,6 +43,10 @@ class ArchitectureTest {
         .definedBy("io.froe.coordinator..")
         .layer("server")
         .definedBy("io.froe.server..")
+        .layer("hdfs")
+        .definedBy("io.froe.hdfs..")
+        .layer("daemon")
+        .definedBy("io.froe.daemon..")
         .layer("tests")
         .definedBy("io.froe.simulation..", "io.froe.testing..")
         .layer("tools")
@@ -52,6 +63,11 @@ class ArchitectureTest {
         .mayOnlyAccessLayers("runtime", "transport", "storage")
         .whereLayer("server")
         .mayOnlyAccessLayers("runtime", "transport", "storage", "client")
+        .whereLayer("hdfs")
+        .mayOnlyAccessLayers("runtime", "storage")
+        .whereLayer("daemon")
+        .mayOnlyAccessLayers(
+            "runtime", "transport", "storage", "client", "coordinator", "server", "hdfs")
         .whereLayer("tests")
         .mayNotBeAccessedByAnyLayer()
         .check(CLASSES);
@@ -97,6 +113,14 @@ class ArchitectureTest {
         .callMethod(System.class, "nanoTime")
         .orShould()
         .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethodWhere(target(name("now")).and(target(owner(resideInAPackage("java.time")))))
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Clock.class, ThreadLocalRandom.class, Executors.class)
+        .orShould()
+        .dependOnClassesThat()
+        .resideInAPackage("io.froe.runtime.process")
         .orShould()
         .callMethod(Thread.class, "start")
         .orShould()

@@ -8,7 +8,7 @@ import io.froe.cli.Main;
 import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.cli.cluster.Node;
-import io.froe.cli.config.Role;
+import io.froe.daemon.config.Role;
 import io.froe.runtime.Settings;
 import io.froe.testing.compatibility.ClientTools;
 import io.froe.transport.security.Credentials;

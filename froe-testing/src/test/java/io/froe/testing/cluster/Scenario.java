@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.froe.cli.cluster.LocalCluster;
-import io.froe.cli.command.Polling;
 import io.froe.client.FroeClient;
 import io.froe.protocol.RangeSelection;
 import io.froe.protocol.RangeStatus;
@@ -18,6 +17,7 @@ import io.froe.protocol.ServerState;
 import io.froe.protocol.ServerStatus;
 import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
+import io.froe.runtime.process.Polling;
 import io.froe.testing.history.CheckReport;
 import io.froe.testing.history.ForwardedAccess;
 import io.froe.testing.history.Workload;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.PingAndWarmRequest;
-import io.froe.cli.cluster.PortRange;
-import io.froe.cli.command.Polling;
-import io.froe.cli.command.Ports;
 import io.froe.runtime.Settings;
+import io.froe.runtime.process.Polling;
+import io.froe.runtime.process.PortRange;
+import io.froe.runtime.process.Ports;
 import io.froe.transport.GrpcTransport;
 import io.froe.transport.UnaryCalls;
 import io.grpc.Status;

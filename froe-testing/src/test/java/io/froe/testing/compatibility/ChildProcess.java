@@ -3,7 +3,7 @@ package io.froe.testing.compatibility;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.froe.cli.command.Polling;
+import io.froe.runtime.process.Polling;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;

@@ -2,7 +2,7 @@ package io.froe.testing.filestore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.froe.cli.config.Role;
+import io.froe.daemon.config.Role;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.testing.filestore.HdfsFixture.CountingLog;

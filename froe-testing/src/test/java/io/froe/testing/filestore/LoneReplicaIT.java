@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.cli.cluster.Node;
-import io.froe.cli.config.DaemonSettings;
+import io.froe.hdfs.HdfsDaemonSettings;
 import io.froe.testing.filestore.HdfsFixture.CountingLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -98,7 +98,7 @@ class LoneReplicaIT {
     hdfs.cluster.destroyNode(nodes.get(1).name());
     hdfs.cluster.destroyNode(nodes.get(2).name());
     hdfs.cluster.startNode(
-        nodes.get(0).name(), Map.of(DaemonSettings.TRUST_UNVERIFIED_REPLICAS.key(), "true"));
+        nodes.get(0).name(), Map.of(HdfsDaemonSettings.TRUST_UNVERIFIED_REPLICAS.key(), "true"));
     hdfs.startNodes(nodes.subList(0, 2));
 
     log.assertRecovered(log.startSeal());

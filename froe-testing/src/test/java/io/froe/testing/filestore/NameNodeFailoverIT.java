@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
 import io.froe.cli.cluster.Node;
-import io.froe.cli.command.Polling;
-import io.froe.cli.command.Ports;
-import io.froe.cli.config.Role;
+import io.froe.daemon.config.Role;
 import io.froe.protocol.SealedLog;
+import io.froe.runtime.process.Polling;
+import io.froe.runtime.process.Ports;
 import io.froe.storage.wal.LogSealer;
 import io.froe.testing.filestore.HdfsFixture.CountingLog;
 import java.io.IOException;

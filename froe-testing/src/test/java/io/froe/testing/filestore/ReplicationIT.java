@@ -3,8 +3,8 @@ package io.froe.testing.filestore;
 import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 
 import io.froe.cli.cluster.Node;
-import io.froe.cli.command.Polling;
 import io.froe.runtime.filestore.WritableFile;
+import io.froe.runtime.process.Polling;
 import io.froe.testing.filestore.HdfsFixture.CountingLog;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,2 +1,0 @@
-/** The catalog of all settings, configuration files and roles. Depends on the runtime. */
-package io.froe.cli.config;

@@ -1,2 +1,0 @@
-/** The lock service on ZooKeeper. Depends on config and the transport. */
-package io.froe.cli.lock;

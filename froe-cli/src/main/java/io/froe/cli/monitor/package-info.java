@@ -1,2 +1,0 @@
-/** The HTTP port of servers and coordinators: metrics, health and the status page. */
-package io.froe.cli.monitor;

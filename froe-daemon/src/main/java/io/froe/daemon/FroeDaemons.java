@@ -1,0 +1,90 @@
+package io.froe.daemon;
+
+import io.froe.client.FroeClient;
+import io.froe.coordinator.Coordinator;
+import io.froe.daemon.config.DaemonSettings;
+import io.froe.daemon.lock.CuratorLockService;
+import io.froe.daemon.monitor.Monitor;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import io.froe.runtime.SystemEnvironment;
+import io.froe.runtime.filestore.LocalScratchStore;
+import io.froe.server.TableServer;
+import io.froe.storage.filestore.HdfsFileStore;
+import io.froe.storage.wal.SealWarmUp;
+import io.froe.transport.GrpcTransport;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a table server or a coordinator on the real file store, lock service and network. */
+final class FroeDaemons {
+  private static final Logger logger = LoggerFactory.getLogger(FroeDaemons.class);
+
+  private FroeDaemons() {}
+
+  static void runServer(Settings settings) throws IOException, InterruptedException {
+    Path directory = Path.of(settings.get(RuntimeSettings.NODE_DIRECTORY));
+    PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    SystemEnvironment environment = SystemEnvironment.createForProcess(registry);
+    GrpcTransport transport = GrpcTransport.create(settings);
+    HdfsFileStore fileStore = HdfsFileStore.connect(settings);
+    TableServer server =
+        TableServer.start(
+            environment,
+            settings,
+            fileStore,
+            new LocalScratchStore(directory.resolve("scratch")),
+            CuratorLockService.connect(settings, transport),
+            transport);
+    ClassPreloader.schedulePreload(
+        environment,
+        List.of(GrpcTransport.class, HdfsFileStore.class, FroeClient.class, TableServer.class));
+    ServingWarmUp.scheduleWarmUp(environment, settings, fileStore, server);
+    Duration stopTimeout = settings.get(DaemonSettings.SERVER_STOP_TIMEOUT);
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> finishForwardedCalls(server, transport, stopTimeout)));
+    new Monitor(environment, settings, registry).start(server::isReady);
+    Thread.currentThread().join();
+  }
+
+  /**
+   * Lets a drained server stop without failing the calls that it is forwarding. A server that owns
+   * ranges exits at once, because waiting would only delay their recovery.
+   */
+  private static void finishForwardedCalls(
+      TableServer server, GrpcTransport transport, Duration timeout) {
+    try {
+      boolean hasRanges = server.hasRanges();
+      logger.info("Stopping after a signal: hasRanges={}", hasRanges);
+      if (!hasRanges) {
+        transport.finishIncomingCalls(timeout);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  static void runCoordinator(Settings settings) throws IOException, InterruptedException {
+    PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    SystemEnvironment environment = SystemEnvironment.createForProcess(registry);
+    GrpcTransport transport = GrpcTransport.create(settings);
+    HdfsFileStore fileStore = HdfsFileStore.connect(settings);
+    SealWarmUp.scheduleWarmUp(
+        environment, fileStore, settings, RuntimeSettings.getNodeName(settings));
+    Coordinator.start(
+        environment,
+        settings,
+        fileStore,
+        CuratorLockService.connect(settings, transport),
+        transport);
+    ClassPreloader.schedulePreload(environment, List.of(GrpcTransport.class, Coordinator.class));
+    new Monitor(environment, settings, registry).startWithStatusPage(transport);
+    Thread.currentThread().join();
+  }
+}

@@ -1,0 +1,116 @@
+package io.froe.daemon;
+
+import com.google.common.base.Splitter;
+import io.froe.daemon.config.DaemonSettings;
+import io.froe.daemon.config.Role;
+import io.froe.runtime.Settings;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** The command line of a daemon's JVM: its heap, its collector and its main class. */
+public final class JavaCommand {
+  private static final long MAX_SERIAL_COLLECTOR_HEAP = 1L << 30;
+  private static final int MAX_COLLECTOR_THREADS = 8;
+  private static final int FIRST_JDK_WITH_REGION_PINNING = 22;
+  private static final int FIRST_JDK_WITH_UNSAFE_OPTION = 23;
+  private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
+
+  private JavaCommand() {}
+
+  /**
+   * Returns the command without its last argument, the configuration file. The JVM takes its class
+   * path from the variable {@code CLASSPATH}, which keeps the command line short.
+   */
+  public static List<String> buildCommand(Role role, Settings settings) {
+    List<String> command = new ArrayList<>();
+    String cpus = settings.get(DaemonSettings.NODE_CPUS);
+    if (!cpus.isEmpty()) {
+      command.addAll(List.of("taskset", "--cpu-list", cpus));
+    }
+    long heapBytes = settings.get(role.getMemorySetting());
+    List<String> userOptions = settings.get(DaemonSettings.JVM_OPTIONS);
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("-Xmx" + (heapBytes >> 10) + "k");
+    if (userOptions.stream().noneMatch(COLLECTOR_OPTION.asMatchPredicate())) {
+      command.addAll(getCollectorOptions(role, heapBytes, cpus.isEmpty()));
+    }
+    if (System.getProperty("os.name").equals("Linux")) {
+      // On virtual machines the first touch of small pages can cost seconds for each gigabyte.
+      command.add("-XX:+UseTransparentHugePages");
+    }
+    // A failure takes requests down new paths, which invalidates compiled code. With the default
+    // inlining, compiling it again is half of a recovery's CPU time (journal/heal-time.md).
+    command.addAll(
+        List.of("-XX:MaxInlineLevel=8", "-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=150"));
+    // Compiles the branches that no request has taken yet, so that a failure does not send the
+    // write path back to the interpreter.
+    command.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+    if (role == Role.SERVER) {
+      // Background threads get nice 10, and the compiler 5. No thread is raised, which would need
+      // privileges.
+      command.addAll(
+          List.of(
+              "-XX:ThreadPriorityPolicy=1",
+              "-XX:JavaPriority1_To_OSPriority=10",
+              "-XX:CompilerThreadPriority=5",
+              "-XX:JavaPriority9_To_OSPriority=0",
+              "-XX:JavaPriority10_To_OSPriority=0"));
+    }
+    command.add("-XX:+ExitOnOutOfMemoryError");
+    if (Runtime.version().feature() < FIRST_JDK_WITH_REGION_PINNING) {
+      // The native codecs hold off collections. By default an allocation that is delayed three
+      // times fails with OutOfMemoryError, however much of the heap is garbage.
+      command.addAll(
+          List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:GCLockerRetryAllocationCount=100"));
+    }
+    // Otherwise a safepoint can wait for the busy disk that holds the JVM's statistics file.
+    command.add("-XX:+PerfDisableSharedMem");
+    // Its sampled stack traces cost 4% of a server that serves small requests.
+    command.add("-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled");
+    command.add("--enable-native-access=ALL-UNNAMED");
+    if (Runtime.version().feature() >= FIRST_JDK_WITH_UNSAFE_OPTION) {
+      command.add("--sun-misc-unsafe-memory-access=allow");
+    }
+    command.addAll(userOptions);
+    command.addAll(List.of(DaemonMain.class.getName(), role.toString()));
+    return command;
+  }
+
+  /** Returns the class path of this JVM, with absolute paths. */
+  public static String getClassPath() {
+    return Splitter.on(File.pathSeparator)
+        .omitEmptyStrings()
+        .splitToStream(System.getProperty("java.class.path"))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+
+  private static List<String> getCollectorOptions(Role role, long heapBytes, boolean hasAllCpus) {
+    if (heapBytes <= getMaxSerialCollectorHeap(role)) {
+      return List.of("-XX:+UseSerialGC", "-Xms" + (heapBytes >> 12) + "k");
+    }
+    List<String> options = new ArrayList<>();
+    options.addAll(
+        List.of("-XX:+UseG1GC", "-Xms" + (heapBytes >> 10) + "k", "-XX:MaxGCPauseMillis=100"));
+    if (hasAllCpus && Runtime.getRuntime().availableProcessors() > MAX_COLLECTOR_THREADS) {
+      options.add("-XX:ParallelGCThreads=" + MAX_COLLECTOR_THREADS);
+    }
+    return options;
+  }
+
+  /** The serial collector uses the least memory, but its full collections take 50 ms or more. */
+  private static long getMaxSerialCollectorHeap(Role role) {
+    return switch (role) {
+      case SERVER -> 0;
+      // Flushes cause one each second, and every log sync through the node waits for it.
+      case DATANODE -> MAX_SERIAL_COLLECTOR_HEAP / 4;
+      // One of a large catalog would delay a recovery.
+      case COORDINATOR -> MAX_SERIAL_COLLECTOR_HEAP - 1;
+      default -> MAX_SERIAL_COLLECTOR_HEAP;
+    };
+  }
+}

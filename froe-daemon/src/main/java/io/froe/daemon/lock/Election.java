@@ -1,0 +1,162 @@
+package io.froe.daemon.lock;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Stopwatch;
+import io.froe.transport.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.api.transaction.CuratorOp;
+import org.apache.curator.utils.ZKPaths;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.data.Stat;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One candidate for coordinator. The leader owns an ephemeral node that holds its endpoint. Every
+ * acquisition increments the version of that node's parent, which makes it a compare-and-swap.
+ *
+ * <p>Leadership ends only when another candidate is seen to hold the node: an outage of ZooKeeper
+ * causes no failover, and after one the standbys give the leader time to take the node again. A
+ * standby does not wait for the session of a crashed leader to expire: it takes over when the
+ * leader's port, which accepted connections before, refuses them.
+ */
+final class Election implements Reconciler {
+  private static final Logger logger = LoggerFactory.getLogger(Election.class);
+
+  private final CuratorFramework client;
+  private final Transport transport;
+  private final Watcher watcher;
+  private final String electionPath;
+  private final String leaderPath;
+  private final Duration sessionTimeout;
+  private final String endpoint;
+  private final Consumer<Boolean> leadershipListener;
+  private final Stopwatch sinceDisconnection = Stopwatch.createUnstarted();
+  private final Stopwatch sinceYield = Stopwatch.createUnstarted();
+
+  private boolean isLeader;
+  private boolean hasSeenLeader;
+  private long probedLeaderZxid = -1;
+  private boolean hasLeaderAccepted;
+  private CompletableFuture<Boolean> refusalProbe = CompletableFuture.completedFuture(false);
+
+  Election(
+      CuratorFramework client,
+      Transport transport,
+      Watcher watcher,
+      String electionPath,
+      Duration sessionTimeout,
+      String endpoint,
+      Consumer<Boolean> leadershipListener) {
+    this.client = client;
+    this.transport = transport;
+    this.watcher = watcher;
+    this.electionPath = electionPath;
+    this.leaderPath = getLeaderPath(electionPath);
+    this.sessionTimeout = sessionTimeout;
+    this.endpoint = endpoint;
+    this.leadershipListener = leadershipListener;
+  }
+
+  static String getLeaderPath(String electionPath) {
+    return ZKPaths.makePath(electionPath, "leader");
+  }
+
+  @Override
+  public void reconcileState() throws Exception {
+    Stat parent = client.checkExists().forPath(electionPath);
+    if (parent == null) {
+      parent = new Stat();
+      client.create().storingStatIn(parent).creatingParentsIfNeeded().forPath(electionPath);
+    }
+    Stat leader = client.checkExists().usingWatcher(watcher).forPath(leaderPath);
+    if (leader == null) {
+      if (!isRecent(sinceYield) && (isLeader || !isRecent(sinceDisconnection))) {
+        acquireLeadership(parent, /* replacesLeader= */ false);
+      }
+      return;
+    }
+    if (leader.getEphemeralOwner() == CuratorLockService.getSessionId(client)) {
+      setLeadership(true);
+      if (isRecent(sinceYield)) {
+        client.delete().forPath(leaderPath);
+      }
+      return;
+    }
+    String leaderEndpoint =
+        new String(client.getData().storingStatIn(leader).forPath(leaderPath), UTF_8);
+    if (leaderEndpoint.equals(endpoint)) {
+      acquireLeadership(parent, /* replacesLeader= */ true);
+      return;
+    }
+    hasSeenLeader = true;
+    setLeadership(false);
+    if (hasLeaderCrashed(leader.getCzxid(), leaderEndpoint)) {
+      logger.info("The coordinator at {} refuses connections; replacing it", leaderEndpoint);
+      acquireLeadership(parent, /* replacesLeader= */ true);
+    }
+  }
+
+  @Override
+  public void handleDisconnection() {
+    if (hasSeenLeader) {
+      sinceDisconnection.reset().start();
+    }
+  }
+
+  /** Leaves the leader's node to the other candidates for one session timeout. */
+  void yieldLeadership() {
+    sinceYield.reset().start();
+  }
+
+  private boolean isRecent(Stopwatch sinceEvent) {
+    return sinceEvent.isRunning() && sinceEvent.elapsed().compareTo(sessionTimeout) < 0;
+  }
+
+  /** Evaluates the previous probe of the leader's port, and starts the next one. Never blocks. */
+  private boolean hasLeaderCrashed(long leaderZxid, String leaderEndpoint) {
+    if (leaderZxid != probedLeaderZxid) {
+      probedLeaderZxid = leaderZxid;
+      hasLeaderAccepted = false;
+    } else if (!refusalProbe.isDone()) {
+      return false;
+    } else if (!refusalProbe.join()) {
+      hasLeaderAccepted = true;
+    } else if (hasLeaderAccepted) {
+      return true;
+    }
+    refusalProbe = transport.checkConnectionRefused(leaderEndpoint, sessionTimeout);
+    return false;
+  }
+
+  private void acquireLeadership(Stat parent, boolean replacesLeader) throws Exception {
+    List<CuratorOp> operations = new ArrayList<>();
+    operations.add(
+        client.transactionOp().setData().withVersion(parent.getVersion()).forPath(electionPath));
+    if (replacesLeader) {
+      operations.add(client.transactionOp().delete().forPath(leaderPath));
+    }
+    operations.add(
+        client
+            .transactionOp()
+            .create()
+            .withMode(CreateMode.EPHEMERAL)
+            .forPath(leaderPath, endpoint.getBytes(UTF_8)));
+    client.transaction().forOperations(operations);
+    setLeadership(true);
+  }
+
+  private void setLeadership(boolean isElected) {
+    if (isLeader != isElected) {
+      isLeader = isElected;
+      leadershipListener.accept(isElected);
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package io.froe.daemon.lock;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import io.froe.runtime.process.Polling;
+import io.froe.runtime.process.PortRange;
+import io.froe.runtime.process.Ports;
+import io.froe.transport.GrpcTransport;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import javax.security.auth.login.AppConfigurationEntry;
+import javax.security.auth.login.Configuration;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.auth.DigestLoginModule;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CuratorLockServiceTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  @TempDir Path directory;
+  private final List<CuratorLockService> services = new ArrayList<>();
+  private final GrpcTransport transport = GrpcTransport.create(Settings.DEFAULTS);
+  private PortRange ports;
+  private ServerCnxnFactory zooKeeper;
+
+  @BeforeEach
+  void startFirstZooKeeper() throws Exception {
+    ports = PortRange.reservePorts(3);
+    startZooKeeper("first");
+  }
+
+  @AfterEach
+  void stopEverything() throws IOException {
+    services.forEach(CuratorLockService::close);
+    zooKeeper.shutdown();
+    transport.close();
+    ports.close();
+  }
+
+  @Test
+  void reportsLocksAsTheyAreTakenAndReleased() throws Exception {
+    List<Optional<Set<Long>>> reports = new CopyOnWriteArrayList<>();
+    connectService("30s").watchServerLocks(reports::add);
+    CuratorLockService first = connectService("30s");
+    first.holdServerLock(1);
+    connectService("30s").holdServerLock(2);
+    awaitLastValue(reports, Optional.of(Set.of(1L, 2L)));
+
+    first.close();
+
+    awaitLastValue(reports, Optional.of(Set.of(2L)));
+  }
+
+  @Test
+  void passesYieldedLeadershipToAnotherCandidate() throws Exception {
+    List<Boolean> firstLeadership = new CopyOnWriteArrayList<>();
+    List<Boolean> secondLeadership = new CopyOnWriteArrayList<>();
+    CuratorLockService first = connectService("30s");
+    first.joinElection(formatEndpoint(1), firstLeadership::add);
+    awaitLastValue(firstLeadership, true);
+    connectService("30s").joinElection(formatEndpoint(2), secondLeadership::add);
+
+    first.yieldLeadership();
+
+    awaitLastValue(secondLeadership, true);
+    awaitLastValue(firstLeadership, false);
+  }
+
+  @Test
+  void takesLockAndLeadershipAgainAfterZooKeeperIsWiped() throws Exception {
+    List<Optional<Set<Long>>> locks = new CopyOnWriteArrayList<>();
+    List<Boolean> leadership = new CopyOnWriteArrayList<>();
+    CuratorLockService coordinator = connectService("2s");
+    coordinator.watchServerLocks(locks::add);
+    coordinator.joinElection(formatEndpoint(1), leadership::add);
+    connectService("2s").holdServerLock(7);
+    awaitLastValue(locks, Optional.of(Set.of(7L)));
+    awaitLastValue(leadership, true);
+
+    zooKeeper.shutdown();
+    awaitLastValue(locks, Optional.empty());
+    startZooKeeper("wiped");
+
+    awaitLastValue(locks, Optional.of(Set.of(7L)));
+    List<String> endpoints = new CopyOnWriteArrayList<>();
+    connectService("30s").watchCoordinator(endpoints::add);
+    awaitLastValue(endpoints, formatEndpoint(1));
+    assertThat(leadership).containsExactly(true);
+  }
+
+  @Test
+  void replacesLeaderWhosePortRefusesBeforeItsSessionExpires() throws Exception {
+    List<Boolean> firstLeadership = new CopyOnWriteArrayList<>();
+    List<Boolean> secondLeadership = new CopyOnWriteArrayList<>();
+    List<String> endpoints = new CopyOnWriteArrayList<>();
+    connectService("30s").watchCoordinator(endpoints::add);
+    try (ServerSocket leaderPort = Ports.bindPort("127.0.0.1", ports.getFirstPort() + 1)) {
+      connectService("10m").joinElection(formatEndpoint(1), firstLeadership::add);
+      awaitLastValue(endpoints, formatEndpoint(1));
+      connectService("2s").joinElection(formatEndpoint(2), secondLeadership::add);
+      leaderPort.setSoTimeout((int) TIMEOUT.toMillis());
+      leaderPort.accept().close();
+      leaderPort.accept().close();
+      assertThat(secondLeadership).isEmpty();
+    }
+
+    awaitLastValue(secondLeadership, true);
+    awaitLastValue(firstLeadership, false);
+    awaitLastValue(endpoints, formatEndpoint(2));
+  }
+
+  @Test
+  void connectsAgainAfterFailedAuthentication() throws Exception {
+    List<Optional<Set<Long>>> locks = new CopyOnWriteArrayList<>();
+    Configuration.setConfiguration(new LoginWithoutCredentials());
+    try {
+      connectService("2s").watchServerLocks(locks::add);
+      ZKDatabase database = zooKeeper.getZooKeeperServer().getZKDatabase();
+      assertThat(Polling.pollUntil(TIMEOUT, () -> database.getSessionCount() > 0)).isTrue();
+    } finally {
+      Configuration.setConfiguration(null);
+    }
+
+    connectService("30s").holdServerLock(7);
+
+    awaitLastValue(locks, Optional.of(Set.of(7L)));
+  }
+
+  private void startZooKeeper(String directoryName) throws Exception {
+    Path dataDirectory = directory.resolve(directoryName);
+    ZooKeeperServer server =
+        new ZooKeeperServer(dataDirectory.toFile(), dataDirectory.toFile(), 100);
+    server.setMaxSessionTimeout((int) Duration.ofHours(1).toMillis());
+    zooKeeper =
+        ServerCnxnFactory.createFactory(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.getFirstPort()), 0);
+    zooKeeper.startup(server);
+  }
+
+  private CuratorLockService connectService(String sessionTimeout) {
+    Settings settings =
+        Settings.DEFAULTS
+            .withValue(RuntimeSettings.ZOOKEEPER_ENDPOINTS, formatEndpoint(0))
+            .withValue(RuntimeSettings.LOCK_SESSION_TIMEOUT, sessionTimeout);
+    services.add(CuratorLockService.connect(settings, transport));
+    return Iterables.getLast(services);
+  }
+
+  private String formatEndpoint(int portOffset) {
+    return "127.0.0.1:" + (ports.getFirstPort() + portOffset);
+  }
+
+  private static <T> void awaitLastValue(List<T> values, T expected) throws IOException {
+    assertThat(Polling.pollUntil(TIMEOUT, () -> expected.equals(Iterables.getLast(values, null))))
+        .as("the last of %s is %s", values, expected)
+        .isTrue();
+  }
+
+  /** Fails a client's SASL exchange after it has connected, as an unreachable KDC does. */
+  private static final class LoginWithoutCredentials extends Configuration {
+    @Override
+    public AppConfigurationEntry[] getAppConfigurationEntry(String name) {
+      return new AppConfigurationEntry[] {
+        new AppConfigurationEntry(
+            DigestLoginModule.class.getName(),
+            AppConfigurationEntry.LoginModuleControlFlag.REQUIRED,
+            Map.of())
+      };
+    }
+  }
+}

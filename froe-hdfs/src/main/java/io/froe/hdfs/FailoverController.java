@@ -1,0 +1,178 @@
+package io.froe.hdfs;
+
+import com.google.common.base.Joiner;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import io.froe.runtime.process.DaemonThreads;
+import io.froe.runtime.process.Polling;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryForever;
+import org.apache.curator.utils.ZKPaths;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.ha.HAServiceProtocol;
+import org.apache.hadoop.ha.HAServiceProtocol.HAServiceState;
+import org.apache.hadoop.hdfs.HAUtil;
+import org.apache.hadoop.hdfs.server.namenode.NameNode;
+import org.apache.hadoop.hdfs.tools.DFSHAAdmin;
+import org.apache.hadoop.hdfs.tools.DFSZKFailoverController;
+import org.apache.hadoop.hdfs.tools.NNHAServiceTarget;
+import org.apache.hadoop.ipc.RPC;
+import org.apache.zookeeper.data.Stat;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs HDFS's failover controller inside the NameNode's process, so that a crash or a pause of the
+ * NameNode ends its ZooKeeper session, and supervises it.
+ *
+ * <p>The controller does not survive ZooKeeper's faults by itself: it exits during an outage, and
+ * after a wipe it keeps offering its old session to servers that refuse it. The supervisor starts a
+ * new one when it has exited, or when the election's parent node is not the one that it began with.
+ */
+final class FailoverController {
+  private static final Logger logger = LoggerFactory.getLogger(FailoverController.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Configuration configuration;
+  private final NameNode nameNode;
+  private final int timeoutMillis;
+  private final String electionPath;
+  private final CuratorFramework client;
+  private boolean hasJoinedElection;
+
+  FailoverController(Configuration configuration, NameNode nameNode) {
+    this.configuration = configuration;
+    this.nameNode = nameNode;
+    electionPath =
+        ZKPaths.makePath(
+            configuration.get("ha.zookeeper.parent-znode"),
+            configuration.get("dfs.nameservice.id"));
+    timeoutMillis = configuration.getInt("ha.zookeeper.session-timeout.ms", 0);
+    client =
+        CuratorFrameworkFactory.builder()
+            .connectString(configuration.get("ha.zookeeper.quorum"))
+            .sessionTimeoutMs(timeoutMillis)
+            .connectionTimeoutMs(timeoutMillis)
+            .retryPolicy(new RetryForever((int) POLL_INTERVAL.toMillis()))
+            .ensembleTracker(false)
+            .build();
+  }
+
+  /** Returns the Hadoop settings of automatic failover. */
+  static ImmutableMap<String, String> getDefaults(Settings settings) {
+    return ImmutableMap.<String, String>builder()
+        .put("dfs.ha.automatic-failover.enabled", "true")
+        // The JournalNodes accept one writer at a time, which is the fence.
+        .put("dfs.ha.fencing.methods", "shell(true)")
+        .put(
+            "ha.zookeeper.quorum",
+            Joiner.on(',').join(settings.get(RuntimeSettings.ZOOKEEPER_ENDPOINTS)))
+        .put(
+            "ha.zookeeper.parent-znode",
+            ZKPaths.makePath(settings.get(RuntimeSettings.ZOOKEEPER_ROOT), "namenodes"))
+        .put(
+            "ha.zookeeper.session-timeout.ms",
+            Long.toString(settings.get(RuntimeSettings.LOCK_SESSION_TIMEOUT).toMillis()))
+        .put("ha.failover-controller.graceful-fence.rpc-timeout.ms", "1000")
+        .put("ha.failover-controller.graceful-fence.connection.retries", "0")
+        .put("ha.health-monitor.check-interval.ms", "500")
+        .put("ha.health-monitor.connect-retry-interval.ms", "200")
+        .put("dfs.ha.zkfc.nn.http.timeout.ms", "0")
+        // The standby follows the open segment, so that a failover has few edits to load.
+        .put("dfs.ha.tail-edits.in-progress", "true")
+        .put("dfs.ha.tail-edits.period", "200ms")
+        .buildOrThrow();
+  }
+
+  /** Starts the supervisor's thread, and returns at once. */
+  void startSupervisor() {
+    client.start();
+    DaemonThreads.startThread("froe-failover-supervisor", this::superviseControllers);
+  }
+
+  private void superviseControllers() {
+    while (true) {
+      try {
+        superviseOneController();
+      } catch (IOException e) {
+        logger.warn("Cannot supervise the failover controller; retrying: {}", e.toString());
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    }
+  }
+
+  private void superviseOneController() throws IOException {
+    long creationTime = readCreationTime(electionPath);
+    if (creationTime == 0) {
+      // Without -force this creates the node with the configured ACL, and erases nothing.
+      runController("-formatZK", "-nonInteractive");
+      return;
+    }
+    if (hasJoinedElection && !nameNode.isActiveState()) {
+      // A wiped ZooKeeper does not know the active NameNode, which would exit if it lost.
+      String lockPath = ZKPaths.makePath(electionPath, "ActiveStandbyElectorLock");
+      Polling.pollUntil(STANDBY_TIMEOUT, () -> readCreationTime(lockPath) != 0 || !hasActivePeer());
+    }
+    hasJoinedElection = true;
+    Thread controller = DaemonThreads.startThread("froe-failover-controller", this::runController);
+    try {
+      while (controller.isAlive() && readCreationTime(electionPath) == creationTime) {
+        Uninterruptibles.joinUninterruptibly(controller, POLL_INTERVAL);
+      }
+    } finally {
+      while (controller.isAlive()) {
+        controller.interrupt();
+        Uninterruptibles.joinUninterruptibly(controller, STOP_TIMEOUT);
+      }
+    }
+  }
+
+  /** Sends a call, because the kernel still accepts the connections of a paused NameNode. */
+  private boolean hasActivePeer() {
+    Configuration secured = DFSHAAdmin.addSecurityConfiguration(configuration);
+    String service = configuration.get("dfs.nameservice.id");
+    for (String id : HAUtil.getNameNodeIdOfOtherNodes(configuration, service)) {
+      try {
+        HAServiceProtocol peer =
+            new NNHAServiceTarget(secured, service, id).getProxy(secured, timeoutMillis);
+        try {
+          if (peer.getServiceStatus().getState() == HAServiceState.ACTIVE) {
+            return true;
+          }
+        } finally {
+          RPC.stopProxy(peer);
+        }
+      } catch (IOException e) {
+        logger.info("Cannot get the state of nameNode={}: {}", id, e.toString());
+      }
+    }
+    return false;
+  }
+
+  private void runController(String... arguments) {
+    try {
+      int exitCode = DFSZKFailoverController.create(configuration).run(arguments);
+      logger.info("The failover controller{} ended with exitCode={}", List.of(arguments), exitCode);
+    } catch (Exception e) {
+      logger.warn("The failover controller failed, and will be restarted: {}", e.toString());
+    }
+  }
+
+  /** Returns 0 if the node does not exist. Blocks while ZooKeeper is unreachable. */
+  private long readCreationTime(String path) throws IOException {
+    try {
+      Stat stat = client.checkExists().forPath(path);
+      return stat == null ? 0 : stat.getCtime();
+    } catch (Exception e) {
+      throw new IOException("cannot read path=" + path + " from ZooKeeper: " + e, e);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.froe.hdfs;
+
+import com.google.common.base.Splitter;
+import com.google.common.net.HostAndPort;
+import io.froe.runtime.Setting;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** Settings of Froe's NameNodes and DataNodes. */
+public final class HdfsDaemonSettings {
+  public static final Setting<List<HostAndPort>> JOURNAL_ENDPOINTS =
+      new Setting<>(
+          "namenode.journal-endpoints",
+          "",
+          "Comma-separated host:port of every JournalNode. Required with more than one NameNode.",
+          Setting::parseEndpoints);
+  public static final Setting<Map<String, String>> RACKS_BY_HOST =
+      new Setting<>(
+          "namenode.racks",
+          "",
+          "Comma-separated host=rack of every DataNode. Empty: HDFS's own topology settings apply.",
+          text ->
+              Splitter.on(',')
+                  .trimResults()
+                  .omitEmptyStrings()
+                  .withKeyValueSeparator(Splitter.on('=').trimResults())
+                  .split(text));
+  public static final Setting<Duration> CORRELATED_FAILURE_TIMEOUT =
+      Setting.defineDuration(
+          "namenode.correlated-failure-timeout",
+          "3s",
+          "Silence after which DataNodes that may hold two replicas of one block count as dead, so"
+              + " that their blocks are copied. It is at least ten heartbeat intervals.");
+  public static final Setting<String> DATANODE_HOST_NAME =
+      Setting.defineString(
+          "datanode.host-name", "", "Name of this DataNode in namenode.racks. Empty: node.host.");
+  public static final Setting<String> SYNCED_LENGTH_DIRECTORY =
+      Setting.defineString(
+          "datanode.synced-length-directory",
+          "/dev/shm",
+          "Where a DataNode notes the synced length of each open replica. It must not be restored"
+              + " together with the DataNode's disks. A local cluster uses its own directory.");
+  public static final Setting<Boolean> TRUST_UNVERIFIED_REPLICAS =
+      Setting.defineBoolean(
+          "datanode.trust-unverified-replicas",
+          false,
+          "Whether lease recovery may use a replica that no peer and no synced length confirms."
+              + " It can lose writes, so turn it on only while the other replicas are gone for"
+              + " good.");
+  public static final Setting<Duration> DELETION_PERIOD =
+      Setting.defineDuration(
+          "datanode.deletion-period",
+          "10s",
+          "Time over which a DataNode spreads the freeing of large deleted files, so that it does"
+              + " not delay log syncs. 0: at once.");
+
+  private HdfsDaemonSettings() {}
+}

@@ -1,0 +1,266 @@
+package io.froe.hdfs;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Joiner;
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.hdfs.datanode.GuardedDatasetFactory;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import io.froe.runtime.process.Polling;
+import io.froe.runtime.process.Ports;
+import io.froe.storage.filestore.DiskRollbackGuard;
+import io.froe.storage.filestore.HdfsDefaults;
+import io.froe.storage.filestore.HdfsSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.qjournal.server.JournalNode;
+import org.apache.hadoop.hdfs.server.datanode.DataNode;
+import org.apache.hadoop.hdfs.server.namenode.FSNamesystem;
+import org.apache.hadoop.hdfs.server.namenode.NameNode;
+import org.apache.hadoop.hdfs.server.namenode.ha.BootstrapStandby;
+import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
+import org.apache.hadoop.security.SecurityUtil;
+import org.apache.hadoop.security.UserGroupInformation;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs an HDFS daemon with the settings of {@link HdfsDefaults}. Each method blocks. */
+public final class HdfsDaemons {
+  private static final Logger logger = LoggerFactory.getLogger(HdfsDaemons.class);
+  private static final Duration PEER_REPORT_INTERVAL = Duration.ofSeconds(10);
+  private static final long LIVENESS_INTERVAL_MILLIS = 1000;
+  private static final Duration FORMAT_RETRY_DELAY = Duration.ofMillis(500);
+
+  private final Settings settings;
+  private final Configuration configuration;
+  private final List<HostAndPort> nameNodes;
+  private final List<HostAndPort> journalNodes;
+  private final Path directory;
+
+  private HdfsDaemons(Settings settings) {
+    this.settings = settings;
+    configuration = HdfsDefaults.createConfiguration(settings);
+    nameNodes =
+        HdfsDefaults.getNameNodeAddresses(settings).stream().map(HostAndPort::fromString).toList();
+    journalNodes = settings.get(HdfsDaemonSettings.JOURNAL_ENDPOINTS);
+    directory = Path.of(settings.get(RuntimeSettings.NODE_DIRECTORY)).toAbsolutePath();
+    setDefault("hadoop.tmp.dir", directory.resolve("tmp").toString());
+    setDefault("hadoop.prometheus.endpoint.enabled", "true");
+  }
+
+  public static void runNameNode(Settings settings) throws Exception {
+    new HdfsDaemons(settings).startNameNode().join();
+  }
+
+  public static void runDataNode(Settings settings) throws Exception {
+    new HdfsDaemons(settings).serveBlocks();
+  }
+
+  public static void runJournalNode(Settings settings) throws Exception {
+    new HdfsDaemons(settings).serveJournal();
+  }
+
+  private NameNode startNameNode() throws IOException {
+    int index = nameNodes.indexOf(HostAndPort.fromString(formatAddress(0)));
+    checkArgument(
+        index >= 0,
+        "node.host:node.port=%s is not among %s=%s",
+        formatAddress(0),
+        HdfsSettings.NAMENODES.key(),
+        nameNodes);
+    Path nameDirectory = Files.createDirectories(directory).resolve("name");
+    setDefault("dfs.namenode.name.dir", nameDirectory.toUri().toString());
+    setDefault("dfs.namenode.http-address", formatAddress(RuntimeSettings.HTTP_PORT_OFFSET));
+    setDefault("dfs.namenode.datanode.registration.ip-hostname-check", "false");
+    // A format fails instead of erasing a directory or a journal that holds data.
+    configuration.set("dfs.reformat.disabled", "true");
+    Map<String, String> racksByHost = settings.get(HdfsDaemonSettings.RACKS_BY_HOST);
+    if (!racksByHost.isEmpty()) {
+      setDefault("net.topology.node.switch.mapping.impl", RackMapping.class.getName());
+      setDefault(
+          RackMapping.CONFIGURATION_KEY,
+          Joiner.on(',').withKeyValueSeparator('=').join(racksByHost));
+    }
+    NameDirectories directories =
+        new NameDirectories(
+            FSNamesystem.getNamespaceDirs(configuration).stream().map(Path::of).toList());
+    directories.discardDamagedImages(/* hasJournalNodes= */ nameNodes.size() > 1);
+    // A format registers some of the metrics sources that the NameNode then registers again.
+    DefaultMetricsSystem.setMiniClusterMode(!directories.isFormatted());
+    DefaultMetricsSystem.initialize("NameNode");
+    logInToKerberos("namenode", settings.get(RuntimeSettings.NODE_HOST));
+    if (nameNodes.size() > 1) {
+      configureHighAvailability(index);
+      awaitPeers("JournalNodes", journalNodes, journalNodes.size() / 2 + 1);
+      while (!directories.isFormatted()) {
+        initializePairMember(index, directories);
+      }
+    } else if (!directories.isFormatted()) {
+      NameNode.format(new Configuration(configuration));
+      logger.info("Formatted a new file system in {}", directories.roots());
+    }
+    // The first image must be durable before the first edit is.
+    new MetadataSyncer(directories.roots()).startSyncing();
+    setDefault(ExcludedHosts.FILE_KEY, directory.resolve("excluded-hosts").toString());
+    ExcludedHosts excludedHosts = new ExcludedHosts(configuration);
+    String initialExclusions = excludedHosts.readContent();
+    NameNode nameNode = new NameNode(new Configuration(configuration));
+    excludedHosts.startWatching(nameNode, initialExclusions);
+    new ScheduledBlockCleaner(nameNode.getNamesystem().getBlockManager().getDatanodeManager())
+        .startCleaning();
+    new CorrelatedFailureMonitor(nameNode)
+        .startMonitoring(settings.get(HdfsDaemonSettings.CORRELATED_FAILURE_TIMEOUT));
+    if (nameNodes.size() > 1) {
+      new FailoverController(configuration, nameNode).startSupervisor();
+      new JournalRejoiner(nameNode, journalNodes).startRejoining();
+    }
+    return nameNode;
+  }
+
+  private void configureHighAvailability(int ownIndex) {
+    checkArgument(
+        journalNodes.size() >= 3,
+        "%s names %s JournalNodes, expected at least 3 for several NameNodes",
+        HdfsDaemonSettings.JOURNAL_ENDPOINTS.key(),
+        journalNodes.size());
+    String service = configuration.get("dfs.nameservices");
+    String[] ids = configuration.getTrimmedStrings("dfs.ha.namenodes." + service);
+    for (int index = 0; index < ids.length; index++) {
+      HostAndPort address = nameNodes.get(index);
+      String suffix = "." + service + "." + ids[index];
+      setDefault(
+          "dfs.namenode.http-address" + suffix,
+          address.getHost() + ":" + (address.getPort() + RuntimeSettings.HTTP_PORT_OFFSET));
+      setDefault("dfs.ha.zkfc.port" + suffix, Integer.toString(address.getPort() + 2));
+    }
+    setDefault("dfs.nameservice.id", service);
+    setDefault("dfs.ha.namenode.id", ids[ownIndex]);
+    setDefault(
+        "dfs.namenode.shared.edits.dir",
+        "qjournal://" + Joiner.on(';').join(journalNodes) + "/" + service);
+    FailoverController.getDefaults(settings).forEach(this::setDefault);
+  }
+
+  /** Formats a new file system on the first NameNode, or else copies the other NameNode's image. */
+  private void initializePairMember(int index, NameDirectories directories) {
+    try {
+      if (index == 0 && journalNodes.stream().allMatch(Ports::isListening)) {
+        NameNode.format(new Configuration(configuration));
+      }
+      if (!directories.isFormatted() && nameNodes.stream().anyMatch(Ports::isListening)) {
+        BootstrapStandby.run(new String[] {"-nonInteractive"}, new Configuration(configuration));
+      }
+    } catch (IOException e) {
+      logger.warn("Cannot initialize {} yet: {}", directories.roots(), e.toString());
+    }
+    if (!directories.isFormatted()) {
+      Uninterruptibles.sleepUninterruptibly(FORMAT_RETRY_DELAY);
+    }
+  }
+
+  private void serveBlocks() throws IOException, InterruptedException {
+    String hostName = settings.get(HdfsDaemonSettings.DATANODE_HOST_NAME);
+    setDefault(
+        "dfs.datanode.hostname",
+        hostName.isEmpty() ? settings.get(RuntimeSettings.NODE_HOST) : hostName);
+    setDefault("dfs.datanode.data.dir", directory.resolve("blocks").toUri().toString());
+    setDefault("dfs.datanode.fsdataset.factory", GuardedDatasetFactory.class.getName());
+    setDefault(
+        GuardedDatasetFactory.SYNCED_LENGTH_DIRECTORY,
+        settings.get(HdfsDaemonSettings.SYNCED_LENGTH_DIRECTORY));
+    setDefault(
+        GuardedDatasetFactory.TRUSTS_UNVERIFIED_REPLICAS,
+        settings.get(HdfsDaemonSettings.TRUST_UNVERIFIED_REPLICAS).toString());
+    setDefault(
+        GuardedDatasetFactory.DELETION_PERIOD_MILLIS,
+        Long.toString(settings.get(HdfsDaemonSettings.DELETION_PERIOD).toMillis()));
+    // A recovery call may hold its handler while it asks the other DataNodes.
+    setDefault("dfs.datanode.handler.count", "32");
+    setDefault("dfs.datanode.address", formatAddress(0));
+    setDefault("dfs.datanode.http.address", formatAddress(RuntimeSettings.HTTP_PORT_OFFSET));
+    setDefault("dfs.datanode.ipc.address", formatAddress(2));
+    setDefault(
+        "dfs.datanode.http.internal-proxy.port",
+        Integer.toString(settings.get(RuntimeSettings.NODE_PORT) + 3));
+    Files.createDirectories(directory);
+    DefaultMetricsSystem.initialize("DataNode");
+    // A DataNode that finds no NameNode sleeps for 5 s before its next attempt.
+    awaitPeers("NameNodes", nameNodes, 1);
+    logInToKerberos("datanode", configuration.get("dfs.datanode.hostname"));
+    List<Path> blockDirectories =
+        DataNode.getStorageLocations(configuration).stream()
+            .map(location -> Path.of(location.getUri()))
+            .toList();
+    DiskRollbackGuard.protectDirectories(settings, blockDirectories);
+    new MetadataSyncer(blockDirectories).startSyncing();
+    DataNode dataNode = DataNode.createDataNode(new String[0], configuration);
+    while (dataNode.isDatanodeUp()) {
+      Thread.sleep(LIVENESS_INTERVAL_MILLIS);
+    }
+  }
+
+  private void serveJournal() throws IOException, InterruptedException {
+    setDefault("dfs.journalnode.edits.dir", directory.resolve("journal").toString());
+    setDefault("dfs.journalnode.rpc-address", formatAddress(0));
+    setDefault("dfs.journalnode.http-address", formatAddress(RuntimeSettings.HTTP_PORT_OFFSET));
+    setDefault("dfs.ha.tail-edits.in-progress", "true");
+    if (nameNodes.size() > 1) {
+      // The other JournalNodes supply the segments that this one missed.
+      setDefault(
+          "dfs.namenode.shared.edits.dir",
+          "qjournal://"
+              + Joiner.on(';').join(journalNodes)
+              + "/"
+              + configuration.get("dfs.nameservices"));
+    }
+    new MetadataSyncer(List.of(Path.of(configuration.get("dfs.journalnode.edits.dir"))))
+        .startSyncing();
+    logInToKerberos("journalnode", settings.get(RuntimeSettings.NODE_HOST));
+    JournalNode journalNode = new JournalNode();
+    journalNode.setConf(configuration);
+    journalNode.start();
+    while (journalNode.isStarted()) {
+      Thread.sleep(LIVENESS_INTERVAL_MILLIS);
+    }
+  }
+
+  /** Precedes the start of the daemon, whose own login would miss the pass-through settings. */
+  private void logInToKerberos(String role, String hostName) throws IOException {
+    UserGroupInformation.setConfiguration(configuration);
+    SecurityUtil.login(
+        configuration,
+        "dfs." + role + ".keytab.file",
+        "dfs." + role + ".kerberos.principal",
+        hostName);
+  }
+
+  private static void awaitPeers(String description, List<HostAndPort> peers, int requiredCount)
+      throws IOException {
+    while (!Polling.pollUntil(
+        PEER_REPORT_INTERVAL,
+        () -> peers.stream().filter(Ports::isListening).count() >= requiredCount)) {
+      logger.warn("Waiting until {} of the {} {} listen", requiredCount, description, peers);
+    }
+  }
+
+  private String formatAddress(int portOffset) {
+    return HostAndPort.fromParts(
+            settings.get(RuntimeSettings.NODE_HOST),
+            settings.get(RuntimeSettings.NODE_PORT) + portOffset)
+        .toString();
+  }
+
+  /** Sets a Hadoop key, unless a pass-through setting has set it. */
+  private void setDefault(String key, String value) {
+    if (!settings.getExplicitValues().containsKey(HdfsSettings.PASS_THROUGH_PREFIX + key)) {
+      configuration.set(key, value);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.froe.hdfs.datanode;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Failures;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.apache.hadoop.hdfs.server.datanode.LocalReplica;
+import org.apache.hadoop.hdfs.server.datanode.fsdataset.ReplicaOutputStreams;
+
+/** The streams of a replica that is being written, which store its length at each sync. */
+final class RecordingStreams extends ReplicaOutputStreams {
+  /** Has at most one thread for each open replica, which HDFS limits. */
+  private static final Executor SYNC_EXECUTOR =
+      Executors.newCachedThreadPool(
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("froe-fsync-%d").build());
+
+  private final LocalReplica replica;
+  private final String blockPoolId;
+  private final SyncedLengths syncedLengths;
+  private boolean isDirectorySynced;
+  private boolean isDataSynced;
+
+  RecordingStreams(
+      ReplicaOutputStreams streams,
+      LocalReplica replica,
+      String blockPoolId,
+      SyncedLengths syncedLengths) {
+    super(
+        streams.getDataOut(),
+        streams.getChecksumOut(),
+        streams.getChecksum(),
+        replica.getVolume(),
+        replica.getFileIoProvider());
+    this.replica = replica;
+    this.blockPoolId = blockPoolId;
+    this.syncedLengths = syncedLengths;
+  }
+
+  @Override
+  public void writeDataToDisk(byte[] bytes, int offset, int length) throws IOException {
+    isDataSynced = false;
+    super.writeDataToDisk(bytes, offset, length);
+  }
+
+  /** Syncs the block file meanwhile, which HDFS would do next. Both are durable on return. */
+  @Override
+  public void syncChecksumOut() throws IOException {
+    CompletableFuture<Boolean> dataSync =
+        Environment.submitTask(
+            SYNC_EXECUTOR,
+            () -> {
+              super.syncDataOut();
+              return true;
+            });
+    try {
+      super.syncChecksumOut();
+    } finally {
+      isDataSynced = Failures.joinFuture(dataSync);
+    }
+  }
+
+  /** HDFS calls this after it has synced the checksums, and acknowledges the packet afterwards. */
+  @Override
+  public void syncDataOut() throws IOException {
+    if (!isDataSynced) {
+      super.syncDataOut();
+    }
+    isDataSynced = false;
+    // HDFS syncs the directory only for a LocalReplica, and it is given a proxy instead.
+    if (!isDirectorySynced) {
+      replica.fsyncDirectory();
+      isDirectorySynced = true;
+    }
+    syncedLengths.storeLength(blockPoolId, replica.getBlockId(), replica.getBlockDataLength());
+  }
+}
