@@ -8,6 +8,8 @@ import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
+import io.froe.runtime.network.PortProbes;
+import io.froe.runtime.network.PortState;
 import io.froe.transport.security.Credentials;
 import io.grpc.Channel;
 import io.grpc.ConnectivityState;
@@ -27,9 +29,7 @@ import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
-import java.net.ConnectException;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
@@ -149,17 +149,8 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Boolean> checkConnectionRefused(String endpoint, Duration timeout) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try (Socket socket = new Socket()) {
-            socket.connect(resolveAddress(endpoint), (int) timeout.toMillis());
-            return false;
-          } catch (IOException e) {
-            return e instanceof ConnectException && e.toString().contains("refused");
-          }
-        },
-        task -> new Thread(task, "froe-port-check").start());
+  public CompletableFuture<PortState> probePort(String endpoint, Duration timeout) {
+    return PortProbes.probePort(endpoint, timeout);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.froe.transport;
 
+import io.froe.runtime.network.PortState;
 import io.grpc.Channel;
 import io.grpc.Deadline;
 import io.grpc.ServerServiceDefinition;
@@ -33,8 +34,13 @@ public interface Transport {
     return null;
   }
 
+  /** Attempts a new connection to {@code host:port}. The future never fails. */
+  CompletableFuture<PortState> probePort(String endpoint, Duration timeout);
+
   /** Completes with true only if a new connection is refused: no process listens at the port. */
-  CompletableFuture<Boolean> checkConnectionRefused(String endpoint, Duration timeout);
+  default CompletableFuture<Boolean> checkConnectionRefused(String endpoint, Duration timeout) {
+    return probePort(endpoint, timeout).thenApply(state -> state == PortState.REFUSED);
+  }
 
   /** Returns a deadline on this process's monotonic clock. */
   Deadline createDeadline(Duration timeout);

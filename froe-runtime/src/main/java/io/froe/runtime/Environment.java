@@ -27,6 +27,11 @@ public interface Environment {
   /** Returns the number of processors, from which pool sizes are derived. */
   int getProcessorCount();
 
+  /** Returns the processor time that all threads of this process have used; 0 if it is unknown. */
+  default long getProcessCpuNanos() {
+    return 0;
+  }
+
   /** Creates a pool that starts tasks in submission order, at most {@code threadCount} at once. */
   Executor createExecutor(String name, int threadCount);
 

@@ -79,6 +79,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   }
 
   @Override
+  public long getProcessCpuNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+  }
+
+  @Override
   public Executor createExecutor(String name, int threadCount) {
     return createPool(createThreadFactory(name, Thread.NORM_PRIORITY), threadCount);
   }

@@ -72,7 +72,11 @@ final class Pipe {
 
   /** Runs {@code delivery} on arrival: in the receiver, or outside any process if it has none. */
   void sendPacket(Runnable delivery) {
-    long delay = network.drawLatencyNanos() + extraDelayNanos;
+    sendPacket(0, delivery);
+  }
+
+  private void sendPacket(int byteCount, Runnable delivery) {
+    long delay = network.drawTransitNanos(sourceHost, destinationHost, byteCount) + extraDelayNanos;
     extraDelayNanos = 0;
     packets.add(new Packet(network.simulation.getNowNanos() + delay, delivery));
     if (packets.size() == 1) {
@@ -83,6 +87,7 @@ final class Pipe {
   void sendMessage(byte[] message) {
     unconsumedBytes += message.length;
     sendPacket(
+        message.length,
         () -> {
           receivedMessages.add(message);
           drainMessages();

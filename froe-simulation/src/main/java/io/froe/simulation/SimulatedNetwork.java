@@ -34,12 +34,14 @@ public final class SimulatedNetwork {
   private record Link(String sourceHost, String destinationHost) {}
 
   private static final Duration KEEPALIVE_TICK = Duration.ofSeconds(5);
+  private static final long RETRANSMISSION_NANOS = Duration.ofMillis(200).toNanos();
 
   final Simulation simulation;
   final Map<String, Listener> listenersByEndpoint = new HashMap<>();
   final Set<SimulatedCall<?, ?>> openCalls = new LinkedHashSet<>();
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Set<String> isolatedHosts = new HashSet<>();
+  private final Map<String, LinkQuality> qualitiesByHost = new HashMap<>();
   private final List<Runnable> healListeners = new ArrayList<>();
   private final List<FaultInjector> injectors = new CopyOnWriteArrayList<>();
   private final Map<String, Long> callCountsByMethod = new HashMap<>();
@@ -81,7 +83,13 @@ public final class SimulatedNetwork {
     }
   }
 
+  public void setLinkQuality(String host, LinkQuality quality) {
+    simulation.writeTrace(() -> "host " + host + " has " + quality);
+    qualitiesByHost.put(host, quality);
+  }
+
   public void healAllLinks() {
+    qualitiesByHost.clear();
     blockedLinks.clear();
     isolatedHosts.clear();
     releasePackets();
@@ -172,6 +180,21 @@ public final class SimulatedNetwork {
 
   long drawLatencyNanos() {
     return 50_000 + simulation.getRandom().nextLong(450_000);
+  }
+
+  /** Returns the time until a packet has arrived, after one retransmission if it is lost. */
+  long drawTransitNanos(String sourceHost, String destinationHost, int byteCount) {
+    if (qualitiesByHost.isEmpty() || sourceHost.equals(destinationHost)) {
+      return drawLatencyNanos();
+    }
+    LinkQuality source = qualitiesByHost.getOrDefault(sourceHost, LinkQuality.HEALTHY);
+    LinkQuality destination = qualitiesByHost.getOrDefault(destinationHost, LinkQuality.HEALTHY);
+    return drawLatencyNanos()
+        + source.delay().toNanos()
+        + (simulation.drawBoolean(source.lossProbability()) ? RETRANSMISSION_NANOS : 0)
+        + byteCount
+            * 1_000_000_000L
+            / Math.min(source.bytesPerSecond(), destination.bytesPerSecond());
   }
 
   /** Calls {@code listener} once, when any link heals. */

@@ -2,6 +2,7 @@ package io.froe.simulation;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.froe.runtime.network.PortState;
 import io.froe.transport.Transport;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -56,12 +57,21 @@ final class SimulatedTransport implements Transport {
   }
 
   @Override
-  public CompletableFuture<Boolean> checkConnectionRefused(String endpoint, Duration timeout) {
-    CompletableFuture<Boolean> result = new CompletableFuture<>();
-    boolean isReachable = network.isRoundTripOpen(process.getHost(), network.getHost(endpoint));
-    process.schedule(
-        isReachable ? Duration.ofNanos(2 * network.drawLatencyNanos()) : timeout,
-        () -> result.complete(isReachable && network.findLiveListener(endpoint) == null));
+  public CompletableFuture<PortState> probePort(String endpoint, Duration timeout) {
+    CompletableFuture<PortState> result = new CompletableFuture<>();
+    String host = network.getHost(endpoint);
+    long roundTripNanos =
+        network.drawTransitNanos(process.getHost(), host, 0)
+            + network.drawTransitNanos(host, process.getHost(), 0);
+    if (network.isRoundTripOpen(process.getHost(), host) && roundTripNanos < timeout.toNanos()) {
+      process.schedule(
+          Duration.ofNanos(roundTripNanos),
+          () ->
+              result.complete(
+                  network.findLiveListener(endpoint) == null ? PortState.REFUSED : PortState.OPEN));
+    } else {
+      process.schedule(timeout, () -> result.complete(PortState.SILENT));
+    }
     return result;
   }
 

@@ -70,7 +70,6 @@ final class AdminReports {
         .addField("rack", server.getAddress().getRack())
         .addJsonField("connected", server.getIsConnected())
         .addField("draining", server.getIsDraining())
-        .addJsonField("cpu_probe_micros", server.getHeartbeat().getCpuProbeMicros())
         .addJsonField("wrong_clock", server.getHasWrongClock())
         .addJsonField("operations_per_second", Math.round(server.getOperationsPerSecond()));
   }

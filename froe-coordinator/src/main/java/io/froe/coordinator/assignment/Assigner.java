@@ -103,10 +103,7 @@ public final class Assigner {
         assignInTurn(rangesByLog.get(incarnation), servers);
       } else {
         assignForRecovery(
-            catalog.getServer(incarnation),
-            rangesByLog.get(incarnation),
-            pool.removeSlowServers(servers),
-            replayCounts);
+            catalog.getServer(incarnation), rangesByLog.get(incarnation), servers, replayCounts);
       }
     }
   }

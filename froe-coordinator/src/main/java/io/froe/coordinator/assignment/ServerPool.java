@@ -30,13 +30,6 @@ public final class ServerPool implements SessionListener {
   /** Assignment waits while fewer than one in this many expected servers are connected. */
   private static final int MIN_CONNECTED_DIVISOR = 3;
 
-  private static final double SLOW_FACTOR = 1.3;
-
-  /** At most one in this many servers counts as slow, because the others take over its share. */
-  private static final int MAX_SLOW_DIVISOR = 6;
-
-  private static final int MIN_SERVERS_FOR_SLOW_CHECK = 10;
-
   private final Environment environment;
   private final Catalog catalog;
   private final SessionManager sessions;
@@ -119,28 +112,6 @@ public final class ServerPool implements SessionListener {
       servers = selectServers(session -> !shouldDrain(session.getServer()));
     }
     return servers.isEmpty() ? selectServers(session -> true) : servers;
-  }
-
-  /**
-   * Returns {@code servers} without the few whose machines are much slower than the median. A
-   * recovery lasts as long as its slowest owner needs.
-   */
-  List<CatalogServer> removeSlowServers(List<CatalogServer> servers) {
-    int[] micros = servers.stream().mapToInt(this::getCpuProbeMicros).sorted().toArray();
-    int medianMicros = micros[micros.length / 2];
-    if (medianMicros == 0 || servers.size() < MIN_SERVERS_FOR_SLOW_CHECK) {
-      return servers;
-    }
-    double limitMicros =
-        Math.max(
-            SLOW_FACTOR * medianMicros,
-            micros[micros.length - 1 - micros.length / MAX_SLOW_DIVISOR]);
-    return servers.stream().filter(server -> getCpuProbeMicros(server) <= limitMicros).toList();
-  }
-
-  private int getCpuProbeMicros(CatalogServer server) {
-    ServerSession session = sessions.findSession(server.getIncarnation());
-    return session == null ? 0 : session.getHeartbeat().getCpuProbeMicros();
   }
 
   /** Returns whether ranges that have been unassigned since {@code sinceNanos} should wait. */

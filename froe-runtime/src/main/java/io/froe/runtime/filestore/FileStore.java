@@ -1,7 +1,9 @@
 package io.froe.runtime.filestore;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -28,6 +30,27 @@ public interface FileStore {
 
   /** Creates a file of any length that is synced by its close. The parent must exist. */
   WritableFile createDataFile(String path) throws IOException;
+
+  /**
+   * Creates a log file on exactly {@code nodes}, healthy or not, so that its syncs measure them.
+   */
+  default WritableFile createProbeFile(String path, long maxLength, Set<String> nodes)
+      throws IOException {
+    return createLogFile(path, maxLength, Sets.difference(listStorageNodes().keySet(), nodes));
+  }
+
+  /**
+   * Returns the host of each live storage node, by the node's name in {@link
+   * WritableFile#getPipelineNodes}. It is empty if this client may not list them.
+   */
+  default Map<String, String> listStorageNodes() throws IOException {
+    return Map.of();
+  }
+
+  /**
+   * Makes {@code nodes} the last choice for new files and reads, until the next call. Never blocks.
+   */
+  default void setUnhealthyNodes(Set<String> nodes) {}
 
   ReadableFile openFile(String path) throws IOException;
 

@@ -19,7 +19,6 @@ final class HeartbeatSender {
   private final Replayer replayer;
   private final CommitClient commits;
   private final LogBacklog backlog;
-  private final CpuProbe cpuProbe;
   private final long reportIntervalNanos;
   private long fullReportNanos;
   private long appliedIndex;
@@ -40,8 +39,6 @@ final class HeartbeatSender {
     this.replayer = replayer;
     this.commits = commits;
     this.backlog = backlog;
-    cpuProbe = new CpuProbe(environment, settings);
-    cpuProbe.startSampling();
     reportIntervalNanos = settings.get(HostingSettings.RANGE_REPORT_INTERVAL).toNanos();
     fullReportNanos = environment.getMonotonicNanos();
   }
@@ -67,7 +64,6 @@ final class HeartbeatSender {
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
             .setAppliedIndex(appliedIndex)
-            .setCpuProbeMicros(cpuProbe.getMeanMicros())
             .setWallMicros(environment.getWallMicros())
             .setLacksClusterTime(context.getClock().isUnconfirmed())
             .setFileWatermark(commits.getFileWatermark())

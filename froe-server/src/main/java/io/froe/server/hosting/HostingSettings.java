@@ -89,14 +89,6 @@ public final class HostingSettings {
           2,
           "Number of files in one range at which the server refuses writes.");
 
-  public static final Setting<Integer> CPU_PROBE_LENGTH =
-      Setting.defineInteger(
-          "server.cpu-probe-length",
-          10_000,
-          0,
-          "Numbers that a server sorts four times a second to measure its machine's speed. Slow"
-              + " machines get no ranges to recover. 0: no measurement.");
-
   private HostingSettings() {}
 
   /** Returns the bytes that {@code fraction}, one of the two flush memory fractions, allows. */

@@ -56,7 +56,6 @@ public final class SimulatedCluster implements AutoCloseable {
       Map.ofEntries(
           Map.entry("flush.reserved-memory", "0"),
           Map.entry("server.memory", "8MB"),
-          Map.entry("server.cpu-probe-length", "0"),
           Map.entry("log.file-size", "16KB"),
           Map.entry("split.task-size", "4KB"),
           Map.entry("assignment.recovery-size-per-owner", "8KB"),

@@ -102,28 +102,6 @@ final class AssignmentTest {
   }
 
   @Test
-  void keepsRecoveredRangesOffTheSlowestMachines() {
-    startCluster(
-        13,
-        13 * 20,
-        Map.of("balancer.enabled", "false", "assignment.recovery-size-per-owner", "1"));
-    cluster.getRunningServers().forEach(server -> server.cpuProbeMicros = 1000);
-    // Three are slow, but only two of twelve may be left out.
-    cluster.getServer(1).cpuProbeMicros = 1600;
-    cluster.getServer(2).cpuProbeMicros = 2000;
-    cluster.getServer(3).cpuProbeMicros = 3000;
-    cluster.writeLog(cluster.getServer(0), 2);
-    cluster.runSeconds(1);
-
-    getProcess(cluster.getServer(0)).crash();
-
-    cluster.assertConverged();
-    assertThat(cluster.getServer(1).getRanges()).hasSize(22);
-    assertThat(cluster.getServer(2).getRanges()).hasSize(20);
-    assertThat(cluster.getServer(3).getRanges()).hasSize(20);
-  }
-
-  @Test
   void givesNewServerItsShareAndStops() {
     startCluster(4, 100, Map.of());
 

@@ -70,7 +70,6 @@ final class StubServer {
   final Environment environment;
   final StubSession session;
   long logStallMillis;
-  int cpuProbeMicros;
   long fileWatermark;
   private final Settings settings;
   private final FileStore fileStore;
@@ -343,10 +342,8 @@ final class StubServer {
 
   private void sendHeartbeat() {
     Heartbeat.Builder heartbeat =
-        Heartbeat.newBuilder()
-            .setLogStallMillis(logStallMillis)
-            .setCpuProbeMicros(cpuProbeMicros)
-            .setFileWatermark(fileWatermark);
+        Heartbeat.newBuilder().setLogStallMillis(logStallMillis).setFileWatermark(fileWatermark);
+
     for (StubRange range : getRanges()) {
       if (range.reportedState != range.state) {
         range.reportedState = range.state;
