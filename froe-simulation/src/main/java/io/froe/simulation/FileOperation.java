@@ -12,12 +12,12 @@ public enum FileOperation {
   RECOVER_LEASE,
   IS_CLOSED,
   GET_REPLICAS,
-  RESTORE_REPLICAS,
+  FENCE_REPLICA,
   SYNC,
   CLOSE,
   READ;
 
   boolean needsNameNode() {
-    return this != SYNC && this != READ;
+    return this != SYNC && this != READ && this != FENCE_REPLICA;
   }
 }

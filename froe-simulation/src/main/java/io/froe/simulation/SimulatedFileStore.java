@@ -2,6 +2,7 @@ package io.froe.simulation;
 
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.WritableFile;
 import java.io.IOException;
@@ -48,7 +49,42 @@ final class SimulatedFileStore implements FileStore {
     return calls.call(
         FileOperation.OPEN,
         path,
-        () -> new SimulatedReadableFile(hdfs, calls, path, namespace.getFile(path)));
+        () -> {
+          StoredFile file = namespace.getFile(path);
+          long length = file.findVisibleLength(path, hdfs.simulation.getRandom().nextInt(6));
+          return new SimulatedReadableFile(hdfs, calls, path, file, length, null);
+        });
+  }
+
+  /** Opens the first {@code length} bytes of an open or closed file, on any replica. */
+  public ReadableFile openFilePrefix(String path, long length) throws IOException {
+    return calls.call(
+        FileOperation.OPEN,
+        path,
+        () -> new SimulatedReadableFile(hdfs, calls, path, namespace.getFile(path), length, null));
+  }
+
+  /** Returns the replicas that the NameNode lists, and none before the file's first sync. */
+  public List<LogReplica> listLogReplicas(String path) throws IOException {
+    return calls.call(
+        FileOperation.GET_REPLICAS,
+        path,
+        () -> {
+          StoredFile file = namespace.getFile(path);
+          if (file.reportedLength == 0) {
+            return List.of();
+          }
+          List<LogReplica> replicas =
+              file.replicas.stream()
+                  .map(replica -> replica.node)
+                  .filter(StorageNode::hasReportedBlocks)
+                  .<LogReplica>map(node -> new SimulatedLogReplica(hdfs, calls, path, file, node))
+                  .toList();
+          if (replicas.isEmpty()) {
+            throw new IOException("the NameNode knows no replica of path=" + path);
+          }
+          return replicas;
+        });
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -49,6 +50,7 @@ public final class SimulatedHdfs {
   private final Set<String> hostsWithoutNameNode = new HashSet<>();
   private final long[] operationCounts = new long[FileOperation.values().length];
   private boolean isNameNodeAvailable = true;
+  private boolean hasStockDataNodes;
   private double faultProbability;
   private double stuckRecoveryProbability;
   private long leaseRecoveryDelayNanos;
@@ -142,6 +144,17 @@ public final class SimulatedHdfs {
     scheduleReplication();
   }
 
+  /** Starts a NameNode that knows no replica of a DataNode until that node's block report. */
+  public void restartNameNode() {
+    nodes.forEach(StorageNode::forgetBlockReport);
+    setNameNodeAvailable(true);
+  }
+
+  /** Stock DataNodes fence nothing, note no length, and serve no restarted replica. */
+  public void setStockDataNodes(boolean isStock) {
+    hasStockDataNodes = isStock;
+  }
+
   /** While unreachable, each call of the host's processes waits for a timeout and fails. */
   public void setHostReachable(String host, boolean isReachable) {
     simulation.writeTrace(() -> "file store reachable=" + isReachable + " from " + host);
@@ -210,6 +223,10 @@ public final class SimulatedHdfs {
   boolean canReachNameNode(@Nullable SimulatedProcess process) {
     return isNameNodeAvailable
         && (process == null || !hostsWithoutNameNode.contains(process.getHost()));
+  }
+
+  boolean hasStockDataNodes() {
+    return hasStockDataNodes;
   }
 
   boolean isHostReachable(String host) {
@@ -304,6 +321,7 @@ public final class SimulatedHdfs {
         replica.state = ReplicaState.FINALIZED;
         replica.length = file.reportedLength;
         replica.syncedLength = file.reportedLength;
+        replica.notedLength = OptionalLong.empty();
       }
     }
   }

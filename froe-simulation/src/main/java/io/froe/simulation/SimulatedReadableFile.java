@@ -7,25 +7,36 @@ import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A reader of one simulated file. It prefers one replica, and is hedged against paused nodes. */
 final class SimulatedReadableFile implements ReadableFile {
   private static final long HEDGE_DELAY_NANOS = 55_000_000;
 
+  private final SimulatedHdfs hdfs;
   private final FileCalls calls;
   private final String path;
   private final StoredFile file;
+  private final @Nullable StorageNode onlyNode;
   private int preferredIndex;
   private final long visibleLength;
   private volatile boolean isClosed;
 
-  SimulatedReadableFile(SimulatedHdfs hdfs, FileCalls calls, String path, StoredFile file)
-      throws IOException {
+  /** Reads the first {@code visibleLength} bytes, from {@code onlyNode} unless that is null. */
+  SimulatedReadableFile(
+      SimulatedHdfs hdfs,
+      FileCalls calls,
+      String path,
+      StoredFile file,
+      long visibleLength,
+      @Nullable StorageNode onlyNode) {
+    this.hdfs = hdfs;
     this.calls = calls;
     this.path = path;
     this.file = file;
+    this.visibleLength = visibleLength;
+    this.onlyNode = onlyNode;
     preferredIndex = hdfs.simulation.getRandom().nextInt(6);
-    visibleLength = file.isClosed || !file.hasBlock ? file.reportedLength : findVisibleLength();
   }
 
   @Override
@@ -90,44 +101,43 @@ final class SimulatedReadableFile implements ReadableFile {
     System.arraycopy(bytes, 0, buffer, offset, length);
   }
 
+  private List<Replica> getReplicas() {
+    return file.replicas.stream()
+        .filter(replica -> onlyNode == null || replica.node == onlyNode)
+        .filter(replica -> !hdfs.hasStockDataNodes() || replica.state != ReplicaState.RESTARTED)
+        .toList();
+  }
+
   private long getReadDelayNanos() {
-    if (file.replicas.isEmpty()) {
+    List<Replica> replicas = getReplicas();
+    if (replicas.isEmpty()) {
       return 0;
     }
-    StorageNode node = file.replicas.get(preferredIndex % file.replicas.size()).node;
+    StorageNode node = replicas.get(preferredIndex % replicas.size()).node;
     if (node.isPaused()) {
       // Like the real reader, this one avoids a node after its first timeout.
       preferredIndex++;
-      return HEDGE_DELAY_NANOS;
+      return onlyNode == null ? HEDGE_DELAY_NANOS : SimulatedHdfs.SOCKET_TIMEOUT_NANOS;
     }
     return node.getDiskDelayNanos();
   }
 
   private Replica getReplica(int index) throws IOException {
-    if (index >= file.replicas.size()) {
+    List<Replica> replicas = getReplicas();
+    if (index >= replicas.size()) {
       throw new IOException("path=" + path + " has no replica with index=" + index);
     }
-    return file.replicas.get(index);
+    return replicas.get(index);
   }
 
   private Replica chooseReplica(long start, long end) throws IOException {
-    for (int step = 0; step < file.replicas.size(); step++) {
-      Replica replica = file.replicas.get((preferredIndex + step) % file.replicas.size());
+    List<Replica> replicas = getReplicas();
+    for (int step = 0; step < replicas.size(); step++) {
+      Replica replica = replicas.get((preferredIndex + step) % replicas.size());
       if (file.canServe(replica, start, end)) {
         return replica;
       }
     }
     throw new IOException("no replica of path=" + path + " can serve position=" + start);
-  }
-
-  private long findVisibleLength() throws IOException {
-    List<Replica> replicas =
-        file.getResponsiveReplicas().stream()
-            .filter(replica -> replica.state != ReplicaState.RESTARTED)
-            .toList();
-    if (replicas.isEmpty()) {
-      throw new IOException("cannot obtain the block length of open path=" + path);
-    }
-    return replicas.get(preferredIndex % replicas.size()).length;
   }
 }

@@ -1,12 +1,14 @@
 package io.froe.simulation;
 
 import static io.froe.runtime.filestore.FileStore.REPLICA_COUNT;
+import static io.froe.simulation.StoredFile.CHUNK_BYTES;
 
 import com.google.common.collect.ImmutableSet;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.simulation.StoredFile.Replica;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -19,7 +21,6 @@ final class SimulatedWritableFile implements WritableFile {
   /** The {@code maxLength} that marks a data file. */
   static final long DATA_FILE_LENGTH = Long.MAX_VALUE;
 
-  private static final int CHUNK_BYTES = 512;
   private static final long PIPELINE_TIMEOUT_NANOS = Duration.ofSeconds(7).toNanos();
   private static final long POLL_NANOS = Duration.ofMillis(250).toNanos();
   private static final long WRITER_PAUSE_LIMIT_NANOS = Duration.ofSeconds(3).toNanos();
@@ -176,6 +177,13 @@ final class SimulatedWritableFile implements WritableFile {
     for (Replica replica : file.replicas) {
       replica.length = length;
       replica.syncedLength = length;
+      if (!replica.isFenced) {
+        replica.notedLength = OptionalLong.of(length);
+      }
+    }
+    if (file.replicas.stream().anyMatch(replica -> replica.isFenced)) {
+      file.isPipelineBroken = true;
+      throw new IOException("a replica of path=" + path + " is fenced");
     }
     if (isFirstSync && file.hasBlock) {
       file.reportedLength = length;

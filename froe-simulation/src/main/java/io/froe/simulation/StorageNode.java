@@ -4,11 +4,14 @@ import java.time.Duration;
 
 /** One simulated DataNode. Its replicas are kept by their files. */
 public final class StorageNode {
+  private static final long MAX_BLOCK_REPORT_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final SimulatedHdfs hdfs;
   private final String host;
   private final int rackIndex;
   private boolean isRunning = true;
   private boolean isPaused;
+  private boolean hasReportedBlocks = true;
   private long failureTimeNanos;
   private long diskDelayNanos;
 
@@ -63,6 +66,7 @@ public final class StorageNode {
     hdfs.simulation.writeTrace(() -> "restart " + host);
     isRunning = true;
     isPaused = false;
+    scheduleBlockReport();
     hdfs.scheduleReplication();
   }
 
@@ -86,6 +90,24 @@ public final class StorageNode {
 
   long getFailureAgeNanos() {
     return isResponsive() ? 0 : hdfs.simulation.getNowNanos() - failureTimeNanos;
+  }
+
+  /** Returns whether the NameNode knows the replicas of this node. */
+  boolean hasReportedBlocks() {
+    return hasReportedBlocks;
+  }
+
+  void forgetBlockReport() {
+    hasReportedBlocks = false;
+    scheduleBlockReport();
+  }
+
+  private void scheduleBlockReport() {
+    if (!hasReportedBlocks) {
+      long delayNanos = hdfs.simulation.drawLogUniform(1_000_000, MAX_BLOCK_REPORT_DELAY_NANOS);
+      hdfs.simulation.schedule(
+          Duration.ofNanos(delayNanos), () -> hasReportedBlocks |= isResponsive());
+    }
   }
 
   private void markFailed(String action) {

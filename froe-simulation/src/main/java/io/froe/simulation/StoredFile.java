@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One file of one block: the bytes that its writer produced, and how many of them each replica
@@ -23,6 +25,11 @@ final class StoredFile {
     ReplicaState state = ReplicaState.WRITING;
     int length;
     int syncedLength;
+
+    /** Outlives the DataNode's process, but not a reboot of its machine. */
+    OptionalLong notedLength = OptionalLong.of(0);
+
+    boolean isFenced;
     int corruptOffset = -1;
     boolean isCorruptionSilent;
 
@@ -30,10 +37,19 @@ final class StoredFile {
       this.node = node;
     }
 
+    /** A DataNode verifies the checksums of a replica that it has loaded after a restart. */
+    int getReadableLength() {
+      return state == ReplicaState.RESTARTED && !isCorruptionSilent && isCorruptIn(0, length)
+          ? corruptOffset / CHUNK_BYTES * CHUNK_BYTES
+          : length;
+    }
+
     boolean isCorruptIn(long start, long end) {
       return corruptOffset >= start && corruptOffset < end;
     }
   }
+
+  static final int CHUNK_BYTES = 512;
 
   final boolean isDirectory;
   final List<Replica> replicas = new ArrayList<>();
@@ -88,8 +104,13 @@ final class StoredFile {
     for (Replica replica : replicas) {
       if (replica.node == node) {
         replica.length = replica.syncedLength;
+        replica.notedLength = OptionalLong.empty();
       }
     }
+  }
+
+  @Nullable Replica findReplica(StorageNode node) {
+    return replicas.stream().filter(replica -> replica.node == node).findFirst().orElse(null);
   }
 
   List<Replica> getResponsiveReplicas() {
@@ -123,6 +144,21 @@ final class StoredFile {
     reportedLength = length;
     isClosed = true;
     isPipelineBroken = true;
+  }
+
+  /** Returns the length that a stock client obtains when it opens the file. */
+  long findVisibleLength(String path, int preferredIndex) throws IOException {
+    if (isClosed || !hasBlock) {
+      return reportedLength;
+    }
+    List<Replica> running =
+        getResponsiveReplicas().stream()
+            .filter(replica -> replica.state != ReplicaState.RESTARTED)
+            .toList();
+    if (running.isEmpty()) {
+      throw new IOException("cannot obtain the block length of open path=" + path);
+    }
+    return running.get(preferredIndex % running.size()).length;
   }
 
   boolean canServe(Replica replica, long start, long end) {

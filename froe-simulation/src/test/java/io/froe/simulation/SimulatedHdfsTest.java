@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReadableFile;
+import io.froe.runtime.filestore.ReplicaReport;
 import io.froe.runtime.filestore.WritableFile;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -95,6 +97,15 @@ class SimulatedHdfsTest {
     file.readFullyFromReplica(0, 0, buffer, 0, 1);
     file.readFullyFromReplica(1, 0, buffer, 1, 1);
     assertThat(buffer).containsExactly(0x10, 0);
+  }
+
+  @Test
+  void oneFencedReplicaFailsEveryLaterSync() throws IOException {
+    WritableFile file = createSyncedFile();
+    assertThat(((SimulatedFileStore) store).listLogReplicas(PATH).get(1).fenceReplica())
+        .isEqualTo(new ReplicaReport(true, BATCH_BYTES, OptionalLong.of(BATCH_BYTES)));
+    assertThatIOException().isThrownBy(() -> appendBatch(file)).withMessageContaining("fenced");
+    assertThat(store.isFileClosed(PATH)).isFalse();
   }
 
   private WritableFile createSyncedFile() throws IOException {

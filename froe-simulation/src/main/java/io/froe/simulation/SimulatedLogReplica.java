@@ -1,0 +1,59 @@
+package io.froe.simulation;
+
+import io.froe.runtime.filestore.LogReplica;
+import io.froe.runtime.filestore.ReadableFile;
+import io.froe.runtime.filestore.ReplicaReport;
+import io.froe.simulation.StoredFile.Replica;
+import io.froe.simulation.StoredFile.ReplicaState;
+import java.io.IOException;
+import java.util.OptionalLong;
+
+/** One client's handle of the replica that the NameNode has listed on one DataNode. */
+final class SimulatedLogReplica implements LogReplica {
+  private final SimulatedHdfs hdfs;
+  private final FileCalls calls;
+  private final String path;
+  private final StoredFile file;
+  private final StorageNode node;
+
+  SimulatedLogReplica(
+      SimulatedHdfs hdfs, FileCalls calls, String path, StoredFile file, StorageNode node) {
+    this.hdfs = hdfs;
+    this.calls = calls;
+    this.path = path;
+    this.file = file;
+    this.node = node;
+  }
+
+  @Override
+  public String getNodeName() {
+    return node.getHost();
+  }
+
+  @Override
+  public ReplicaReport fenceReplica() throws IOException {
+    return calls.call(
+        FileOperation.FENCE_REPLICA,
+        path,
+        () -> node.isPaused() ? SimulatedHdfs.SOCKET_TIMEOUT_NANOS : 0,
+        this::applyFence);
+  }
+
+  @Override
+  public ReadableFile openReplica(long length) {
+    return new SimulatedReadableFile(hdfs, calls, path, file, length, node);
+  }
+
+  private ReplicaReport applyFence() throws IOException {
+    Replica replica = file.findReplica(node);
+    if (!node.isResponsive() || replica == null) {
+      throw new IOException("node=" + node + " reports no replica of path=" + path);
+    }
+    if (hdfs.hasStockDataNodes()) {
+      long length = replica.state == ReplicaState.RESTARTED ? 0 : replica.syncedLength;
+      return new ReplicaReport(false, length, OptionalLong.empty());
+    }
+    replica.isFenced = true;
+    return new ReplicaReport(true, replica.getReadableLength(), replica.notedLength);
+  }
+}
