@@ -1,6 +1,8 @@
 package io.froe.testing.architecture;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
 import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
@@ -11,6 +13,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.froe.client.IdempotencyTokenInterceptor;
 import java.time.Clock;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -108,7 +111,9 @@ class ArchitectureTest {
         .that()
         .resideInAnyPackage(SIMULATED_PACKAGES)
         .and()
-        .resideOutsideOfPackages("io.froe.storage.filestore..", "io.froe.client.google..")
+        .resideOutsideOfPackage("io.froe.storage.filestore..")
+        // It runs inside Google's client, which has no Environment.
+        .and(not(belongToAnyOf(IdempotencyTokenInterceptor.class)))
         .should()
         .callMethod(System.class, "nanoTime")
         .orShould()
