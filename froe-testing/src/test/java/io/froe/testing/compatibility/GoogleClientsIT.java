@@ -33,6 +33,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Google's clients, tests and emulator against one cluster. Each client is a child process. */
 @Tag("full")
@@ -41,6 +43,7 @@ final class GoogleClientsIT {
 
   @TempDir static Path directory;
   private static LocalCluster cluster;
+  private static List<String> expectedScanLines;
 
   @BeforeAll
   static void startCluster() throws IOException {
@@ -52,6 +55,7 @@ final class GoogleClientsIT {
                 .setCoordinatorCount(1)
                 .putSetting("server.memory", "1GB")
                 .build());
+    expectedScanLines = ScanTable.createTable(cluster.getServerEndpoints());
   }
 
   @AfterAll
@@ -113,6 +117,41 @@ final class GoogleClientsIT {
               balancer.getEndpoint(),
               "NODE_PATH",
               ClientTools.getTool("node") + "/node_modules"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"java", "hbase", "python-classic", "python-async", "node"})
+  void scansManyResponsesAndRowsLargerThanOneResponse(String api) throws IOException {
+    String programs = REPOSITORY + "/froe-testing/src/test/scan-programs/";
+    try (LoadBalancer balancer = startLoadBalancer()) {
+      String endpoint = balancer.getEndpoint();
+      List<String> command =
+          switch (api) {
+            case "java" ->
+                createJavaCommand(ClientTools.readClassPath(api), programs + "JavaScan.java");
+            case "hbase" ->
+                createJavaCommand(
+                    ClientTools.readClassPath(api), programs + "HbaseScan.java", endpoint);
+            case "node" -> List.of("node", programs + "scan.js");
+            default ->
+                List.of(
+                    ClientTools.getTool("python") + "/bin/python",
+                    programs + "scan.py",
+                    api.substring("python-".length()));
+          };
+      Map<String, String> variables =
+          api.equals("hbase")
+              ? Map.of()
+              : Map.of(
+                  ENDPOINT_VARIABLE,
+                  endpoint,
+                  "NODE_PATH",
+                  ClientTools.getTool("node") + "/node_modules");
+
+      try (ChildProcess program = new ChildProcess(directory, api, command, variables)) {
+        assertThat(program.waitForSuccess()).isEqualTo(expectedScanLines);
+      }
     }
   }
 

@@ -32,7 +32,7 @@ final class SerializedReadRows implements MethodDescriptor.Marshaller<ByteString
     methods.add(
         ServerMethodDefinition.create(
             original.toBuilder(original.getRequestMarshaller(), new SerializedReadRows()).build(),
-            ServerCalls.asyncServerStreamingCall(handler)));
+            RowKeyRepeater.wrapHandler(ServerCalls.asyncServerStreamingCall(handler))));
     ServiceDescriptor.Builder descriptor =
         ServiceDescriptor.newBuilder(BigtableGrpc.SERVICE_NAME)
             .setSchemaDescriptor(service.getServiceDescriptor().getSchemaDescriptor());

@@ -158,10 +158,14 @@ final class ChunkWriter implements CellSink {
       copyValue(value);
       return;
     }
-    // The last byte is copied, so that the chunk which may commit the row is in the buffer.
-    int sharedLength = value.size() - 1;
-    for (int start = 0; start < sharedLength; start += SLICE_BYTES) {
-      ByteString slice = value.substring(start, Math.min(start + SLICE_BYTES, sharedLength));
+    // The last character is copied, so that the chunk which may commit the row is in the buffer.
+    int sharedLength = findCharacterStart(value, value.size() - 1);
+    for (int start = 0, end; start < sharedLength; start = end) {
+      end =
+          start + SLICE_BYTES < sharedLength
+              ? findCharacterStart(value, start + SLICE_BYTES)
+              : sharedLength;
+      ByteString slice = value.substring(start, end);
       if (start == 0) {
         startChunk(key, cell, startsColumn, value.size(), slice.size());
       } else {
@@ -170,8 +174,20 @@ final class ChunkWriter implements CellSink {
       }
       closePart(slice);
     }
-    startChunk(ABSENT, familyName, ABSENT, 0, null, 1);
+    startChunk(ABSENT, familyName, ABSENT, 0, null, value.size() - sharedLength);
     copyValue(value.substring(sharedLength));
+  }
+
+  /**
+   * Returns the offset of the UTF-8 character that contains {@code offset}, at most 3 bytes before
+   * it. Google's Node client decodes each chunk separately, which corrupts a split character.
+   */
+  private static int findCharacterStart(ByteString value, int offset) {
+    int start = offset;
+    while (offset - start < 3 && (value.byteAt(start) & 0xc0) == 0x80) {
+      start--;
+    }
+    return start;
   }
 
   private void copyValue(ByteString value) {

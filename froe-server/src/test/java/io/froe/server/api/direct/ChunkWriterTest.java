@@ -62,6 +62,27 @@ final class ChunkWriterTest {
     }
   }
 
+  @Test
+  void splitsTextOnlyBetweenCharacters() throws IOException {
+    ByteString key = drawBytes(1);
+    for (int prefixLength = 0; prefixLength < 9; prefixLength++) {
+      String text = "a".repeat(prefixLength) + "é€😀".repeat(40_000);
+      Cell cell = new Cell("f", key, 0, ByteString.copyFromUtf8(text));
+      ChunkWriter writer = new ChunkWriter(1);
+      writer.addCells(key, List.of(cell), Long.MAX_VALUE);
+      writer.commitRow();
+
+      List<ByteString> parts = writer.finishParts();
+
+      assertThat(parseParts(parts)).containsExactly(key, cell, "commit");
+      for (ByteString part : parts) {
+        assertThat(ReadRowsResponse.parseFrom(part).getChunksList())
+            .map(chunk -> chunk.getValue().isValidUtf8())
+            .containsOnly(true);
+      }
+    }
+  }
+
   private List<Cell> drawCells() {
     List<Cell> cells = new ArrayList<>();
     for (int count = 1 + random.nextInt(5); count > 0; count--) {

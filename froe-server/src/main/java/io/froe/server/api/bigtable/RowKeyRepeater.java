@@ -1,0 +1,64 @@
+package io.froe.server.api.bigtable;
+
+import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.ReadRowsResponse;
+import com.google.bigtable.v2.ReadRowsResponse.CellChunk;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+
+/**
+ * Repeats the row key in the first chunk of each ReadRows response that continues a row.
+ *
+ * <p>Google's Python data client needs this, because it resets its current row key for each
+ * response. No chunk sequence suits all clients: Google's Java client and its classic Python client
+ * reject a row key inside a split value. Not thread-safe.
+ */
+final class RowKeyRepeater extends SimpleForwardingServerCall<ReadRowsRequest, ByteString> {
+  private static final Metadata.Key<String> CLIENT_HEADER =
+      Metadata.Key.of("x-goog-api-client", Metadata.ASCII_STRING_MARSHALLER);
+
+  private ByteString rowKey = ByteString.EMPTY;
+
+  private RowKeyRepeater(ServerCall<ReadRowsRequest, ByteString> call) {
+    super(call);
+  }
+
+  /** Returns a handler that repeats row keys for the Python data client, and for no other. */
+  static ServerCallHandler<ReadRowsRequest, ByteString> wrapHandler(
+      ServerCallHandler<ReadRowsRequest, ByteString> handler) {
+    return (call, headers) ->
+        handler.startCall(isPythonDataClient(headers) ? new RowKeyRepeater(call) : call, headers);
+  }
+
+  /** Its header is, for example, "gl-python/3.12.1 grpc/1.62.2 gccl/2.26.0-data-async". */
+  private static boolean isPythonDataClient(Metadata headers) {
+    String client = headers.get(CLIENT_HEADER);
+    return client != null && client.contains("gl-python/") && client.contains("-data");
+  }
+
+  @Override
+  public void sendMessage(ByteString serializedResponse) {
+    ReadRowsResponse response;
+    try {
+      response = ReadRowsResponse.parseFrom(serializedResponse);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a part of a page is not a ReadRowsResponse", e);
+    }
+    ByteString message = serializedResponse;
+    if (response.getChunksCount() > 0 && response.getChunks(0).getRowKey().isEmpty()) {
+      ReadRowsResponse.Builder continuation = response.toBuilder();
+      continuation.getChunksBuilder(0).setRowKey(rowKey);
+      message = continuation.build().toByteString();
+    }
+    for (CellChunk chunk : response.getChunksList()) {
+      if (!chunk.getRowKey().isEmpty()) {
+        rowKey = chunk.getRowKey();
+      }
+    }
+    super.sendMessage(message);
+  }
+}
