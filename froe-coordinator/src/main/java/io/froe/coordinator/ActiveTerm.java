@@ -11,6 +11,7 @@ import io.froe.coordinator.assignment.Balancer;
 import io.froe.coordinator.assignment.LoadTracker;
 import io.froe.coordinator.assignment.RangeOperations;
 import io.froe.coordinator.assignment.RangeResizer;
+import io.froe.coordinator.assignment.RecoveryAssigner;
 import io.froe.coordinator.assignment.ServerPool;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.gc.FileCollector;
@@ -18,7 +19,6 @@ import io.froe.coordinator.recovery.LivenessMonitor;
 import io.froe.coordinator.recovery.LockView;
 import io.froe.coordinator.recovery.RecoveryManager;
 import io.froe.coordinator.recovery.RecoveryTimelines;
-import io.froe.coordinator.recovery.SpeculativeSplitter;
 import io.froe.coordinator.session.Publisher;
 import io.froe.coordinator.session.ServerRequests;
 import io.froe.coordinator.session.SessionManager;
@@ -48,13 +48,19 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMo
     ServerPool pool = new ServerPool(environment, settings, catalog, sessions);
     RangeOperations operations =
         new RangeOperations(environment, settings, log, sessions, publisher, loads);
+    RecoveryAssigner recoveryAssigner =
+        new RecoveryAssigner(environment, settings, log, pool, loads);
     Assigner assigner =
-        new Assigner(environment, settings, log, pool, loads, operations::hasOperation);
+        new Assigner(
+            environment,
+            log,
+            pool,
+            rangeId -> operations.hasOperation(rangeId) || recoveryAssigner.isWaiting(rangeId));
     Balancer balancer = new Balancer(environment, settings, log, pool, loads, operations);
     RangeResizer resizer =
         new RangeResizer(environment, settings, log, sessions, publisher, pool, loads, operations);
     RecoveryTimelines timelines =
-        new RecoveryTimelines(environment, log, process.splitQueue(), process.splitThread(), loads);
+        new RecoveryTimelines(environment, log, process.splitQueue(), loads);
     RecoveryManager recoveries =
         new RecoveryManager(
             environment,
@@ -63,7 +69,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMo
             process.sealer(),
             process.sealExecutor(),
             process.splitQueue(),
-            process.splitThread(),
+            recoveryAssigner,
             timelines);
     LivenessMonitor liveness =
         new LivenessMonitor(
@@ -100,16 +106,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMo
     recoveries.resumeRecoveries();
     timelines.restoreTimelines();
     liveness.startChecks();
-    new SpeculativeSplitter(
-            environment,
-            settings,
-            process.fileStore(),
-            process.sealExecutor(),
-            log,
-            liveness,
-            recoveries,
-            process.splitQueue())
-        .startChecks();
+
     publisher.startClockChecks();
     balancer.startRounds();
     collector.startScans();

@@ -16,7 +16,6 @@ record ProcessResources(
     Transport transport,
     LogSealer sealer,
     SplitTaskQueue splitQueue,
-    Executor splitThread,
     Executor sealExecutor,
     Executor gcExecutor,
     Executor adminExecutor) {
@@ -34,7 +33,6 @@ record ProcessResources(
         transport,
         new LogSealer(environment, fileStore, settings),
         new SplitTaskQueue(environment, settings),
-        environment.createExecutor("split-queue", 1),
         environment.createExecutor("recovery", SEAL_THREAD_COUNT),
         environment.createExecutor("gc", GC_THREAD_COUNT),
         environment.createExecutor("admin", 1));

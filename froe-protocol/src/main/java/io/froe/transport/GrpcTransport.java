@@ -54,7 +54,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
       Runtime.getRuntime().maxMemory() / 4 + (128 << 20);
 
   private final Credentials credentials;
-  private final BulkStreams bulkStreams;
+  private final SocketBulkStreams bulkStreams;
   private final @Nullable EventLoopGroup pollingThreads;
   private final PartialRequestLimiter partialRequestLimiter;
   private final Map<PeerKey, Peer> peersByKey = new ConcurrentHashMap<>();
@@ -83,7 +83,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
             () -> directMemory.getMemoryUsed() > DIRECT_MEMORY_THRESHOLD_BYTES,
             Ticker.systemTicker());
     this.credentials = credentials;
-    bulkStreams = new BulkStreams(credentials);
+    bulkStreams = new SocketBulkStreams(credentials);
   }
 
   public static GrpcTransport create(Settings settings) {

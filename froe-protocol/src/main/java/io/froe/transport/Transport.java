@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The network of one process. Thread-safe. Callbacks of calls and services run on network threads,
@@ -29,10 +28,8 @@ public interface Transport {
   /** Serves {@code services} at {@code host:port} until the process ends. */
   void listen(String endpoint, List<ServerServiceDefinition> services) throws IOException;
 
-  /** Returns the path for large transfers, or null if this transport carries only gRPC. */
-  default @Nullable BulkStreams getBulkStreams() {
-    return null;
-  }
+  /** Returns the path for large transfers. */
+  BulkStreams getBulkStreams();
 
   /** Attempts a new connection to {@code host:port}. The future never fails. */
   CompletableFuture<PortState> probePort(String endpoint, Duration timeout);

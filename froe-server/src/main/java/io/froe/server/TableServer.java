@@ -163,7 +163,7 @@ public final class TableServer {
         UnsupportedCalls.bindService(new TableAdminService(adminProxy, dataApi.getRowDropper())));
     services.add(adminProxy.createService());
     services.add(hosting.createMaintenanceService());
-    services.add(worker.getService());
+
     // The coordinator fences a registered server whose port refuses connections.
     transport.listen(address.getEndpoint(), services);
     lockService.holdServerLock(incarnation.id());

@@ -3,6 +3,7 @@ package io.froe.simulation;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.froe.runtime.network.PortState;
+import io.froe.transport.BulkStreams;
 import io.froe.transport.Transport;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -78,6 +79,11 @@ final class SimulatedTransport implements Transport {
   @Override
   public Deadline createDeadline(Duration timeout) {
     return Deadline.after(timeout.toNanos(), NANOSECONDS, ticker);
+  }
+
+  @Override
+  public BulkStreams getBulkStreams() {
+    return new SimulatedBulkStreams(this);
   }
 
   private final class SimulatedChannel extends Channel {

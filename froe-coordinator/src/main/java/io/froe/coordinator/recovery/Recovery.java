@@ -1,10 +1,9 @@
 package io.froe.coordinator.recovery;
 
 import io.froe.coordinator.catalog.CatalogServer;
-import io.froe.coordinator.split.SplitProgress;
+import io.froe.coordinator.split.SplitStatus;
 import io.froe.protocol.RecoveryEvent;
 import io.froe.protocol.RecoveryEvent.Phase;
-import io.froe.protocol.SplitAttemptStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -26,8 +25,7 @@ final class Recovery {
   final Set<Long> waitingRangeIds = new TreeSet<>();
   int logFileCount;
   long logBytes;
-  SplitProgress progress = SplitProgress.NONE;
-  List<SplitAttemptStatus> finalAttempts = List.of();
+  SplitStatus split = SplitStatus.NONE;
   String sealError = "";
 
   Recovery(CatalogServer server) {

@@ -1,5 +1,6 @@
 package io.froe.coordinator.recovery;
 
+import io.froe.coordinator.assignment.RecoveryAssigner;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogListener;
 import io.froe.coordinator.catalog.CatalogServer;
@@ -34,8 +35,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fences a server, seals its log, declares it dead, and keeps the split queue in step with the
- * catalog (recovery steps 1 to 3, and 7).
+ * Fences a server, seals its log, declares it dead, has its ranges reassigned, and keeps the split
+ * queue in step with the catalog (recovery steps 1 to 4, and 7).
  *
  * <p>The next step follows from the server's state in the catalog alone, so a new coordinator
  * repeats an unrecorded seal and its wait (F36). A failed seal is retried without limit (F47), and
@@ -59,7 +60,7 @@ public final class RecoveryManager implements CatalogListener {
   private final LogSealer sealer;
   private final Executor sealExecutor;
   private final SplitTaskQueue splitQueue;
-  private final Executor splitThread;
+  private final RecoveryAssigner assigner;
   private final RecoveryTimelines timelines;
   private final Duration leaseWait;
 
@@ -70,14 +71,14 @@ public final class RecoveryManager implements CatalogListener {
       LogSealer sealer,
       Executor sealExecutor,
       SplitTaskQueue splitQueue,
-      Executor splitThread,
+      RecoveryAssigner assigner,
       RecoveryTimelines timelines) {
     this.environment = environment;
     this.log = log;
     this.sealer = sealer;
     this.sealExecutor = sealExecutor;
     this.splitQueue = splitQueue;
-    this.splitThread = splitThread;
+    this.assigner = assigner;
     this.timelines = timelines;
     catalog = log.getCatalog();
     loop = log.getLoop();
@@ -101,6 +102,7 @@ public final class RecoveryManager implements CatalogListener {
         // Before the first worker reports: the queue has it delete the outputs of an unknown log.
         splitQueue.setSealedLog(
             server.getIncarnation(), server.getDeath().getLog(), collectFlushedCounters(server));
+        assigner.reassignRanges(server);
       } else if (server.getState() == ServerState.FENCING) {
         environment.reachProbe("recovery.seal-resumed");
         startSeal(server, WriterState.POSSIBLY_ALIVE, MIN_RETRY_DELAY);
@@ -124,7 +126,7 @@ public final class RecoveryManager implements CatalogListener {
         () -> {
           environment.reachProbe("recovery.fencing-durable");
           startSeal(server, writerState, MIN_RETRY_DELAY);
-          updateSplitQueue(() -> splitQueue.removeWorker(server.getIncarnation()));
+          splitQueue.removeWorker(server.getIncarnation());
         });
   }
 
@@ -152,7 +154,7 @@ public final class RecoveryManager implements CatalogListener {
     log.runWhenDurable(
         () -> {
           environment.reachProbe("recovery.log-retired");
-          updateSplitQueue(() -> splitQueue.removeLog(server.getIncarnation()));
+          splitQueue.removeLog(server.getIncarnation());
         });
   }
 
@@ -173,8 +175,7 @@ public final class RecoveryManager implements CatalogListener {
             loop.execute(
                 () -> {
                   if (!server.isDead() && !flushedCounters.isEmpty()) {
-                    updateSplitQueue(
-                        () -> splitQueue.addExtent(incarnation, extent, flushedCounters));
+                    splitQueue.addExtent(incarnation, extent, flushedCounters);
                   }
                 });
           }
@@ -234,6 +235,7 @@ public final class RecoveryManager implements CatalogListener {
                     .setTimeMicros(environment.getWallMicros())));
     environment.reachProbe("recovery.death-appended");
     publishSealedLog(server);
+    assigner.reassignRanges(server);
     log.runWhenDurable(() -> environment.reachProbe("recovery.death-durable"));
   }
 
@@ -242,26 +244,12 @@ public final class RecoveryManager implements CatalogListener {
       SealedLog sealedLog = server.getDeath().getLog();
       Map<Long, Long> flushedCounters = collectFlushedCounters(server);
       log.runWhenDurable(
-          () ->
-              updateSplitQueue(
-                  () ->
-                      splitQueue.setSealedLog(
-                          server.getIncarnation(), sealedLog, flushedCounters)));
+          () -> splitQueue.setSealedLog(server.getIncarnation(), sealedLog, flushedCounters));
     }
   }
 
-  /** An update hands tasks to hundreds of workers, which must not delay the event loop. */
-  void updateSplitQueue(Runnable update) {
-    splitThread.execute(
-        () -> {
-          if (!loop.isStopped()) {
-            update.run();
-          }
-        });
-  }
-
   /** Returns the flushed counter of each epoch that a range needs from the server's log. */
-  Map<Long, Long> collectFlushedCounters(CatalogServer server) {
+  private Map<Long, Long> collectFlushedCounters(CatalogServer server) {
     Map<Long, Long> countersByEpoch = new TreeMap<>();
     for (long rangeId : server.isDead() ? server.getPendingRangeIds() : server.getRangeIds()) {
       RangeDescriptor range = catalog.getRange(rangeId);

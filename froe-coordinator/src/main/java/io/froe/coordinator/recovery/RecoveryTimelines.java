@@ -8,6 +8,7 @@ import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogListener;
 import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.split.SplitProgress;
+import io.froe.coordinator.split.SplitStatus;
 import io.froe.coordinator.split.SplitTaskQueue;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.protocol.LogExtent;
@@ -16,14 +17,11 @@ import io.froe.protocol.RangeState;
 import io.froe.protocol.RecoveryEvent.Phase;
 import io.froe.protocol.RecoveryStatus;
 import io.froe.protocol.ServerDead;
-import io.froe.protocol.SplitAttemptStatus;
 import io.froe.runtime.Environment;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /**
  * Follows each recovery through its phases, for status output and the log. Nothing that it holds
@@ -41,22 +39,17 @@ public final class RecoveryTimelines implements CatalogListener {
   private final CatalogLog log;
   private final Catalog catalog;
   private final SplitTaskQueue splitQueue;
-  private final Executor splitThread;
   private final LoadTracker loads;
   private final Map<Long, Recovery> recoveriesByIncarnation = new LinkedHashMap<>();
   private final ListMultimap<Long, Recovery> recoveriesByWaitingRangeId =
       MultimapBuilder.hashKeys().arrayListValues(1).build();
 
   public RecoveryTimelines(
-      Environment environment,
-      CatalogLog log,
-      SplitTaskQueue splitQueue,
-      Executor splitThread,
-      LoadTracker loads) {
+      Environment environment, CatalogLog log, SplitTaskQueue splitQueue, LoadTracker loads) {
+
     this.environment = environment;
     this.log = log;
     this.splitQueue = splitQueue;
-    this.splitThread = splitThread;
     this.loads = loads;
     catalog = log.getCatalog();
   }
@@ -152,7 +145,7 @@ public final class RecoveryTimelines implements CatalogListener {
   public void onLogRetired(CatalogServer server) {
     Recovery recovery = getRecovery(server);
     List.copyOf(recovery.waitingRangeIds).forEach(this::removeWaitingRange);
-    recovery.finalAttempts = splitQueue.getAttempts(server.getIncarnation());
+    updateSplitStatus(recovery);
     completePhase(recovery, Phase.RETIRED);
   }
 
@@ -190,7 +183,7 @@ public final class RecoveryTimelines implements CatalogListener {
       completePhase(recovery, Phase.REASSIGNED);
     }
     if (recovery.waitingRangeIds.isEmpty()) {
-      fetchProgress(recovery);
+      updateSplitStatus(recovery);
       completePhase(recovery, Phase.SPLIT);
       completePhase(recovery, Phase.REPLAYED);
     }
@@ -207,40 +200,24 @@ public final class RecoveryTimelines implements CatalogListener {
     log.getLoop()
         .schedule(
             delay,
-            () ->
-                fetchProgress(recovery)
-                    .thenRun(
-                        () -> {
-                          SplitProgress progress = recovery.progress;
-                          if (progress.taskCount() > 0
-                              && progress.finishedTaskCount() == progress.taskCount()
-                              && recovery.hasPhase(Phase.REASSIGNED)) {
-                            completePhase(recovery, Phase.SPLIT);
-                          }
-                          schedulePoll(recovery, nextDelay);
-                        }));
-  }
-
-  /**
-   * Waits for the queue's lock off the event loop. Keeps the last counts, because the queue forgets
-   * a retired log.
-   */
-  private CompletableFuture<Void> fetchProgress(Recovery recovery) {
-    long incarnation = recovery.server.getIncarnation();
-    return Environment.submitTask(splitThread, () -> splitQueue.getProgress(incarnation))
-        .thenAcceptAsync(
-            progress -> {
-              if (progress.taskCount() > 0) {
-                recovery.progress = progress;
+            () -> {
+              updateSplitStatus(recovery);
+              SplitProgress progress = recovery.split.progress();
+              if (progress.taskCount() > 0
+                  && progress.finishedTaskCount() == progress.taskCount()
+                  && recovery.hasPhase(Phase.REASSIGNED)) {
+                completePhase(recovery, Phase.SPLIT);
               }
-            },
-            log.getLoop());
+              schedulePoll(recovery, nextDelay);
+            });
   }
 
-  private List<SplitAttemptStatus> getAttempts(Recovery recovery) {
-    return recovery.server.isRetired()
-        ? recovery.finalAttempts
-        : splitQueue.getAttempts(recovery.server.getIncarnation());
+  /** Keeps the last status, because the queue forgets a retired log. */
+  private void updateSplitStatus(Recovery recovery) {
+    SplitStatus status = splitQueue.getStatus(recovery.server.getIncarnation());
+    if (status.progress().taskCount() > 0) {
+      recovery.split = status;
+    }
   }
 
   private void completePhase(Recovery recovery, Phase phase) {
@@ -251,7 +228,7 @@ public final class RecoveryTimelines implements CatalogListener {
 
   private RecoveryStatus createStatus(Recovery recovery, long attemptsOf) {
     CatalogServer server = recovery.server;
-    SplitProgress progress = recovery.progress;
+    SplitProgress progress = recovery.split.progress();
     int rangeCount = server.isDead() ? server.getLostRangeCount() : server.getRangeIds().size();
     String blockingError =
         recovery.waitingRangeIds.stream()
@@ -271,7 +248,8 @@ public final class RecoveryTimelines implements CatalogListener {
         .setFinishedTaskCount(progress.finishedTaskCount())
         .setRemainingBytes(progress.totalBytes() - progress.finishedBytes())
         .setAttemptCount(progress.attemptCount())
-        .addAllAttempts(server.getIncarnation() == attemptsOf ? getAttempts(recovery) : List.of())
+        .addAllAttempts(
+            server.getIncarnation() == attemptsOf ? recovery.split.describeAttempts() : List.of())
         .setBlockingError(blockingError)
         .build();
   }

@@ -22,7 +22,7 @@ import java.util.function.Predicate;
  * The tasks and outputs of one log. Outputs may arrive before their extent, and may have other
  * boundaries than the tasks, because an earlier coordinator may have cut them.
  *
- * <p>Guarded by the lock of {@link TaskScheduler}.
+ * <p>Confined to the thread of {@link TaskScheduler}.
  */
 final class LogSplit {
   private final long incarnation;
@@ -152,6 +152,11 @@ final class LogSplit {
 
   boolean isFinished() {
     return getTasks().stream().allMatch(task -> task.state == Task.State.FINISHED);
+  }
+
+  SplitStatus createStatus() {
+    return new SplitStatus(
+        getProgress(), getTasks().stream().flatMap(task -> task.recentAttempts.stream()).toList());
   }
 
   SplitProgress getProgress() {

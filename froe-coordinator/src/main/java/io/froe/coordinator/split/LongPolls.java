@@ -1,7 +1,6 @@
 package io.froe.coordinator.split;
 
 import io.froe.runtime.Cancellable;
-import io.froe.runtime.Environment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -11,10 +10,10 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Calls that wait for a response, oldest first. A call leaves when its future completes or is
- * cancelled, and at the latest after the timeout. Thread-safe.
+ * cancelled, and at the latest after the timeout. Confined to the thread of {@link TaskScheduler}.
  */
 final class LongPolls<Q, R> {
-  private final Environment environment;
+  private final EventTimer timer;
   private final Duration timeout;
   private final Set<Poll<Q, R>> polls = new LinkedHashSet<>();
 
@@ -28,29 +27,25 @@ final class LongPolls<Q, R> {
     }
   }
 
-  LongPolls(Environment environment, Duration timeout) {
-    this.environment = environment;
+  LongPolls(EventTimer timer, Duration timeout) {
+    this.timer = timer;
     this.timeout = timeout;
   }
 
   Poll<Q, R> addPoll(Q request, R timeoutResponse) {
     Poll<Q, R> poll = new Poll<>(request);
-    synchronized (this) {
-      polls.add(poll);
-    }
-    Cancellable timer =
-        environment.schedule(timeout, () -> poll.response.complete(timeoutResponse));
+    polls.add(poll);
+    Cancellable expiry =
+        timer.scheduleEvent(timeout, () -> poll.response.complete(timeoutResponse));
     poll.response.whenComplete(
         (response, failure) -> {
-          timer.cancel();
-          synchronized (this) {
-            polls.remove(poll);
-          }
+          expiry.cancel();
+          polls.remove(poll);
         });
     return poll;
   }
 
-  synchronized List<Poll<Q, R>> getPolls() {
+  List<Poll<Q, R>> getPolls() {
     return new ArrayList<>(polls);
   }
 }

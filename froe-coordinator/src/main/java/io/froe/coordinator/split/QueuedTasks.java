@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tasks in state QUEUED, oldest first, with an index by replica host so that a claim costs
- * constant time. Guarded by the lock of {@link TaskScheduler}.
+ * constant time. Confined to the thread of {@link TaskScheduler}.
  */
 final class QueuedTasks {
   private final Set<Task> tasks = new LinkedHashSet<>();

@@ -14,15 +14,18 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Passes gRPC calls to the scheduler of the current term. Thread-safe. */
+/** Passes gRPC calls to the scheduler of the current term, on its thread. Thread-safe. */
 final class SplitQueueService extends SplitQueueServiceGrpc.SplitQueueServiceImplBase {
+  private final Executor eventThread;
   private final Supplier<@Nullable TaskScheduler> schedulerSupplier;
 
-  SplitQueueService(Supplier<@Nullable TaskScheduler> schedulerSupplier) {
+  SplitQueueService(Executor eventThread, Supplier<@Nullable TaskScheduler> schedulerSupplier) {
+    this.eventThread = eventThread;
     this.schedulerSupplier = schedulerSupplier;
   }
 
@@ -61,14 +64,19 @@ final class SplitQueueService extends SplitQueueServiceGrpc.SplitQueueServiceImp
 
   private <R> void serveCall(
       StreamObserver<R> observer, Function<TaskScheduler, CompletableFuture<R>> handler) {
-    TaskScheduler scheduler = schedulerSupplier.get();
-    if (scheduler == null) {
-      observer.onError(
-          Status.UNAVAILABLE.withDescription("this coordinator is not active").asException());
-      return;
-    }
-    CompletableFuture<R> response = handler.apply(scheduler);
-    ((ServerCallStreamObserver<R>) observer).setOnCancelHandler(() -> response.cancel(false));
-    UnaryCalls.sendResponse(response, observer);
+    CompletableFuture<Void> cancellation = new CompletableFuture<>();
+    ((ServerCallStreamObserver<R>) observer).setOnCancelHandler(() -> cancellation.complete(null));
+    eventThread.execute(
+        () -> {
+          TaskScheduler scheduler = schedulerSupplier.get();
+          if (scheduler == null) {
+            observer.onError(
+                Status.UNAVAILABLE.withDescription("this coordinator is not active").asException());
+            return;
+          }
+          CompletableFuture<R> response = handler.apply(scheduler);
+          cancellation.thenRunAsync(() -> response.cancel(false), eventThread);
+          UnaryCalls.sendResponse(response, observer);
+        });
   }
 }

@@ -2,13 +2,12 @@ package io.froe.coordinator.split;
 
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.SealedLog;
-import io.froe.protocol.SplitAttemptStatus;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.grpc.ServerServiceDefinition;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,15 +21,22 @@ import org.jspecify.annotations.Nullable;
 public final class SplitTaskQueue {
   private final Environment environment;
   private final Settings settings;
-  private volatile @Nullable TaskScheduler scheduler;
+  private final Executor eventThread;
+  private volatile Map<Long, SplitStatus> statusesByLog = Map.of();
+
+  // Confined to the event thread.
+  private @Nullable TaskScheduler scheduler;
+  private boolean isStatusUpdateQueued;
 
   public SplitTaskQueue(Environment environment, Settings settings) {
     this.environment = environment;
     this.settings = settings;
+    // One event may hand tasks to hundreds of workers, which must not delay the catalog's loop.
+    eventThread = environment.createExecutor("split-queue", 1);
   }
 
   public ServerServiceDefinition getService() {
-    return new SplitQueueService(() -> scheduler).bindService();
+    return new SplitQueueService(this::submitEvent, () -> scheduler).bindService();
   }
 
   /**
@@ -38,12 +44,13 @@ public final class SplitTaskQueue {
    * outputs, or until the takeover grace period ends.
    */
   public void activate(Collection<Long> liveServers) {
-    scheduler = new TaskScheduler(environment, settings, liveServers);
+    submitEvent(
+        () -> scheduler = new TaskScheduler(environment, settings, this::submitEvent, liveServers));
   }
 
   /** Ends the term, so that the service answers UNAVAILABLE again. */
   public void deactivate() {
-    scheduler = null;
+    submitEvent(() -> scheduler = null);
   }
 
   /** Queues the tasks of a closed file of a log that is still being sealed. */
@@ -66,22 +73,34 @@ public final class SplitTaskQueue {
     updateScheduler(current -> current.removeWorker(incarnation));
   }
 
-  public SplitProgress getProgress(long incarnation) {
-    TaskScheduler current = scheduler;
-    return current == null ? SplitProgress.NONE : current.getProgress(incarnation);
-  }
-
-  /** Returns the latest attempts of each task in this term, until the log is removed. */
-  public List<SplitAttemptStatus> getAttempts(long incarnation) {
-    TaskScheduler current = scheduler;
-    return current == null ? List.of() : current.getAttempts(incarnation);
+  /** Returns the state after a recent event. */
+  public SplitStatus getStatus(long incarnation) {
+    return statusesByLog.getOrDefault(incarnation, SplitStatus.NONE);
   }
 
   /** An update that arrives after the end of its term is dropped. */
   private void updateScheduler(Consumer<TaskScheduler> update) {
-    TaskScheduler current = scheduler;
-    if (current != null) {
-      update.accept(current);
-    }
+    submitEvent(
+        () -> {
+          if (scheduler != null) {
+            update.accept(scheduler);
+          }
+        });
+  }
+
+  private void submitEvent(Runnable event) {
+    eventThread.execute(
+        () -> {
+          event.run();
+          if (!isStatusUpdateQueued) {
+            isStatusUpdateQueued = true;
+            eventThread.execute(this::updateStatuses);
+          }
+        });
+  }
+
+  private void updateStatuses() {
+    isStatusUpdateQueued = false;
+    statusesByLog = scheduler == null ? Map.of() : scheduler.createStatuses();
   }
 }

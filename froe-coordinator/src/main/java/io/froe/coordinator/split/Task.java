@@ -1,14 +1,12 @@
 package io.froe.coordinator.split;
 
+import io.froe.coordinator.split.SplitStatus.Attempt;
 import io.froe.protocol.LogSpan;
 import io.froe.protocol.ServerAddress;
-import io.froe.protocol.SplitAttemptStatus;
-import io.froe.storage.logsplit.LogSpans;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
-/** The scheduling state of one span of a log. Guarded by the lock of {@link TaskScheduler}. */
+/** The scheduling state of one span of a log. Confined to the thread of {@link TaskScheduler}. */
 final class Task {
   enum State {
     QUEUED,
@@ -24,11 +22,7 @@ final class Task {
 
   private static final int MAX_RECENT_ATTEMPTS = 4;
 
-  /** For status output only. */
-  private record Attempt(
-      ServerAddress worker, long startMicros, long endMicros, boolean isAbandoned) {}
-
-  private final List<Attempt> recentAttempts = new ArrayList<>();
+  final List<Attempt> recentAttempts = new ArrayList<>();
 
   final LogSplit log;
   final LogSpan span;
@@ -58,7 +52,7 @@ final class Task {
       recentAttempts.remove(0);
     }
     recentAttempts.add(
-        new Attempt(worker, nowMicros, /* endMicros= */ 0, /* isAbandoned= */ false));
+        new Attempt(span, worker, nowMicros, /* endMicros= */ 0, /* isAbandoned= */ false));
   }
 
   /**
@@ -67,24 +61,11 @@ final class Task {
   void recordEnd(long finishedWorker, long nowMicros) {
     recentAttempts.replaceAll(
         attempt -> {
-          boolean isSuccess = attempt.worker.getIncarnation() == finishedWorker;
-          return attempt.endMicros == 0 || (isSuccess && attempt.isAbandoned)
-              ? new Attempt(attempt.worker, attempt.startMicros, nowMicros, !isSuccess)
+          boolean isSuccess = attempt.worker().getIncarnation() == finishedWorker;
+          return attempt.endMicros() == 0 || (isSuccess && attempt.isAbandoned())
+              ? new Attempt(span, attempt.worker(), attempt.startMicros(), nowMicros, !isSuccess)
               : attempt;
         });
-  }
-
-  Stream<SplitAttemptStatus> describeAttempts() {
-    return recentAttempts.stream()
-        .map(
-            attempt ->
-                SplitAttemptStatus.newBuilder()
-                    .setWorker(attempt.worker.getName())
-                    .setTask(LogSpans.describeSpan(span))
-                    .setStartMicros(attempt.startMicros)
-                    .setEndMicros(attempt.endMicros)
-                    .setIsAbandoned(attempt.isAbandoned)
-                    .build());
   }
 
   boolean canBeClaimedBy(long worker, long nowNanos) {

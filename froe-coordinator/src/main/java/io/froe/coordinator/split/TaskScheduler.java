@@ -1,6 +1,8 @@
 package io.froe.coordinator.split;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
 import com.google.common.collect.RangeSet;
 import com.google.common.net.HostAndPort;
 import io.froe.coordinator.split.LongPolls.Poll;
@@ -14,7 +16,6 @@ import io.froe.protocol.RejectOutputsRequest;
 import io.froe.protocol.ReportAttemptsRequest;
 import io.froe.protocol.SealedLog;
 import io.froe.protocol.ServerAddress;
-import io.froe.protocol.SplitAttemptStatus;
 import io.froe.protocol.TaskOutput;
 import io.froe.protocol.WatchOutputsRequest;
 import io.froe.protocol.WatchOutputsResponse;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,7 +45,8 @@ import org.slf4j.LoggerFactory;
  * or a timer will queue it. An attempt is never cancelled: after its deadline a second one runs
  * beside it and the first output counts, so tasks that are all slower than the deadline finish.
  *
- * <p>Thread-safe. Responses are sent under the lock; sending does not block.
+ * <p>A state machine without locks: its inputs are calls and timers on {@code eventThread}, where
+ * its futures complete.
  */
 final class TaskScheduler {
   private static final Logger logger = LoggerFactory.getLogger(TaskScheduler.class);
@@ -53,6 +56,7 @@ final class TaskScheduler {
   private static final Duration UNKNOWN_LOG_RETENTION = Duration.ofMinutes(1);
 
   private final Environment environment;
+  private final EventTimer timer;
   private final long taskBytes;
   private final Duration claimTimeout;
   private final Duration retryDelay;
@@ -67,27 +71,31 @@ final class TaskScheduler {
   /** The servers that may hold outputs from an earlier term and have not reported them. */
   private final Set<Long> awaitedWorkers;
 
-  TaskScheduler(Environment environment, Settings settings, Collection<Long> liveServers) {
+  TaskScheduler(
+      Environment environment,
+      Settings settings,
+      Executor eventThread,
+      Collection<Long> liveServers) {
     this.environment = environment;
+    timer = new EventTimer(environment, eventThread);
     taskBytes = Math.max(1, settings.get(SplitSettings.TASK_SIZE));
     claimTimeout = settings.get(SplitSettings.CLAIM_TIMEOUT);
     retryDelay = settings.get(SplitSettings.RETRY_DELAY);
-    claims = new LongPolls<>(environment, settings.get(SplitSettings.POLL_TIMEOUT));
-    watches = new LongPolls<>(environment, settings.get(SplitSettings.POLL_TIMEOUT));
-    watchRounds = new WatchRounds(environment, this, this::answerWatches);
+    claims = new LongPolls<>(timer, settings.get(SplitSettings.POLL_TIMEOUT));
+    watches = new LongPolls<>(timer, settings.get(SplitSettings.POLL_TIMEOUT));
+    watchRounds = new WatchRounds(environment, timer, this::answerWatches);
     awaitedWorkers = new HashSet<>(liveServers);
     scheduleUpdate(settings.get(SplitSettings.TAKEOVER_GRACE), awaitedWorkers::clear);
   }
 
-  synchronized void addExtent(long incarnation, LogExtent extent, Map<Long, Long> flushedCounters) {
+  void addExtent(long incarnation, LogExtent extent, Map<Long, Long> flushedCounters) {
     LogSplit log = logs.computeIfAbsent(incarnation, this::createLog);
     log.setFlushedCounters(flushedCounters);
     queueExtent(log, extent);
     dispatchTasks();
   }
 
-  synchronized void setSealedLog(
-      long incarnation, SealedLog sealedLog, Map<Long, Long> flushedCounters) {
+  void setSealedLog(long incarnation, SealedLog sealedLog, Map<Long, Long> flushedCounters) {
     LogSplit log = logs.computeIfAbsent(incarnation, this::createLog);
     log.setFlushedCounters(flushedCounters);
     log.retainExtents(sealedLog.getExtentsList()).forEach(this::cancelTask);
@@ -95,7 +103,7 @@ final class TaskScheduler {
     dispatchTasks();
   }
 
-  synchronized void removeLog(long incarnation) {
+  void removeLog(long incarnation) {
     LogSplit log = logs.remove(incarnation);
     if (log != null) {
       log.getTasks().forEach(this::cancelTask);
@@ -104,7 +112,7 @@ final class TaskScheduler {
     }
   }
 
-  synchronized void removeWorker(long worker) {
+  void removeWorker(long worker) {
     removedWorkers.add(worker);
     hostsByWorker.remove(worker);
     awaitedWorkers.remove(worker);
@@ -120,19 +128,12 @@ final class TaskScheduler {
     dispatchTasks();
   }
 
-  synchronized SplitProgress getProgress(long incarnation) {
-    LogSplit log = logs.get(incarnation);
-    return log == null ? SplitProgress.NONE : log.getProgress();
+  /** Returns the state of each log by incarnation. */
+  Map<Long, SplitStatus> createStatuses() {
+    return ImmutableMap.copyOf(Maps.transformValues(logs, LogSplit::createStatus));
   }
 
-  synchronized List<SplitAttemptStatus> getAttempts(long incarnation) {
-    LogSplit log = logs.get(incarnation);
-    return log == null
-        ? List.of()
-        : log.getTasks().stream().flatMap(Task::describeAttempts).toList();
-  }
-
-  synchronized CompletableFuture<ClaimTasksResponse> claimTasks(ClaimTasksRequest request) {
+  CompletableFuture<ClaimTasksResponse> claimTasks(ClaimTasksRequest request) {
     long worker = request.getWorker().getIncarnation();
     Poll<ClaimTasksRequest, ClaimTasksResponse> claim =
         claims.addPoll(request, ClaimTasksResponse.getDefaultInstance());
@@ -146,7 +147,7 @@ final class TaskScheduler {
     return claim.response;
   }
 
-  synchronized void reportAttempts(ReportAttemptsRequest request) {
+  void reportAttempts(ReportAttemptsRequest request) {
     long worker = request.getWorker().getIncarnation();
     if (removedWorkers.contains(worker)) {
       environment.reachProbe("split.report-of-removed-worker");
@@ -174,7 +175,7 @@ final class TaskScheduler {
     }
   }
 
-  synchronized CompletableFuture<WatchOutputsResponse> watchOutputs(WatchOutputsRequest request) {
+  CompletableFuture<WatchOutputsResponse> watchOutputs(WatchOutputsRequest request) {
     Poll<WatchOutputsRequest, WatchOutputsResponse> watch =
         watches.addPoll(
             request,
@@ -187,7 +188,7 @@ final class TaskScheduler {
     return watch.response;
   }
 
-  synchronized void rejectOutputs(RejectOutputsRequest request) {
+  void rejectOutputs(RejectOutputsRequest request) {
     LogSplit log = logs.get(request.getIncarnation());
     if (log != null) {
       Set<Long> ids = ImmutableSet.copyOf(request.getOutputIdsList());
@@ -290,13 +291,11 @@ final class TaskScheduler {
   }
 
   private void scheduleUpdate(Duration delay, Runnable update) {
-    environment.schedule(
+    timer.scheduleEvent(
         delay,
         () -> {
-          synchronized (this) {
-            update.run();
-            dispatchTasks();
-          }
+          update.run();
+          dispatchTasks();
         });
   }
 

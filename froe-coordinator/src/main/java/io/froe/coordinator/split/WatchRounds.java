@@ -9,7 +9,7 @@ import java.util.function.IntSupplier;
  * each task and owner, which in a rack's loss is hundreds of thousands. A round answers all watches
  * that have news, and the pause after it grows with the number of watches.
  *
- * <p>Guarded by {@code lock}, which the timer takes too.
+ * <p>Confined to the thread of {@link TaskScheduler}.
  */
 final class WatchRounds {
   private static final int UNPACED_WATCH_COUNT = 16;
@@ -18,15 +18,15 @@ final class WatchRounds {
   private static final long PAUSE_NANOS_PER_WATCH = 200_000;
 
   private final Environment environment;
-  private final Object lock;
+  private final EventTimer timer;
   private final IntSupplier answerWatches;
   private long nextRoundNanos;
   private boolean isRoundScheduled;
 
   /** {@code answerWatches} runs one round, and returns the number of watches that it examined. */
-  WatchRounds(Environment environment, Object lock, IntSupplier answerWatches) {
+  WatchRounds(Environment environment, EventTimer timer, IntSupplier answerWatches) {
     this.environment = environment;
-    this.lock = lock;
+    this.timer = timer;
     this.answerWatches = answerWatches;
     nextRoundNanos = environment.getMonotonicNanos();
   }
@@ -43,13 +43,11 @@ final class WatchRounds {
     }
     isRoundScheduled = true;
     environment.reachProbe("split.watch-round-delayed");
-    environment.schedule(
+    timer.scheduleEvent(
         Duration.ofNanos(delayNanos),
         () -> {
-          synchronized (lock) {
-            isRoundScheduled = false;
-            runRound();
-          }
+          isRoundScheduled = false;
+          runRound();
         });
   }
 

@@ -97,10 +97,11 @@ class TaskSchedulerTest {
     simulation.runFor(Duration.ofMinutes(1));
 
     assertThat(sameWorker).isNotDone();
-    assertThat(scheduler.getAttempts(LOG))
+    assertThat(scheduler.createStatuses().get(LOG).describeAttempts())
         .extracting(attempt -> attempt.getIsAbandoned())
         .containsExactly(false, true);
-    assertThat(scheduler.getProgress(LOG)).isEqualTo(new SplitProgress(1, 1, 100, 100, 2, 1, ""));
+    assertThat(scheduler.createStatuses().get(LOG).progress())
+        .isEqualTo(new SplitProgress(1, 1, 100, 100, 2, 1, ""));
   }
 
   @Test
@@ -247,7 +248,7 @@ class TaskSchedulerTest {
       }
     }
 
-    assertThat(scheduler.getProgress(LOG))
+    assertThat(scheduler.createStatuses().get(LOG).progress())
         .isEqualTo(new SplitProgress(1200, 1200, 120_000, 120_000, 1200, 380, ""));
   }
 
@@ -255,6 +256,7 @@ class TaskSchedulerTest {
     return new TaskScheduler(
         simulation.createProcess("coordinator" + liveServers.length),
         SETTINGS,
+        Runnable::run,
         List.of(liveServers));
   }
 

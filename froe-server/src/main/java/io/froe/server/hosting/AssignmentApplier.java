@@ -80,6 +80,7 @@ final class AssignmentApplier {
       applyFlags(hosted, assignment);
     }
     if (hasTableChange || !revokedEpochs.isEmpty() || message.getAssignmentsCount() > 0) {
+      replayer.startFetches();
       ranges.publishChanges();
       onRangeChange.run();
     }

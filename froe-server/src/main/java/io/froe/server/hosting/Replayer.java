@@ -11,6 +11,9 @@ public interface Replayer {
   /** Starts a replay that ends in {@link Range#completeReplay}. */
   void replay(Range range, RangeDescriptor descriptor, Map<Long, SealedLog> logsByIncarnation);
 
+  /** Starts the fetches of all new replays together, so that they share each fetch. */
+  void startFetches();
+
   void prioritize(long epoch);
 
   void cancel(long epoch);

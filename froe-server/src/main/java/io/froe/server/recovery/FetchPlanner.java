@@ -114,8 +114,8 @@ final class FetchPlanner<T> {
   }
 
   /**
-   * Gives up the failed output and all other needed outputs of its worker: trying each of them
-   * would cost one timeout each.
+   * Rejects the failed output and all other needed outputs of its worker: trying each of them would
+   * cost one timeout each.
    *
    * @return the ids of the outputs that the coordinator should replace
    */
@@ -129,7 +129,7 @@ final class FetchPlanner<T> {
     } else if (failed.equals(sourcesById.get(failed.output.getId()))) {
       for (Source source : List.copyOf(sourcesById.values())) {
         if (!source.isLocalSplit && source.output.getWorker().equals(failed.output.getWorker())) {
-          giveUpSource(source, rejectedIds);
+          rejectSource(source, rejectedIds);
         }
       }
     }
@@ -145,7 +145,7 @@ final class FetchPlanner<T> {
         && (wholeLog.isEmpty() || progress.fetched.encloses(wholeLog));
   }
 
-  private void giveUpSource(Source source, List<Long> rejectedIds) {
+  private void rejectSource(Source source, List<Long> rejectedIds) {
     sourcesById.remove(source.output.getId());
     if (progressByRange.values().stream().allMatch(p -> p.fetched.encloses(source.offsets))) {
       return;

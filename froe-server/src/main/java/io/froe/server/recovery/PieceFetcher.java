@@ -1,9 +1,6 @@
 package io.froe.server.recovery;
 
-import com.google.protobuf.ByteString;
 import io.froe.protocol.FetchBlocksRequest;
-import io.froe.protocol.FetchBlocksResponse;
-import io.froe.protocol.PieceServiceGrpc;
 import io.froe.protocol.ServerAddress;
 import io.froe.protocol.SplitTask;
 import io.froe.protocol.TaskOutput;
@@ -13,17 +10,14 @@ import io.froe.storage.logsplit.BlockCompressor;
 import io.froe.storage.logsplit.BlockDecoder;
 import io.froe.storage.logsplit.SplitSettings;
 import io.froe.storage.wal.RecordConsumer;
-import io.froe.transport.BulkStreams;
 import io.froe.transport.FrameConsumer;
 import io.froe.transport.Transport;
-import io.froe.transport.UnaryCalls;
-import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
 
 /**
  * Reads and decodes the blocks of some epochs from an output: directly if it is on this server,
- * else over a bulk stream if the worker offers one, else over gRPC. Not thread-safe.
+ * else over a bulk stream. Not thread-safe.
  */
 final class PieceFetcher {
   /** May block. */
@@ -69,18 +63,18 @@ final class PieceFetcher {
           decoder.decodeBlock(buffer, offset, length);
           consumer.acceptBlock(decoder);
           byteCount += length;
+          environment.reachProbe("replay.blocks-added");
         };
     FrameConsumer blocks =
         request.getIsCompressed()
             ? new BlockCompressor(decodeBlock)::decompressBlock
             : decodeBlock::acceptRecord;
-    BulkStreams streams = transport.getBulkStreams();
     if (isLocal) {
       localWorker.readAllBlocks(request, blocks);
-    } else if (streams != null && !output.getBulkEndpoint().isEmpty()) {
-      streams.readResponse(output.getBulkEndpoint(), request.toByteArray(), fetchTimeout, blocks);
     } else {
-      fetchPages(output.getWorker().getEndpoint(), request, blocks);
+      transport
+          .getBulkStreams()
+          .readResponse(output.getBulkEndpoint(), request.toByteArray(), fetchTimeout, blocks);
     }
     return byteCount;
   }
@@ -91,27 +85,5 @@ final class PieceFetcher {
       case BETWEEN_HOSTS -> localWorker.isOnOtherHost(worker);
       case ALWAYS -> true;
     };
-  }
-
-  private void fetchPages(String endpoint, FetchBlocksRequest request, FrameConsumer blocks)
-      throws IOException {
-    FetchBlocksResponse page = FetchBlocksResponse.getDefaultInstance();
-    while (!page.getIsLast()) {
-      try {
-        page =
-            environment.await(
-                UnaryCalls.startCall(
-                    transport.getChannel(endpoint),
-                    PieceServiceGrpc.getFetchBlocksMethod(),
-                    request.toBuilder().setBlockIndex(page.getNextBlockIndex()).build(),
-                    transport.createDeadline(fetchTimeout)));
-      } catch (StatusRuntimeException e) {
-        throw new IOException(e.getMessage(), e);
-      }
-      for (ByteString block : page.getBlocksList()) {
-        blocks.acceptFrame(block.toByteArray(), 0, block.size());
-      }
-      environment.reachProbe("replay.blocks-added");
-    }
   }
 }

@@ -4,12 +4,11 @@ import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.SealedLog;
 import io.froe.storage.logsplit.RunAssembler;
+import io.froe.storage.range.Range;
 import io.froe.storage.range.RecoveredRun;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,28 +16,22 @@ import org.slf4j.LoggerFactory;
 final class RangeReplay {
   private static final Logger logger = LoggerFactory.getLogger(RangeReplay.class);
 
+  private final Range range;
   private final RangeDescriptor descriptor;
   private final Map<Long, SealedLog> logsByIncarnation;
   private final RunAssembler run;
-  private final Consumer<RecoveredRun> runConsumer;
-  private final Consumer<RangeReplay> onFetched;
-  private final AtomicInteger unfinishedLogCount;
+
   private volatile String error = "";
 
-  /** Creates a replay that calls {@code onFetched} when it has the pieces of all its logs. */
   RangeReplay(
+      Range range,
       RangeDescriptor descriptor,
       Map<Long, SealedLog> logsByIncarnation,
-      RunAssembler run,
-      Consumer<RecoveredRun> runConsumer,
-      Consumer<RangeReplay> onFetched) {
+      RunAssembler run) {
+    this.range = range;
     this.descriptor = descriptor;
     this.logsByIncarnation = logsByIncarnation;
     this.run = run;
-    this.runConsumer = runConsumer;
-    this.onFetched = onFetched;
-    // One more than the logs, which the creator finishes once it has subscribed to them all.
-    unfinishedLogCount = new AtomicInteger(descriptor.getPendingLogsCount() + 1);
   }
 
   RangeDescriptor getDescriptor() {
@@ -66,13 +59,6 @@ final class RangeReplay {
     return error.isEmpty() ? run.getSpillError() : error;
   }
 
-  /** Records that the run has blocks that cover every byte of one more log. */
-  void finishLog() {
-    if (unfinishedLogCount.decrementAndGet() == 0) {
-      onFetched.accept(this);
-    }
-  }
-
   /** Sorts the run and opens the range. Blocks. Returns false if the range must stay closed. */
   boolean openRange() {
     List<PendingLog> logsWithGaps =
@@ -82,7 +68,7 @@ final class RangeReplay {
     try {
       RecoveredRun recoveredRun = run.finishRun(logsWithGaps);
       if (recoveredRun != null) {
-        runConsumer.accept(recoveredRun);
+        range.completeReplay(recoveredRun);
       }
       return true;
     } catch (IOException e) {

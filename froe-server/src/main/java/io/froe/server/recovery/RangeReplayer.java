@@ -18,13 +18,13 @@ import io.froe.storage.range.RangeCatalog;
 import io.froe.storage.range.RangeContext;
 import io.froe.transport.Transport;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A replay retries until it succeeds or is cancelled; meanwhile {@link #getBlockingError} says
  * what it waits for. Thread-safe, and no method blocks. Its lock is taken before that of a {@link
- * LogReplay}.
+ * LogFetcher}.
  */
 public final class RangeReplayer implements Replayer {
   private static final Logger logger = LoggerFactory.getLogger(RangeReplayer.class);
@@ -44,9 +44,8 @@ public final class RangeReplayer implements Replayer {
   private final RangeCatalog catalog;
   private final ReplayContext context;
   private final Executor sortExecutor;
-  private final Duration replayDelay;
   private final Map<Long, RangeReplay> replaysByEpoch = new LinkedHashMap<>();
-  private final Map<LogKey, LogReplay> logReplays = new LinkedHashMap<>();
+  private final Map<LogKey, LogFetcher> logFetchers = new LinkedHashMap<>();
 
   /** The replays that wait for a sorting thread, oldest first. */
   private final List<RangeReplay> fetchedReplays = new ArrayList<>();
@@ -63,7 +62,6 @@ public final class RangeReplayer implements Replayer {
     environment = rangeContext.getEnvironment();
     catalog = rangeContext.getCatalog();
     Settings settings = rangeContext.getSettings();
-    replayDelay = settings.get(SplitSettings.REPLAY_DELAY);
     int threadCount = settings.get(SplitSettings.REPLAY_THREADS);
     int remoteThreadCount = settings.get(SplitSettings.REMOTE_FETCH_THREADS);
     ReplayMemory memory = new ReplayMemory(environment, settings, rangeContext::getMemoryBytes);
@@ -84,48 +82,36 @@ public final class RangeReplayer implements Replayer {
     environment
         .getMeterRegistry()
         .gauge("froe.replay.memory.bytes", memory, ReplayMemory::getUsedBytes);
-    link.addConnectListener(() -> getLogReplays().forEach(LogReplay::restartWatch));
+    link.addConnectListener(() -> getLogFetchers().forEach(LogFetcher::restartWatch));
   }
 
   @Override
-  public void replay(Range range, RangeDescriptor descriptor, Map<Long, SealedLog> sealedLogs) {
-    RunAssembler run =
-        RunAssembler.create(environment, descriptor, context.memory(), createSpillWriter(range));
-    RangeReplay replay =
-        new RangeReplay(
-            descriptor, Map.copyOf(sealedLogs), run, range::completeReplay, this::queueSort);
-    List<LogReplay> newLogs = new ArrayList<>();
-    synchronized (this) {
-      // A range that returns in a new epoch asks for the same blocks as its previous replay.
-      for (RangeReplay other : List.copyOf(replaysByEpoch.values())) {
-        if (other.getDescriptor().getId() == descriptor.getId()) {
-          cancel(other.getDescriptor().getEpoch());
-        }
-      }
-      if (replaysByEpoch.isEmpty()) {
-        busySinceNanos = environment.getMonotonicNanos();
-        openedRangeCount = 0;
-      }
-      replaysByEpoch.put(descriptor.getEpoch(), replay);
-      for (PendingLog pendingLog : descriptor.getPendingLogsList()) {
-        SealedLog sealedLog = replay.getSealedLog(pendingLog);
-        if (sealedLog.getExtentsList().stream().allMatch(extent -> extent.getLength() == 0)) {
-          replay.finishLog();
-          continue;
-        }
-        LogKey key = new LogKey(pendingLog.getIncarnation(), sealedLog);
-        LogReplay log = logReplays.get(key);
-        if (log == null) {
-          logger.info("Replaying the log of incarnation={}", key.incarnation);
-          log = new LogReplay(context, key.incarnation, sealedLog);
-          logReplays.put(key, log);
-          newLogs.add(log);
-        }
-        log.addRange(replay, pendingLog.getEpoch());
+  public synchronized void replay(
+      Range range, RangeDescriptor descriptor, Map<Long, SealedLog> sealedLogs) {
+    // A range that returns in a new epoch asks for the same blocks as its previous replay.
+    for (RangeReplay other : List.copyOf(replaysByEpoch.values())) {
+      if (other.getDescriptor().getId() == descriptor.getId()) {
+        cancel(other.getDescriptor().getEpoch());
       }
     }
-    newLogs.forEach(log -> environment.schedule(replayDelay, log::restartWatch));
-    replay.finishLog();
+    if (replaysByEpoch.isEmpty()) {
+      busySinceNanos = environment.getMonotonicNanos();
+      openedRangeCount = 0;
+    }
+    RunAssembler run =
+        RunAssembler.create(environment, descriptor, context.memory(), createSpillWriter(range));
+    RangeReplay replay = new RangeReplay(range, descriptor, Map.copyOf(sealedLogs), run);
+    replaysByEpoch.put(descriptor.getEpoch(), replay);
+    CompletableFuture.allOf(
+            descriptor.getPendingLogsList().stream()
+                .map(log -> collectEdits(replay, log))
+                .toArray(CompletableFuture[]::new))
+        .thenRun(() -> queueSort(replay));
+  }
+
+  @Override
+  public void startFetches() {
+    getLogFetchers().forEach(LogFetcher::startFetches);
   }
 
   @Override
@@ -144,8 +130,8 @@ public final class RangeReplayer implements Replayer {
         return;
       }
       awaitedEpochs.remove(epoch);
-      logReplays.values().forEach(log -> log.removeRange(replay));
-      logReplays.values().removeIf(LogReplay::stopIfUnused);
+      logFetchers.values().forEach(log -> log.removeRun(replay.getRun()));
+      logFetchers.values().removeIf(LogFetcher::stopIfUnused);
     }
     environment.reachProbe("replay.cancelled");
     replay.getRun().discardRun();
@@ -158,10 +144,19 @@ public final class RangeReplayer implements Replayer {
       return null;
     }
     String error = replay.getError();
-    for (LogReplay log : logReplays.values()) {
-      error = error.isEmpty() ? log.getError(replay) : error;
+    for (LogFetcher log : logFetchers.values()) {
+      error = error.isEmpty() ? log.getError(replay.getRun()) : error;
     }
     return Strings.emptyToNull(error);
+  }
+
+  /** Returns a future that completes when the replay's run has all its edits of {@code log}. */
+  private CompletableFuture<Void> collectEdits(RangeReplay replay, PendingLog log) {
+    return logFetchers
+        .computeIfAbsent(
+            new LogKey(log.getIncarnation(), replay.getSealedLog(log)),
+            key -> new LogFetcher(context, key.incarnation, key.log))
+        .addRun(replay.getRun(), log.getEpoch());
   }
 
   private SpillWriter createSpillWriter(Range range) {
@@ -177,12 +172,12 @@ public final class RangeReplayer implements Replayer {
     };
   }
 
-  private synchronized List<LogReplay> getLogReplays() {
-    return List.copyOf(logReplays.values());
+  private synchronized List<LogFetcher> getLogFetchers() {
+    return List.copyOf(logFetchers.values());
   }
 
   private synchronized void queueSort(RangeReplay replay) {
-    logReplays.values().removeIf(LogReplay::stopIfUnused);
+    logFetchers.values().removeIf(LogFetcher::stopIfUnused);
     fetchedReplays.add(replay);
     sortExecutor.execute(this::openNextRange);
     for (int count = replay.getRun().getOpenSegmentCount(); count > 1; count--) {

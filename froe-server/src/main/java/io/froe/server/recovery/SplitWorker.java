@@ -3,13 +3,10 @@ package io.froe.server.recovery;
 import static io.froe.storage.logsplit.LogSpans.describeSpan;
 
 import com.google.common.net.HostAndPort;
-import com.google.protobuf.ByteString;
 import io.froe.protocol.ClaimTasksRequest;
 import io.froe.protocol.ClaimTasksResponse;
 import io.froe.protocol.FailedAttempt;
 import io.froe.protocol.FetchBlocksRequest;
-import io.froe.protocol.FetchBlocksResponse;
-import io.froe.protocol.PieceServiceGrpc;
 import io.froe.protocol.ReportAttemptsRequest;
 import io.froe.protocol.ServerAddress;
 import io.froe.protocol.SplitQueueServiceGrpc;
@@ -26,20 +23,13 @@ import io.froe.storage.logsplit.BlockCompressor;
 import io.froe.storage.logsplit.OutputStore;
 import io.froe.storage.logsplit.SplitOutput;
 import io.froe.storage.logsplit.SplitSettings;
-import io.froe.storage.wal.RecordConsumer;
 import io.froe.transport.BulkStreams;
 import io.froe.transport.FrameConsumer;
 import io.froe.transport.Transport;
-import io.froe.transport.UnaryCalls;
-import io.grpc.ServerServiceDefinition;
-import io.grpc.Status;
-import io.grpc.stub.ServerCallStreamObserver;
-import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,9 +58,8 @@ public final class SplitWorker {
   private final TaskRunner runner;
   private final int threadCount;
   private final Executor taskExecutor;
-  private final Executor fetchExecutor;
-  private final long fetchBytes;
-  private final @Nullable BulkStreams bulkStreams;
+  private final Executor deleteExecutor;
+  private final BulkStreams bulkStreams;
 
   private volatile String bulkEndpoint = "";
   private volatile ServerAddress address = ServerAddress.getDefaultInstance();
@@ -97,9 +86,8 @@ public final class SplitWorker {
     outputs = new OutputStore(scratchStore, memoryBudget - bufferBytes);
     runner = new TaskRunner(environment, settings, fileStore, outputs, bufferBytes / threadCount);
     taskExecutor = environment.createBackgroundExecutor("split-task", threadCount);
-    fetchExecutor = environment.createExecutor("split-serve", threadCount);
-    fetchBytes = settings.get(SplitSettings.FETCH_SIZE);
-    bulkStreams = settings.get(SplitSettings.BULK_STREAMS) ? transport.getBulkStreams() : null;
+    deleteExecutor = environment.createBackgroundExecutor("split-delete", 1);
+    bulkStreams = transport.getBulkStreams();
     queue = new QueueClient(environment, settings, transport, link);
     claimLoop = queue.createLoop(this::pollQueue);
     environment
@@ -107,41 +95,16 @@ public final class SplitWorker {
         .gauge("froe.split.output.memory.bytes", outputs, OutputStore::getMemoryBytes);
   }
 
-  /** Returns the service from which owners fetch pieces. */
-  public ServerServiceDefinition getService() {
-    return new PieceServiceGrpc.PieceServiceImplBase() {
-      @Override
-      public void fetchBlocks(
-          FetchBlocksRequest request, StreamObserver<FetchBlocksResponse> observer) {
-        // With a handler, a response to a cancelled call is dropped without an exception.
-        ((ServerCallStreamObserver<FetchBlocksResponse>) observer).setOnCancelHandler(() -> {});
-        UnaryCalls.sendResponse(
-            Environment.submitTask(
-                fetchExecutor,
-                () -> {
-                  try {
-                    return readPage(request);
-                  } catch (IOException e) {
-                    throw Status.DATA_LOSS.withDescription(e.getMessage()).asException();
-                  }
-                }),
-            observer);
-      }
-    }.bindService();
-  }
-
-  /** Starts to claim tasks for the server at {@code serverAddress}, which serves the service. */
+  /** Starts to claim tasks and to serve their outputs, for the server at {@code serverAddress}. */
   public void start(ServerAddress serverAddress) throws IOException {
     address = serverAddress;
-    if (bulkStreams != null) {
-      HostAndPort endpoint = HostAndPort.fromString(serverAddress.getEndpoint());
-      bulkEndpoint =
-          HostAndPort.fromParts(endpoint.getHost(), endpoint.getPort() + BULK_PORT_OFFSET)
-              .toString();
-      bulkStreams.listen(
-          bulkEndpoint,
-          (request, response) -> readAllBlocks(FetchBlocksRequest.parseFrom(request), response));
-    }
+
+    HostAndPort endpoint = HostAndPort.fromString(serverAddress.getEndpoint());
+    bulkEndpoint =
+        HostAndPort.fromParts(endpoint.getHost(), endpoint.getPort() + BULK_PORT_OFFSET).toString();
+    bulkStreams.listen(
+        bulkEndpoint,
+        (request, response) -> readAllBlocks(FetchBlocksRequest.parseFrom(request), response));
     link.addConnectListener(this::registerAgain);
     claimLoop.restartLoop();
   }
@@ -164,28 +127,11 @@ public final class SplitWorker {
   /** Blocks. */
   void readAllBlocks(FetchBlocksRequest request, FrameConsumer consumer) throws IOException {
     getOutput(request)
-        .readBlocks(request.getTask(), 0, Long.MAX_VALUE, encodeBlocks(request, consumer));
-  }
-
-  private FetchBlocksResponse readPage(FetchBlocksRequest request) throws IOException {
-    SplitOutput output = getOutput(request);
-    FetchBlocksResponse.Builder page = FetchBlocksResponse.newBuilder();
-    int nextIndex =
-        output.readBlocks(
+        .readBlocks(
             request.getTask(),
-            request.getBlockIndex(),
-            fetchBytes,
-            encodeBlocks(
-                request,
-                (buffer, offset, length) ->
-                    page.addBlocks(ByteString.copyFrom(buffer, offset, length))));
-    return page.setNextBlockIndex(nextIndex).setIsLast(nextIndex == output.getBlockCount()).build();
-  }
-
-  private static RecordConsumer encodeBlocks(FetchBlocksRequest request, FrameConsumer frames) {
-    return request.getIsCompressed()
-        ? new BlockCompressor(frames::acceptFrame)::compressBlock
-        : frames::acceptFrame;
+            request.getIsCompressed()
+                ? new BlockCompressor(consumer::acceptFrame)::compressBlock
+                : consumer::acceptFrame);
   }
 
   private SplitOutput getOutput(FetchBlocksRequest request) throws IOException {
@@ -200,7 +146,7 @@ public final class SplitWorker {
 
   void deleteOutputs(long incarnation) {
     List<ScratchFile> files = outputs.removeLog(incarnation);
-    fetchExecutor.execute(() -> files.forEach(ScratchFile::delete));
+    deleteExecutor.execute(() -> files.forEach(ScratchFile::delete));
     runner.releaseBuffers();
   }
 

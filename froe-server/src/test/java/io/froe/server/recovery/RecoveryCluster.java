@@ -77,8 +77,6 @@ final class RecoveryCluster implements AutoCloseable {
                     "1KB",
                     "split.task-size",
                     "4KB",
-                    "split.fetch-size",
-                    "1KB",
                     "split.worker-threads",
                     "2",
                     "split.remote-fetch-threads",
@@ -171,7 +169,7 @@ final class RecoveryCluster implements AutoCloseable {
           new SplitWorker(process, settings, fileStore, scratchStore, transport, this);
       replayer = new RangeReplayer(rangeContext, transport, this, worker);
       String endpoint = process.getHost() + ":1";
-      transport.listen(endpoint, List.of(worker.getService()));
+
       worker.start(
           ServerAddress.newBuilder()
               .setIncarnation(incarnation)
@@ -184,6 +182,7 @@ final class RecoveryCluster implements AutoCloseable {
     Range openRange(RangeDescriptor descriptor, Map<Long, SealedLog> sealedLogs) {
       Range range = Range.open(rangeContext, descriptor, SCHEMA);
       replayer.replay(range, descriptor, sealedLogs);
+      process.schedule(Duration.ZERO, replayer::startFetches);
       return range;
     }
 

@@ -42,7 +42,7 @@ class ReplayTest extends RecoveryTestBase {
     }
 
     assertRecovered();
-    assertThat(cluster.queue.getProgress(log.incarnation).workerCount()).isEqualTo(4);
+    assertThat(cluster.queue.getStatus(log.incarnation).progress().workerCount()).isEqualTo(4);
     assertThat(getOwner().getGaugeValue("froe.split.output.memory.bytes")).isPositive();
     cluster.queue.removeLog(log.incarnation);
     simulation.runFor(Duration.ofSeconds(1));

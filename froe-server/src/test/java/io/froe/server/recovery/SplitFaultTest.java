@@ -163,7 +163,7 @@ class SplitFaultTest extends RecoveryTestBase {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"ClaimTasks", "ReportAttempts", "WatchOutputs", "FetchBlocks", "RejectOutputs"})
+      strings = {"ClaimTasks", "ReportAttempts", "WatchOutputs", "ReadResponse", "RejectOutputs"})
   void toleratesEachFaultOfEachCall(String method) throws IOException {
     startCluster(SCRATCH_ONLY);
     cluster.servers.get(1).scratchStore.setCorruptionProbability(1);
@@ -197,7 +197,7 @@ class SplitFaultTest extends RecoveryTestBase {
 
   @Test
   void needsCallsInProportionToTasksAndNotToRanges() throws IOException {
-    startCluster(Map.of("split.fetch-size", "1MB"));
+    startCluster(Map.of());
     for (long id = 10; id < 110; id++) {
       expectedRowsByRange.put(id, new TreeMap<>());
       log.writeEdits(id, 3, expectedRowsByRange.get(id));
@@ -213,7 +213,7 @@ class SplitFaultTest extends RecoveryTestBase {
 
     long taskCount = getProgress().taskCount();
     assertThat(cluster.hdfs.getOperationCount(FileOperation.OPEN) - openCount).isEqualTo(taskCount);
-    assertThat(cluster.network.getCallCount("FetchBlocks")).isLessThanOrEqualTo(taskCount);
+    assertThat(cluster.network.getCallCount("ReadResponse")).isLessThanOrEqualTo(taskCount);
     assertThat(cluster.network.getCallCount("WatchOutputs")).isLessThanOrEqualTo(taskCount + 1);
     assertThat(cluster.network.getCallCount("ClaimTasks")).isLessThanOrEqualTo(taskCount + 12);
   }
@@ -225,6 +225,6 @@ class SplitFaultTest extends RecoveryTestBase {
   }
 
   private SplitProgress getProgress() {
-    return cluster.queue.getProgress(log.incarnation);
+    return cluster.queue.getStatus(log.incarnation).progress();
   }
 }

@@ -5,11 +5,9 @@ import io.froe.protocol.LogExtent;
 import io.froe.protocol.LogSpan;
 import io.froe.protocol.SplitTask;
 import io.froe.runtime.filestore.FileStore;
-import io.froe.runtime.filestore.StorePaths;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.wal.LogReader;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
@@ -55,32 +53,15 @@ public final class LogPartitioner {
   public void runTask(SplitTask task, BlockSink sink) throws IOException {
     prepareTable(task.getFlushedCountersMap());
     LogSpan span = task.getSpan();
-    try {
-      readSpan(span, span.getPath(), sink);
-    } catch (FileNotFoundException e) {
-      // A speculative task names its file as the seal will.
-      String livePath =
-          span.getPath()
-              .replace(
-                  StorePaths.getSealedLogDirectory(span.getIncarnation()),
-                  StorePaths.getLogDirectory(span.getIncarnation()));
-      if (!fileStore.exists(livePath)) {
-        throw e;
-      }
-      readSpan(span, livePath, sink);
-    }
-    for (int slot = 0; slot < epochs.length; slot++) {
-      finishBlock(slot, sink);
-    }
-  }
-
-  private void readSpan(LogSpan span, String path, BlockSink sink) throws IOException {
     LogReader.read(
         fileStore,
-        LogExtent.newBuilder().setPath(path).setLength(span.getFileLength()).build(),
+        LogExtent.newBuilder().setPath(span.getPath()).setLength(span.getFileLength()).build(),
         span.getStart(),
         span.getEnd(),
         (record, offset, length) -> addRecord(record, offset, length, sink));
+    for (int slot = 0; slot < epochs.length; slot++) {
+      finishBlock(slot, sink);
+    }
   }
 
   private void prepareTable(Map<Long, Long> countersByEpoch) {

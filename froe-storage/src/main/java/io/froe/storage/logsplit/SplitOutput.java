@@ -1,7 +1,6 @@
 package io.froe.storage.logsplit;
 
 import com.google.common.primitives.Longs;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.protocol.SplitTask;
 import io.froe.runtime.filestore.ScratchStore.ScratchFile;
 import io.froe.storage.logsplit.SlabAllocator.Slice;
@@ -39,32 +38,19 @@ public final class SplitOutput {
     return task;
   }
 
-  public int getBlockCount() {
-    return blocks.size();
-  }
-
   /**
-   * Passes the blocks of the epochs of {@code request} to {@code consumer}, from {@code blockIndex}
-   * until they reach {@code maxBytes}.
+   * Passes the blocks of the epochs of {@code request} to {@code consumer}.
    *
-   * @return the index at which to continue; {@link #getBlockCount} if no block is left
    * @throws IOException if this output may lack an edit that {@code request} asks for
    */
-  @CanIgnoreReturnValue
-  public int readBlocks(SplitTask request, int blockIndex, long maxBytes, RecordConsumer consumer)
-      throws IOException {
+  public void readBlocks(SplitTask request, RecordConsumer consumer) throws IOException {
     checkCoversRequest(request);
     long[] epochs = Longs.toArray(request.getFlushedCountersMap().keySet());
     Arrays.sort(epochs);
     byte[] buffer = {};
-    long byteCount = 0;
-    for (int index = blockIndex; index < blocks.size(); index++) {
-      Block block = blocks.get(index);
+    for (Block block : blocks) {
       if (Arrays.binarySearch(epochs, block.epoch()) < 0) {
         continue;
-      }
-      if (byteCount > 0 && byteCount >= maxBytes) {
-        return index;
       }
       if (block instanceof FileBlock stored) {
         if (buffer.length < stored.length) {
@@ -72,14 +58,11 @@ public final class SplitOutput {
         }
         stored.file.readFully(stored.position, buffer, 0, stored.length);
         consumer.acceptRecord(buffer, 0, stored.length);
-        byteCount += stored.length;
       } else {
         Slice slice = ((MemoryBlock) block).slice;
         consumer.acceptRecord(slice.slab(), slice.offset(), slice.length());
-        byteCount += slice.length();
       }
     }
-    return blocks.size();
   }
 
   /** The filter came from soft state. Unchecked, a wrong one would look like an idle range. */

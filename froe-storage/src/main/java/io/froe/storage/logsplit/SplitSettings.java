@@ -43,16 +43,6 @@ public final class SplitSettings {
           "Part of server.memory for replayed edits, within the budget that they share with"
               + " memtables. Further edits go to SSTables before their range opens.");
 
-  /**
-   * Over gRPC a recovery takes more CPU and delays healthy ranges, but a server needs one port
-   * less. See {@code journal/heal-time.md}.
-   */
-  public static final Setting<Boolean> BULK_STREAMS =
-      Setting.defineBoolean(
-          "split.bulk-streams",
-          true,
-          "Serve pieces at node.port + 2, and not over gRPC at node.port.");
-
   /** Which fetches are compressed. Within one host, compression costs more than it saves. */
   public enum Compression {
     NEVER,
@@ -66,25 +56,6 @@ public final class SplitSettings {
           Compression.BETWEEN_HOSTS,
           "Which pieces travel compressed: never, between-hosts or always.");
 
-  public static final Setting<Boolean> SPECULATION =
-      Setting.defineBoolean(
-          "split.speculation",
-          true,
-          "Split the closed log files of a server that has missed a heartbeat, before its lock expires.");
-
-  /**
-   * With 200 ms, held blind writes are acknowledged about 0.1 s sooner, and reads wait up to that
-   * delay longer. Set it if writes matter more than the heal time. See {@code
-   * journal/heal-time.md}.
-   */
-  public static final Setting<Duration> REPLAY_DELAY =
-      Setting.defineDuration(
-          "split.replay-delay",
-          "0s",
-          "Time for which a new owner only accepts blind writes, before it starts to fetch pieces.");
-
-  public static final Setting<Long> FETCH_SIZE =
-      Setting.defineSize("split.fetch-size", "2MB", "Piece bytes in one gRPC response.");
   public static final Setting<Long> WARM_UP_SIZE =
       Setting.defineSize(
           "split.warm-up-size",
@@ -100,7 +71,7 @@ public final class SplitSettings {
       Setting.defineDuration(
           "split.fetch-timeout",
           "2s",
-          "Time after which an owner gives up a fetch and has the task run by another worker.");
+          "Time after which an owner abandons a fetch and has the task run by another worker.");
   public static final Setting<Duration> RETRY_DELAY =
       Setting.defineDuration(
           "split.retry-delay",

@@ -55,11 +55,9 @@ final class RandomSettings {
       server.memory 512KB 2MB 8MB
       server.range-report-interval 100ms 2s
       split.claim-timeout 5ms 200ms 1500ms
-      split.fetch-size 500B 2MB
       split.max-bytes-per-second 0 0 8KB 64KB
       split.remote-fetch-threads 1 6 24
       split.replay-memory-fraction 0.001 0.02 0.4 0.4
-      split.speculation false true true
       split.task-size 1KB 4KB 32MB
       split.worker-memory-fraction 0.002 0.1
       split.worker-threads 1 2 4

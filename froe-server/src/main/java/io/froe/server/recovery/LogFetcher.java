@@ -12,6 +12,7 @@ import io.froe.protocol.WatchOutputsResponse;
 import io.froe.runtime.Environment;
 import io.froe.server.recovery.FetchPlanner.Fetch;
 import io.froe.server.recovery.FetchPlanner.Source;
+import io.froe.storage.logsplit.RunAssembler;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,17 +29,17 @@ import org.slf4j.LoggerFactory;
  * Brings the pieces of one sealed log to all the ranges on this server that need it: it watches the
  * coordinator's list of outputs, and fetches each output once for all of them.
  *
- * <p>Thread-safe. It calls ranges only outside its lock.
+ * <p>Thread-safe. It completes futures only outside its lock.
  */
-final class LogReplay {
-  private static final Logger logger = LoggerFactory.getLogger(LogReplay.class);
+final class LogFetcher {
+  private static final Logger logger = LoggerFactory.getLogger(LogFetcher.class);
 
   private final ReplayContext context;
   private final Environment environment;
   private final long incarnation;
   private final QueueClient.PollLoop watchLoop;
-  private final FetchPlanner<RangeReplay> planner;
-  private final Map<RangeReplay, Long> epochsByRange = new LinkedHashMap<>();
+  private final FetchPlanner<Subscription> planner;
+  private final Map<RunAssembler, Subscription> subscriptionsByRun = new LinkedHashMap<>();
   private final Deque<PieceFetcher> idleFetchers = new ArrayDeque<>();
   private final long startNanos;
 
@@ -47,8 +48,11 @@ final class LogReplay {
   private int fetchTaskCount;
   private int maxFetchTaskCount;
   private long fetchedBytes;
+  private boolean hasNewSubscription;
 
-  LogReplay(ReplayContext context, long incarnation, SealedLog log) {
+  private record Subscription(RunAssembler run, long epoch, CompletableFuture<Void> completion) {}
+
+  LogFetcher(ReplayContext context, long incarnation, SealedLog log) {
     this.context = context;
     this.incarnation = incarnation;
     maxFetchTaskCount = context.localThreadCount();
@@ -59,34 +63,54 @@ final class LogReplay {
     startNanos = environment.getMonotonicNanos();
   }
 
-  /** Starts the watch, or moves it to a new coordinator. */
+  /** Moves the watch to a new coordinator. */
   void restartWatch() {
     watchLoop.restartLoop();
   }
 
-  /** Adds the blocks of {@code epoch} to {@code range}, and then calls its {@code finishLog}. */
-  synchronized void addRange(RangeReplay range, long epoch) {
-    epochsByRange.put(range, epoch);
-    planner.addRange(range);
-    scheduleFetches();
+  /** Starts to fetch for the runs that were added since the last call. */
+  void startFetches() {
+    synchronized (this) {
+      if (!hasNewSubscription) {
+        return;
+      }
+      hasNewSubscription = false;
+      scheduleFetches();
+    }
+    restartWatch();
   }
 
-  synchronized void removeRange(RangeReplay range) {
-    epochsByRange.remove(range);
-    planner.removeRange(range);
+  /** Returns a future that completes when {@code run} has all blocks of {@code epoch}. */
+  synchronized CompletableFuture<Void> addRun(RunAssembler run, long epoch) {
+    Subscription subscription = new Subscription(run, epoch, new CompletableFuture<>());
+    subscriptionsByRun.put(run, subscription);
+    planner.addRange(subscription);
+    hasNewSubscription = true;
+    if (planner.isComplete(subscription)) {
+      removeRun(run);
+      return CompletableFuture.completedFuture(null);
+    }
+    return subscription.completion;
+  }
+
+  synchronized void removeRun(RunAssembler run) {
+    Subscription subscription = subscriptionsByRun.remove(run);
+    if (subscription != null) {
+      planner.removeRange(subscription);
+    }
   }
 
   /** Stops the watch and returns true if no range needs anything more. */
   synchronized boolean stopIfUnused() {
-    if (epochsByRange.isEmpty()) {
+    if (subscriptionsByRun.isEmpty()) {
       watchLoop.stopLoop();
     }
-    return epochsByRange.isEmpty();
+    return subscriptionsByRun.isEmpty();
   }
 
-  /** Returns why {@code range} cannot get all its pieces now, or an empty string. */
-  synchronized String getError(RangeReplay range) {
-    if (!epochsByRange.containsKey(range)) {
+  /** Returns why {@code run} cannot get all its pieces now, or an empty string. */
+  synchronized String getError(RunAssembler run) {
+    if (!subscriptionsByRun.containsKey(run)) {
       return "";
     }
     return watchRequest.getError().isEmpty() ? fetchError : watchRequest.getError();
@@ -128,20 +152,18 @@ final class LogReplay {
 
   /** Runs one fetch and queues again, so that several logs share the threads. */
   private void runNextFetch() {
-    Fetch<RangeReplay> fetch;
+    Fetch<Subscription> fetch;
     PieceFetcher fetcher;
-    Map<Long, RangeReplay> rangesByEpoch = new HashMap<>();
     synchronized (this) {
       fetch = planner.startFetch();
       if (fetch == null) {
         fetchTaskCount--;
         return;
       }
-      fetch.ranges().forEach(range -> rangesByEpoch.put(epochsByRange.get(range), range));
       fetcher = idleFetchers.isEmpty() ? context.fetcherFactory().get() : idleFetchers.pop();
     }
     try {
-      finishFetch(fetch, runFetch(fetch.source(), rangesByEpoch, fetcher));
+      finishFetch(fetch, runFetch(fetch, fetcher));
     } catch (IOException e) {
       failFetch(fetch, e);
     }
@@ -152,19 +174,23 @@ final class LogReplay {
   }
 
   /** Returns the number of bytes fetched. */
-  private long runFetch(Source source, Map<Long, RangeReplay> rangesByEpoch, PieceFetcher fetcher)
-      throws IOException {
+  private long runFetch(Fetch<Subscription> fetch, PieceFetcher fetcher) throws IOException {
+    Source source = fetch.source();
     SplitTask.Builder task = SplitTask.newBuilder().setSpan(source.getSpan());
-    rangesByEpoch.forEach(
-        (epoch, range) -> task.putFlushedCounters(epoch, range.getRun().getFlushedCounter(epoch)));
+    Map<Long, RunAssembler> runsByEpoch = new HashMap<>();
+    for (Subscription subscription : fetch.ranges()) {
+      long epoch = subscription.epoch;
+      runsByEpoch.put(epoch, subscription.run);
+      task.putFlushedCounters(epoch, subscription.run.getFlushedCounter(epoch));
+    }
     PieceFetcher.BlockConsumer consumer =
         decoder -> {
-          RangeReplay range = rangesByEpoch.get(decoder.getEpoch());
-          if (range == null) {
+          RunAssembler run = runsByEpoch.get(decoder.getEpoch());
+          if (run == null) {
             throw new IOException(
                 "block has epoch=" + decoder.getEpoch() + ", not a requested one");
           }
-          range.getRun().addBlock(decoder);
+          run.addBlock(decoder);
           context.memory().enforceBudget();
         };
     if (source.isLocalSplit()) {
@@ -175,7 +201,7 @@ final class LogReplay {
     return fetcher.fetchPieces(source.output(), task.build(), consumer);
   }
 
-  private void finishFetch(Fetch<RangeReplay> fetch, long byteCount) {
+  private void finishFetch(Fetch<Subscription> fetch, long byteCount) {
     synchronized (this) {
       planner.recordSuccess(fetch);
       fetchError = "";
@@ -184,7 +210,7 @@ final class LogReplay {
     finishCompleteRanges(fetch);
   }
 
-  private void failFetch(Fetch<RangeReplay> fetch, IOException failure) {
+  private void failFetch(Fetch<Subscription> fetch, IOException failure) {
     Source source = fetch.source();
     String error =
         String.format(
@@ -211,12 +237,12 @@ final class LogReplay {
     finishCompleteRanges(fetch);
   }
 
-  private void finishCompleteRanges(Fetch<RangeReplay> fetch) {
-    List<RangeReplay> completeRanges = new ArrayList<>();
+  private void finishCompleteRanges(Fetch<Subscription> fetch) {
+    List<Subscription> completeRanges = new ArrayList<>();
     synchronized (this) {
       fetch.ranges().stream().filter(planner::isComplete).forEach(completeRanges::add);
-      completeRanges.forEach(this::removeRange);
-      if (!completeRanges.isEmpty() && epochsByRange.isEmpty()) {
+      completeRanges.forEach(subscription -> removeRun(subscription.run));
+      if (!completeRanges.isEmpty() && subscriptionsByRun.isEmpty()) {
         logger.info(
             "Fetched pieceBytes={} of the log of incarnation={} in {} ms",
             fetchedBytes,
@@ -224,6 +250,6 @@ final class LogReplay {
             (environment.getMonotonicNanos() - startNanos) / 1_000_000);
       }
     }
-    completeRanges.forEach(RangeReplay::finishLog);
+    completeRanges.forEach(subscription -> subscription.completion.complete(null));
   }
 }

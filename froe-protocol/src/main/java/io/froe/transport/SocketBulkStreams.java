@@ -1,0 +1,242 @@
+package io.froe.transport;
+
+import com.google.common.base.Ascii;
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.transport.security.AccessRole;
+import io.froe.transport.security.Credentials;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLServerSocket;
+import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Large transfers between nodes over blocking sockets, away from the threads and the compiled code
+ * that serve gRPC calls. With TLS, a caller needs a node certificate.
+ *
+ * <p>A connection carries one request and its response. Integers are big-endian.
+ *
+ * <pre>
+ * request:  i32 magic and version, i32 length, bytes
+ * response: frames (i32 length, bytes), then i32 0, or i32 -1 and a UTF error message
+ * </pre>
+ *
+ * <p>Thread-safe.
+ */
+final class SocketBulkStreams implements BulkStreams, Closeable {
+
+  private static final int MAGIC = 0x46524231;
+  private static final int END_OF_RESPONSE = 0;
+  private static final int FAILED_RESPONSE = -1;
+  private static final int MAX_REQUEST_BYTES = 1 << 20;
+  private static final int MAX_FRAME_BYTES = 264 << 20;
+  private static final int MAX_ERROR_LENGTH = 1000;
+  private static final int MAX_CONNECTIONS = 512;
+  private static final int WRITE_BUFFER_BYTES = 128 << 10;
+  private static final int REQUEST_TIMEOUT_MILLIS = 10_000;
+  private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(1);
+
+  private final Credentials credentials;
+  private final Queue<ServerSocket> listeners = new ConcurrentLinkedQueue<>();
+  private final ExecutorService threads =
+      new ThreadPoolExecutor(
+          0,
+          MAX_CONNECTIONS,
+          1,
+          TimeUnit.MINUTES,
+          new SynchronousQueue<>(),
+          new ThreadFactoryBuilder()
+              .setNameFormat("froe-bulk-%d")
+              .setDaemon(true)
+              .setPriority(Thread.MIN_PRIORITY)
+              .build());
+  private @Nullable SSLContext sslContext;
+
+  SocketBulkStreams(Credentials credentials) {
+    this.credentials = credentials;
+  }
+
+  @Override
+  public void listen(String endpoint, Handler handler) throws IOException {
+    HostAndPort parts = HostAndPort.fromString(endpoint);
+    InetSocketAddress address = new InetSocketAddress(parts.getHost(), parts.getPort());
+    credentials.checkListenAddress(address);
+    ServerSocket listener =
+        credentials.isEnabled()
+            ? getSslContext().getServerSocketFactory().createServerSocket()
+            : new ServerSocket();
+    listeners.add(listener);
+    if (listener instanceof SSLServerSocket secureListener) {
+      secureListener.setNeedClientAuth(true);
+    }
+    try {
+      listener.bind(address, MAX_CONNECTIONS);
+    } catch (IOException e) {
+      throw new IOException("cannot listen at " + endpoint + ": " + e.getMessage(), e);
+    }
+    threads.execute(() -> acceptConnections(listener, handler));
+  }
+
+  @Override
+  public void readResponse(
+      String endpoint, byte[] request, Duration timeout, FrameConsumer consumer)
+      throws IOException {
+    HostAndPort address = HostAndPort.fromString(endpoint);
+    int timeoutMillis = (int) Math.max(1, timeout.toMillis());
+    try (Socket plainSocket = new Socket()) {
+      plainSocket.connect(
+          new InetSocketAddress(address.getHost(), address.getPort()), timeoutMillis);
+      plainSocket.setSoTimeout(timeoutMillis);
+      plainSocket.setTcpNoDelay(true);
+      Socket socket = credentials.isEnabled() ? startTls(plainSocket, address) : plainSocket;
+      DataOutputStream output =
+          new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+      output.writeInt(MAGIC);
+      output.writeInt(request.length);
+      output.write(request);
+      output.flush();
+      readFrames(new DataInputStream(new BufferedInputStream(socket.getInputStream())), consumer);
+    }
+  }
+
+  @Override
+  public void close() {
+    listeners.forEach(SocketBulkStreams::closeQuietly);
+    threads.shutdown();
+  }
+
+  private static void readFrames(DataInputStream input, FrameConsumer consumer) throws IOException {
+    byte[] buffer = {};
+    for (int length = input.readInt(); length != END_OF_RESPONSE; length = input.readInt()) {
+      if (length == FAILED_RESPONSE) {
+        throw new IOException(input.readUTF());
+      }
+      checkLength(length, MAX_FRAME_BYTES);
+      if (buffer.length < length) {
+        buffer = new byte[length + length / 16];
+      }
+      input.readFully(buffer, 0, length);
+      consumer.acceptFrame(buffer, 0, length);
+    }
+  }
+
+  private void acceptConnections(ServerSocket listener, Handler handler) {
+    while (!listener.isClosed()) {
+      Socket socket;
+      try {
+        socket = listener.accept();
+      } catch (IOException e) {
+        Uninterruptibles.sleepUninterruptibly(ACCEPT_RETRY_DELAY);
+        continue;
+      }
+      try {
+        threads.execute(() -> serveConnection(socket, handler));
+      } catch (RejectedExecutionException e) {
+        closeQuietly(socket);
+      }
+    }
+  }
+
+  private void serveConnection(Socket socket, Handler handler) {
+    try (socket) {
+      socket.setSoTimeout(REQUEST_TIMEOUT_MILLIS);
+      socket.setTcpNoDelay(true);
+      socket.setKeepAlive(true);
+      byte[] request =
+          readRequest(new DataInputStream(new BufferedInputStream(socket.getInputStream())));
+      DataOutputStream output =
+          new DataOutputStream(
+              new BufferedOutputStream(socket.getOutputStream(), WRITE_BUFFER_BYTES));
+      try {
+        checkNodeRole(socket);
+        handler.writeResponse(
+            request,
+            (buffer, offset, length) -> {
+              output.writeInt(length);
+              output.write(buffer, offset, length);
+            });
+        output.writeInt(END_OF_RESPONSE);
+      } catch (IOException e) {
+        output.writeInt(FAILED_RESPONSE);
+        output.writeUTF(Ascii.truncate(e.toString(), MAX_ERROR_LENGTH, "..."));
+      }
+      output.flush();
+    } catch (IOException ignored) {
+      // The caller sees an incomplete response, and reports it.
+    }
+  }
+
+  private static byte[] readRequest(DataInputStream input) throws IOException {
+    if (input.readInt() != MAGIC) {
+      throw new IOException("the peer does not speak this version of the bulk protocol");
+    }
+    int length = input.readInt();
+    checkLength(length, MAX_REQUEST_BYTES);
+    byte[] request = new byte[length];
+    input.readFully(request);
+    return request;
+  }
+
+  private void checkNodeRole(Socket socket) throws IOException {
+    if (socket instanceof SSLSocket secureSocket) {
+      AccessRole role = credentials.getAuthenticator().findRole(secureSocket.getSession(), null);
+      if (!role.includes(AccessRole.NODE)) {
+        throw new IOException(
+            "a bulk stream needs role=node, and the certificate gives role=" + role);
+      }
+    }
+  }
+
+  private Socket startTls(Socket plainSocket, HostAndPort address) throws IOException {
+    SSLSocket socket =
+        (SSLSocket)
+            getSslContext()
+                .getSocketFactory()
+                .createSocket(
+                    plainSocket, address.getHost(), address.getPort(), /* autoClose= */ true);
+    SSLParameters parameters = socket.getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    socket.setSSLParameters(parameters);
+    return socket;
+  }
+
+  private synchronized SSLContext getSslContext() throws IOException {
+    if (sslContext == null) {
+      sslContext = credentials.createSslContext();
+    }
+    return sslContext;
+  }
+
+  private static void checkLength(int length, int maxLength) throws IOException {
+    if (length < 0 || length > maxLength) {
+      throw new IOException("bulk message has length=" + length + ", expected 0 to " + maxLength);
+    }
+  }
+
+  private static void closeQuietly(Closeable socket) {
+    try {
+      socket.close();
+    } catch (IOException ignored) {
+      // Nothing was written that could be lost.
+    }
+  }
+}
