@@ -39,6 +39,7 @@ import picocli.CommandLine.ParameterException;
 /** The entry point of {@code bin/froe}. */
 @Command(
     name = "froe",
+    version = "froe 0.2.0-SNAPSHOT",
     description = "A Bigtable-style table store on HDFS and ZooKeeper.",
     footer = {"  froe demo", "  froe cluster up --help"},
     exitCodeListHeading = "%nExit codes:%n",
@@ -75,6 +76,12 @@ public final class Main {
             root.addSubcommand(candidate, factory.get());
           }
         });
+    root.getCommandSpec()
+        .addOption(
+            OptionSpec.builder("--version")
+                .versionHelp(true)
+                .description("Show the version.")
+                .build());
     addHelp(root);
     return root.registerConverter(Duration.class, createConverter(Setting::parseDuration))
         .registerConverter(ByteString.class, createConverter(ByteText::parseBytes))

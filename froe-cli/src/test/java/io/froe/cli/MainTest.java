@@ -3,8 +3,12 @@ package io.froe.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.cli.command.ExitCodes;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.stream.Stream;
+import javax.xml.xpath.XPathFactory;
 import org.junit.jupiter.api.Test;
+import org.xml.sax.InputSource;
 import picocli.CommandLine;
 
 class MainTest {
@@ -27,6 +31,21 @@ class MainTest {
         .isEqualTo(ExitCodes.INVALID_INPUT);
     assertThat(Main.runCommand("server", "--config", "missing.properties"))
         .isEqualTo(ExitCodes.INVALID_INPUT);
+  }
+
+  @Test
+  void printsVersionOfProject() throws Exception {
+    String expectedVersion =
+        XPathFactory.newDefaultInstance()
+            .newXPath()
+            .evaluate("/*/*[local-name()='version']", new InputSource("../pom.xml"));
+    StringWriter output = new StringWriter();
+
+    int exitCode =
+        Main.buildCommandLine("--version").setOut(new PrintWriter(output)).execute("--version");
+
+    assertThat(exitCode).isZero();
+    assertThat(output).hasToString("froe " + expectedVersion + "\n");
   }
 
   private static Stream<CommandLine> listCommands(CommandLine command) {
