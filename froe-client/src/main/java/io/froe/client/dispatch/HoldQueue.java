@@ -1,8 +1,8 @@
 package io.froe.client.dispatch;
 
 import com.google.rpc.Code;
-import io.froe.client.routing.Backoff;
 import io.froe.protocol.RangeRoute;
+import io.froe.runtime.Backoff;
 import io.froe.runtime.Environment;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -7,6 +7,7 @@ import io.froe.protocol.CatalogVersion;
 import io.froe.protocol.GetRoutesRequest;
 import io.froe.protocol.GetRoutesResponse;
 import io.froe.protocol.RoutingServiceGrpc;
+import io.froe.runtime.Backoff;
 import io.froe.runtime.Cancellable;
 import io.froe.runtime.Environment;
 import io.froe.transport.Transport;

@@ -1,6 +1,5 @@
-package io.froe.client.routing;
+package io.froe.runtime;
 
-import io.froe.runtime.Environment;
 import java.time.Duration;
 
 /** Exponential backoff with jitter. */
