@@ -110,7 +110,7 @@ final class Destination {
       return;
     }
     if (tokenSession != null && request.acceptsToken()) {
-      WriteBatches.assignTokens(operations, tokenSession);
+      WriteRowsEncoder.assignTokens(operations, tokenSession);
     }
     RangeRequest message = request.createMessage();
     int doublingCount = Math.min(request.readTimeoutCount, MAX_TIMEOUT_DOUBLINGS);
@@ -260,9 +260,10 @@ final class Destination {
       }
     }
     if (tokenSession != null) {
-      WriteBatches.assignTokens(entries, tokenSession);
+      WriteRowsEncoder.assignTokens(entries, tokenSession);
     }
-    return trackRpc(connection.writeRows(WriteBatches.createRequest(entries)), attemptTimeoutNanos);
+    return trackRpc(
+        connection.writeRows(WriteRowsEncoder.createRequest(entries)), attemptTimeoutNanos);
   }
 
   private void completeBatch(

@@ -107,9 +107,9 @@ final class MaintenanceScheduler {
     backlog.trimLog(oldestPosition);
 
     if (context.getMemoryBytes() > flushMemoryBytes) {
-      relieveMemory(candidates);
+      flushLargestRanges(candidates);
     }
-    relieveLog(candidates);
+    flushOldestRanges(candidates);
     startFlushes(
         candidates,
         LARGEST_FIRST,
@@ -124,7 +124,7 @@ final class MaintenanceScheduler {
     startCompactions(candidates);
   }
 
-  private void relieveMemory(List<Candidate> candidates) {
+  private void flushLargestRanges(List<Candidate> candidates) {
     long excessBytes = context.getMemoryBytes() - flushMemoryBytes;
     for (Candidate candidate : candidates) {
       excessBytes -= candidate.hosted.isFlushing ? candidate.statistics.memoryBytes() : 0;
@@ -140,7 +140,7 @@ final class MaintenanceScheduler {
   }
 
   /** Flushes the ranges that keep the oldest log files, at the pace that the pacer allows. */
-  private void relieveLog(List<Candidate> candidates) {
+  private void flushOldestRanges(List<Candidate> candidates) {
     List<Candidate> overdueRanges =
         candidates.stream()
             .filter(candidate -> backlog.isPastLimit(candidate.statistics.oldestLogPosition()))

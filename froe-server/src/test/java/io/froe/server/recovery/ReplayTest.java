@@ -14,8 +14,8 @@ import io.froe.runtime.Cancellable;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
 import io.froe.storage.cell.EntryType;
+import io.froe.storage.range.MultiRangeWriter;
 import io.froe.storage.range.Range;
-import io.froe.storage.range.WriteBatch;
 import io.froe.storage.range.WriteOutcome;
 import io.froe.storage.token.WriteToken;
 import java.io.IOException;
@@ -185,7 +185,7 @@ class ReplayTest extends RecoveryTestBase {
     startRecovery();
     assertRecovered();
 
-    WriteBatch batch = new WriteBatch(getOwner().rangeContext);
+    MultiRangeWriter batch = new MultiRangeWriter(getOwner().rangeContext);
     Mutation delete =
         Mutation.newBuilder().setDeleteFromRow(Mutation.DeleteFromRow.getDefaultInstance()).build();
     WriteOutcome outcome =
@@ -277,7 +277,7 @@ class ReplayTest extends RecoveryTestBase {
     Mutation put =
         Mutation.newBuilder().setSetCell(Mutation.SetCell.newBuilder().setFamilyName("f")).build();
     for (int batchIndex = 0; batchIndex < 30; batchIndex++) {
-      WriteBatch batch = new WriteBatch(getOwner().rangeContext);
+      MultiRangeWriter batch = new MultiRangeWriter(getOwner().rangeContext);
       for (int i = 0; i < 50; i++) {
         batch.add(rangesById.get(1L), ByteString.copyFromUtf8("new"), List.of(put), null);
       }

@@ -31,7 +31,7 @@ interface ConditionalOperation<R> {
   /** Reads what {@link #decide} needs. A later call replaces what an earlier one read. */
   void readRow(RowResolver resolver, ReadMode readMode) throws IOException;
 
-  /** Returns the edit for the row as it was last read. Runs under the range lock. */
+  /** Returns the edit for the row as it was last read. */
   Decision decide(long serverTimestamp);
 
   /** Converts the result of this operation, or of the first operation with the same token. */

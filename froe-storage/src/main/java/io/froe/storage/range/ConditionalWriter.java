@@ -15,17 +15,20 @@ import org.jspecify.annotations.Nullable;
  * <p>An operation reads the latest applied state, durable or not, and replies only after that state
  * is durable. Operations on one row therefore share log syncs instead of taking one each.
  *
- * <p>If the row is cached, the read and the write happen under the range lock. Otherwise the row is
- * reserved while it is read without the lock, and other rows stay writable. Thread-safe.
+ * <p>The row is read and the edit computed without the range lock. A cached attempt is optimistic:
+ * it is repeated if the row changes before its commit. A blocking attempt reserves the row, so that
+ * other writes cannot starve it. Thread-safe.
  */
 final class ConditionalWriter {
+  private static final int MAX_OPTIMISTIC_ATTEMPTS = 16;
+
   private final RangeCore core;
-  private final RangeTokens tokens;
+  private final RangeStateMachine stateMachine;
   private final RangeWriter writer;
 
-  ConditionalWriter(RangeCore core, RangeTokens tokens, RangeWriter writer) {
+  ConditionalWriter(RangeCore core, RangeStateMachine stateMachine, RangeWriter writer) {
     this.core = core;
-    this.tokens = tokens;
+    this.stateMachine = stateMachine;
     this.writer = writer;
   }
 
@@ -39,20 +42,52 @@ final class ConditionalWriter {
     if (token != null) {
       RangeTokens.validateToken(core.context, token, core.context.environment.getWallMicros());
     }
-    Execution execution = new Execution(rowKey, operation, token);
-    ByteString result;
-    try {
-      result = execution.executeUnderLock();
-    } catch (WouldBlockException e) {
-      if (readMode == ReadMode.CACHED_ONLY) {
-        throw e;
+    EditWorkspace workspace = new EditWorkspace();
+    boolean mayBlock = readMode != ReadMode.CACHED_ONLY;
+    for (int attempt = 0; mayBlock || attempt < MAX_OPTIMISTIC_ATTEMPTS; attempt++) {
+      TransactionStart start =
+          stateMachine.beginTransaction(workspace, rowKey, token, /* reservesRow= */ mayBlock);
+      if (start instanceof TransactionStart.Duplicate duplicate) {
+        return createReply(workspace, operation, duplicate.result());
+      } else if (start instanceof RowTransaction transaction) {
+        ByteString result = runTransaction(workspace, transaction, operation, readMode);
+        if (result != null) {
+          return createReply(workspace, operation, result);
+        }
+      } else if (mayBlock) {
+        core.context.environment.await(((TransactionStart.RowReserved) start).release());
+      } else {
+        break;
       }
-      result = execution.executeWithReservedRow();
     }
-    return reply(execution.workspace, operation, result);
+    throw new WouldBlockException();
   }
 
-  private <R> CompletableFuture<R> reply(
+  /** Returns the operation's result, or null if the row changed before the commit. */
+  private @Nullable ByteString runTransaction(
+      EditWorkspace workspace,
+      RowTransaction transaction,
+      ConditionalOperation<?> operation,
+      ReadMode readMode)
+      throws InvalidRequestException, RangeUnavailableException, IOException {
+    try (transaction) {
+      ConditionalOperation.Decision decision;
+      try {
+        if (transaction.reservation != null) {
+          core.context.environment.reachProbe("range.row-reserved");
+        }
+        operation.readRow(core.createResolver(transaction.view, transaction.counter), readMode);
+        decision = operation.decide(transaction.serverTimestamp);
+      } catch (RangeUnavailableException | IOException | RuntimeException e) {
+        stateMachine.abortTransaction(transaction);
+        throw e;
+      }
+      return stateMachine.commitTransaction(
+          workspace, transaction, decision.edit(), decision.result());
+    }
+  }
+
+  private <R> CompletableFuture<R> createReply(
       EditWorkspace workspace, ConditionalOperation<R> operation, ByteString result) {
     return writer
         .awaitVisible(workspace)
@@ -64,115 +99,5 @@ final class ConditionalWriter {
                 return CompletableFuture.failedFuture(e);
               }
             });
-  }
-
-  /** One call. Each method returns the operation's result. */
-  private final class Execution {
-    final EditWorkspace workspace = new EditWorkspace();
-    private final ByteString rowKey;
-    private final ConditionalOperation<?> operation;
-    private final @Nullable WriteToken token;
-
-    Execution(ByteString rowKey, ConditionalOperation<?> operation, @Nullable WriteToken token) {
-      this.rowKey = rowKey;
-      this.operation = operation;
-      this.token = token;
-    }
-
-    ByteString executeUnderLock()
-        throws InvalidRequestException, RangeUnavailableException, IOException {
-      synchronized (core) {
-        ByteString earlierResult = findEarlierResult();
-        if (earlierResult != null) {
-          return earlierResult;
-        }
-        if (writer.reservedRows.containsKey(rowKey)) {
-          throw new WouldBlockException();
-        }
-        try (RangeView view = core.acquireView()) {
-          operation.readRow(core.createResolver(view, core.lastCounter), ReadMode.CACHED_ONLY);
-        }
-        return applyDecision();
-      }
-    }
-
-    ByteString executeWithReservedRow()
-        throws InvalidRequestException, RangeUnavailableException, IOException {
-      CompletableFuture<Void> reservation = reserveRow();
-      try {
-        core.context.environment.reachProbe("range.row-reserved");
-        while (true) {
-          long readCounter = readLatestState();
-          synchronized (core) {
-            ByteString earlierResult = findEarlierResult();
-            if (earlierResult != null) {
-              return earlierResult;
-            }
-            // A reservation does not hold back an edit of a whole key interval.
-            if (writer.lastRangeEditCounter <= readCounter) {
-              return applyDecision();
-            }
-          }
-        }
-      } finally {
-        synchronized (core) {
-          writer.reservedRows.remove(rowKey);
-        }
-        reservation.complete(null);
-      }
-    }
-
-    private CompletableFuture<Void> reserveRow() throws IOException {
-      CompletableFuture<Void> reservation = new CompletableFuture<>();
-      while (true) {
-        CompletableFuture<Void> otherReservation;
-        synchronized (core) {
-          otherReservation = writer.reservedRows.putIfAbsent(rowKey, reservation);
-        }
-        if (otherReservation == null) {
-          return reservation;
-        }
-        core.context.environment.await(otherReservation);
-      }
-    }
-
-    /** Reads the row without the lock, and returns the counter of the last edit that it saw. */
-    private long readLatestState() throws RangeUnavailableException, IOException {
-      RangeView view;
-      long counter;
-      synchronized (core) {
-        view = core.acquireView();
-        counter = core.lastCounter;
-      }
-      try (view) {
-        operation.readRow(core.createResolver(view, counter), ReadMode.BLOCKING);
-      }
-      return counter;
-    }
-
-    private @Nullable ByteString findEarlierResult()
-        throws InvalidRequestException, RangeUnavailableException {
-      boolean hasHistory = token == null || core.isStopped() || tokens.prepareHistory(token);
-      core.checkServing();
-      if (!hasHistory || !core.writeSuspension.isDone()) {
-        throw new RangeUnavailableException(core, WriteOutcome.NOT_READY);
-      }
-      ByteString result = token == null ? null : tokens.findResult(token);
-      if (result != null) {
-        writer.dependOnAppliedEdits(workspace);
-      }
-      return result;
-    }
-
-    private ByteString applyDecision() {
-      long serverTimestamp = writer.getServerTimestamp();
-      ConditionalOperation.Decision decision = operation.decide(serverTimestamp);
-      if (token == null && decision.edit().getMutationCount() == 0) {
-        writer.dependOnAppliedEdits(workspace);
-      } else {
-        writer.appendEdit(workspace, decision.edit(), serverTimestamp);
-      }
-      return decision.result();
-    }
   }
 }

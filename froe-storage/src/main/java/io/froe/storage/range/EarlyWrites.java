@@ -1,26 +1,27 @@
 package io.froe.storage.range;
 
 import io.froe.storage.wal.LogWriter;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log records of a range's writes before the end of its replay.
  *
  * <p>Such a range cannot flush, so it frees old log files by appending the records again with the
- * same sequence numbers. Guarded by the range lock, except for {@link #appendAgain}.
+ * same sequence numbers. Not thread-safe.
  */
 final class EarlyWrites {
-  private final RangeCore core;
+  /** The log positions of the records of {@code buffer} that were appended again. */
+  record Copy(WriteBuffer buffer, long firstPosition, long lastPosition) {}
+
   private final RangeContext context;
   private final List<byte[]> records = new ArrayList<>();
   private long recordBytes;
 
-  EarlyWrites(RangeCore core) {
-    this.core = core;
-    context = core.context;
+  EarlyWrites(RangeContext context) {
+    this.context = context;
   }
 
   /** Returns whether the server's budget has room for a record of {@code length} bytes. */
@@ -41,32 +42,19 @@ final class EarlyWrites {
     records.clear();
   }
 
-  /**
-   * Blocks until the range needs no log file before the current one. The caller excludes flushes.
-   *
-   * @return false if it already needed none
-   */
-  boolean appendAgain() throws IOException {
+  /** Appends the records again; returns null if they keep no log file before the current one. */
+  @Nullable Copy appendAgain(WriteBuffer buffer) {
     LogWriter log = context.log;
-    WriteBuffer buffer;
+    if (records.isEmpty()
+        || log.getFileNumber(buffer.getOldestLogPosition()) >= log.getCurrentFileNumber()) {
+      return null;
+    }
     long firstPosition = RangeStatistics.NO_LOG_POSITION;
     long lastPosition = 0;
-    synchronized (core) {
-      buffer = core.layers.getActiveBuffer();
-      if (records.isEmpty()
-          || log.getFileNumber(buffer.oldestLogPosition) >= log.getCurrentFileNumber()) {
-        return false;
-      }
-      for (byte[] record : records) {
-        lastPosition = log.append(record, 0, record.length);
-        firstPosition = Math.min(firstPosition, lastPosition);
-      }
+    for (byte[] record : records) {
+      lastPosition = log.append(record, 0, record.length);
+      firstPosition = Math.min(firstPosition, lastPosition);
     }
-    context.environment.reachProbe("range.early-writes-appended-again");
-    context.environment.await(log.awaitDurable(lastPosition));
-    synchronized (core) {
-      buffer.oldestLogPosition = firstPosition;
-    }
-    return true;
+    return new Copy(buffer, firstPosition, lastPosition);
   }
 }

@@ -34,7 +34,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One assignment of a row range to this server. Blind writes go through a {@link WriteBatch}.
+ * One assignment of a row range to this server. Blind writes go through a {@link MultiRangeWriter}.
  *
  * <p>The state only advances: {@code RECOVERING} (with pending logs), {@code SERVING}, {@code
  * CLOSING} (requests are refused), {@code UNASSIGNED} (memory and files are released).
@@ -48,8 +48,7 @@ public final class Range {
 
   final RangeCore core;
   final RangeWriter writer;
-  private final RangeTokens tokens;
-  private final EarlyWrites earlyWrites;
+  private final RangeStateMachine stateMachine;
   private final ConditionalWriter conditionalWriter;
   private final RangeReader reader;
   private final RangeFlusher flusher;
@@ -58,18 +57,18 @@ public final class Range {
 
   private Range(RangeCore core) {
     this.core = core;
-    tokens = new RangeTokens(core);
-    earlyWrites = new EarlyWrites(core);
-    writer = new RangeWriter(core, tokens, earlyWrites);
-    conditionalWriter = new ConditionalWriter(core, tokens, writer);
+    stateMachine = new RangeStateMachine(core);
+    writer = new RangeWriter(core, stateMachine);
+    conditionalWriter = new ConditionalWriter(core, stateMachine, writer);
     reader = new RangeReader(core);
-    flusher = new RangeFlusher(core, tokens, earlyWrites);
-    compactor = new RangeCompactor(core, flusher);
+    flusher = new RangeFlusher(core, stateMachine);
+    compactor = new RangeCompactor(core, stateMachine, flusher);
   }
 
   /** Opens a range without waiting for I/O. With pending logs it needs {@link #completeReplay}. */
   public static Range open(RangeContext context, RangeDescriptor descriptor, TableSchema schema) {
     Range range = new Range(new RangeCore(context, descriptor, schema));
+    context.tokenExpirer.addRange(range.stateMachine);
     range.setSchema(schema);
     if (range.getState() == RangeState.SERVING) {
       range.endRecovery();
@@ -87,7 +86,7 @@ public final class Range {
   }
 
   public RangeState getState() {
-    return core.state;
+    return core.getState();
   }
 
   public TableSchema getSchema() {
@@ -109,16 +108,9 @@ public final class Range {
    * never fails.
    */
   public CompletableFuture<Void> awaitReady() {
-    List<CompletableFuture<Void>> obstacles = new ArrayList<>(List.of(recoveryEnd));
-    synchronized (core) {
-      obstacles.add(core.writeSuspension);
-      obstacles.addAll(writer.reservedRows.values());
-      CompletableFuture<Void> tokenLoad = tokens.getActiveLoad();
-      if (tokenLoad != null) {
-        obstacles.add(tokenLoad);
-      }
-    }
-    return CompletableFuture.allOf(obstacles.toArray(new CompletableFuture<?>[0]));
+    List<CompletableFuture<Void>> barriers = new ArrayList<>(stateMachine.getWriteBarriers());
+    barriers.add(recoveryEnd);
+    return CompletableFuture.allOf(barriers.toArray(new CompletableFuture<?>[0]));
   }
 
   /**
@@ -137,17 +129,10 @@ public final class Range {
         "the run for %s has coveredLogs=%s, which are not the range's pending logs",
         core,
         run.coveredLogs());
-    synchronized (core) {
-      // A replay that was restarted for an accepted loss can finish beside its predecessor.
-      if (core.isStopped() || core.state != RangeState.RECOVERING) {
-        run.releaseAction().run();
-        return;
-      }
-      core.layers.addRun(run);
-      tokens.addTokens(run.tokens());
-      core.maxServerTimestamp = Math.max(core.maxServerTimestamp, run.maxServerTimestamp());
-      earlyWrites.clear();
-      core.state = RangeState.SERVING;
+    // A replay that was restarted for an accepted loss can finish beside its predecessor.
+    if (!stateMachine.completeReplay(run)) {
+      run.releaseAction().run();
+      return;
     }
     core.context.environment.reachProbe("range.replay-completed");
     endRecovery();
@@ -194,7 +179,7 @@ public final class Range {
     core.checkTime();
     CheckAndMutate operation =
         new CheckAndMutate(
-            core.translator, rowKey, hints, predicate, trueMutations, falseMutations, token);
+            core.getTranslator(), rowKey, hints, predicate, trueMutations, falseMutations, token);
     return conditionalWriter.executeOperation(rowKey, operation, token, readMode);
   }
 
@@ -205,7 +190,7 @@ public final class Range {
       @Nullable WriteToken token,
       ReadMode readMode)
       throws InvalidRequestException, RangeUnavailableException, IOException {
-    ReadModifyWrite operation = new ReadModifyWrite(core.translator, rowKey, rules, token);
+    ReadModifyWrite operation = new ReadModifyWrite(core.getTranslator(), rowKey, rules, token);
     return conditionalWriter.executeOperation(rowKey, operation, token, readMode);
   }
 
@@ -261,11 +246,7 @@ public final class Range {
    */
   public void close() throws IOException {
     long startNanos = core.context.environment.getMonotonicNanos();
-    synchronized (core) {
-      if (core.state == RangeState.RECOVERING && core.lastCounter == 0) {
-        core.state = RangeState.CLOSING;
-      }
-    }
+    stateMachine.stopUnwrittenRecovery();
     if (!core.isStopped()) {
       core.context.environment.await(recoveryEnd);
       flusher.flush();
@@ -277,14 +258,14 @@ public final class Range {
       }
     }
     long stopNanos = core.context.environment.getMonotonicNanos();
-    RangeClosed.Builder commit =
-        RangeClosed.newBuilder().setRangeId(core.descriptor.getId()).setEpoch(core.epoch);
-    synchronized (core) {
-      if (core.isReleased()) {
-        return;
-      }
-      commit.setLastCounter(core.lastCounter);
+    if (core.isReleased()) {
+      return;
     }
+    RangeClosed.Builder commit =
+        RangeClosed.newBuilder()
+            .setRangeId(core.descriptor.getId())
+            .setEpoch(core.epoch)
+            .setLastCounter(stateMachine.getLastCounter());
     recoveryEnd.complete(null);
     core.context.environment.reachProbe("range.stopped-serving");
     // Edits of key intervals are not suspended.
@@ -305,40 +286,15 @@ public final class Range {
 
   /** Stops serving and frees memory and files, with no flush: the catalog needs no edit of it. */
   public void drop() {
-    synchronized (core) {
-      core.state = RangeState.UNASSIGNED;
-      core.layers.releaseAll();
-      tokens.releaseAll();
-      earlyWrites.clear();
-    }
+    stateMachine.releaseAll();
+    core.context.tokenExpirer.removeRange(stateMachine);
     recoveryEnd.complete(null);
   }
 
+  /** Takes no lock, so that no write can delay a heartbeat. */
   public RangeStatistics getStatistics() {
-    synchronized (core) {
-      RecoveredRun run = core.layers.getRun();
-      long memoryBytes = run == null ? 0 : run.memoryBytes();
-      long editCount = 0;
-      long editBytes = 0;
-      long oldestLogPosition = RangeStatistics.NO_LOG_POSITION;
-      for (WriteBuffer buffer : core.layers.getUnflushedBuffers()) {
-        memoryBytes += buffer.accountedBytes;
-        editCount += buffer.editCount;
-        editBytes += buffer.editBytes;
-        oldestLogPosition = Math.min(oldestLogPosition, buffer.oldestLogPosition);
-      }
-      List<FileReference> files = core.layers.getFiles();
-      return new RangeStatistics(
-          memoryBytes,
-          editCount,
-          editBytes,
-          oldestLogPosition,
-          files.size(),
-          files.stream().mapToLong(FileReference::getEstimatedBytes).sum(),
-          core.lastCounter,
-          reader.getReadCount(),
-          run != null);
-    }
+    RangeView view = core.peekView();
+    return view == null ? RangeStatistics.RELEASED : view.getStatistics(reader.getReadCount());
   }
 
   /** Blocks to find the key that halves the range's bytes; null if it has too few rows. */
@@ -363,18 +319,11 @@ public final class Range {
    */
   private boolean tryFlushAndStop(Duration timeout) throws IOException {
     CompletableFuture<Void> suspension = core.context.environment.createDelay(timeout);
-    synchronized (core) {
-      core.writeSuspension = suspension;
-    }
+    stateMachine.suspendWritesUntil(suspension);
     try {
       core.context.environment.reachProbe("range.writes-suspended");
       flusher.flush();
-      synchronized (core) {
-        if (!suspension.isDone() && !core.isStopped()) {
-          core.state = RangeState.CLOSING;
-        }
-        return core.isStopped();
-      }
+      return stateMachine.stopIfSuspended();
     } finally {
       suspension.complete(null);
     }
@@ -382,15 +331,14 @@ public final class Range {
 
   private void endRecovery() {
     recoveryEnd.complete(null);
-    synchronized (core) {
-      if (core.layers.getFiles().stream().anyMatch(FileReference::hasBounds)) {
-        core.context.metadataExecutor.execute(this::measureInheritedFiles);
-      }
+    RangeView view = core.peekView();
+    if (view != null && view.getCommittedFiles().stream().anyMatch(FileReference::hasBounds)) {
+      core.context.metadataExecutor.execute(this::measureInheritedFiles);
     }
   }
 
   private void measureInheritedFiles() {
-    try (RangeView view = core.layers.acquireView()) {
+    try (RangeView view = core.tryAcquireView()) {
       for (FileReference file :
           view == null ? List.<FileReference>of() : view.getCommittedFiles()) {
         if (file.hasBounds()) {

@@ -1,5 +1,6 @@
 package io.froe.storage.range;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.froe.protocol.CommitRequest;
 import io.froe.protocol.DataFile;
 import io.froe.protocol.RangeCompacted;
@@ -28,15 +29,19 @@ final class RangeCompactor {
 
   private final RangeCore core;
   private final RangeContext context;
+  private final RangeStateMachine stateMachine;
   private final RangeFlusher flusher;
   private final TaskMutex mutex;
 
-  // Guarded by the range lock.
+  @GuardedBy("this")
   private long observedCounter;
+
+  @GuardedBy("this")
   private long observedNanos;
 
-  RangeCompactor(RangeCore core, RangeFlusher flusher) {
+  RangeCompactor(RangeCore core, RangeStateMachine stateMachine, RangeFlusher flusher) {
     this.core = core;
+    this.stateMachine = stateMachine;
     this.flusher = flusher;
     context = core.context;
     mutex = new TaskMutex(context.environment);
@@ -44,48 +49,50 @@ final class RangeCompactor {
   }
 
   boolean needsCompaction() {
-    synchronized (core) {
-      return canCompact() && (needsFlushFirst() || selectFiles() != null);
-    }
+    RangeView view = core.peekView();
+    return core.getState() == RangeState.SERVING
+        && view != null
+        && !view.hasRecoveredRun()
+        && (needsFlushFirst(view)
+            || selectFiles(view, getCompactionTime(view, core.retentionClock.getCellMicros()))
+                != null);
   }
 
   /** See {@link Range#compact}. */
   void compact(boolean isFull) throws IOException {
     mutex.runExclusively(
         () -> {
-          boolean needsFlush;
-          synchronized (core) {
-            needsFlush = core.state == RangeState.SERVING && (isFull || needsFlushFirst());
-          }
-          if (needsFlush) {
+          if (core.getState() == RangeState.SERVING
+              && (isFull || needsFlushFirst(core.peekView()))) {
             flusher.flush();
           }
-          compactSelectedFiles(isFull);
+          if (core.getState() == RangeState.SERVING) {
+            compactSelectedFiles(isFull);
+          }
         });
   }
 
-  private boolean canCompact() {
-    return core.state == RangeState.SERVING && core.layers.getRun() == null;
-  }
-
   /** Returns whether the memtable may hold back space that no later flush would free soon. */
-  private boolean needsFlushFirst() {
-    return core.layers.getUnflushedBuffers().stream()
-        .anyMatch(buffer -> buffer.hasRangeEdit || (buffer.editCount > 0 && isIdle()));
+  private boolean needsFlushFirst(@Nullable RangeView view) {
+    return view != null
+        && view.getUnflushedBuffers().stream()
+            .anyMatch(
+                buffer -> buffer.hasRangeEdit() || (buffer.getEditCount() > 0 && isIdle(view)));
   }
 
-  private boolean isIdle() {
+  private synchronized boolean isIdle(RangeView view) {
     long nowNanos = context.environment.getMonotonicNanos();
-    if (observedCounter != core.lastCounter) {
-      observedCounter = core.lastCounter;
+    long lastCounter = view.getUnflushedBuffers().get(0).getLastCounter();
+    if (observedCounter < lastCounter) {
+      observedCounter = lastCounter;
       observedNanos = nowNanos;
     }
     return nowNanos - observedNanos >= context.compactionPolicy.getIdleDelayNanos();
   }
 
-  private @Nullable Selection selectFiles() {
+  private @Nullable Selection selectFiles(RangeView view, long timeMicros) {
     return context.compactionPolicy.selectFiles(
-        toCandidates(core.layers.getFiles()), core.getSchema(), getCompactionTime(), isIdle());
+        toCandidates(view.getCommittedFiles()), core.getSchema(), timeMicros, isIdle(view));
   }
 
   private static List<Candidate> toCandidates(List<FileReference> files) {
@@ -99,31 +106,29 @@ final class RangeCompactor {
         .toList();
   }
 
-  /** Returns a time that precedes every time-range delete that is not in the committed files. */
-  private long getCompactionTime() {
-    long timeMicros = core.retentionClock.getCellMicros() - CLOCK_MARGIN_MICROS;
-    for (WriteBuffer buffer : core.layers.getUnflushedBuffers()) {
-      timeMicros = Math.min(timeMicros, buffer.earliestDeleteMicros);
+  /**
+   * Returns a time that precedes every time-range delete that is not in the committed files.
+   *
+   * @param clockMicros the retention time before {@code view} was acquired
+   */
+  private static long getCompactionTime(RangeView view, long clockMicros) {
+    long timeMicros = clockMicros - CLOCK_MARGIN_MICROS;
+    for (WriteBuffer buffer : view.getUnflushedBuffers()) {
+      timeMicros = Math.min(timeMicros, buffer.getEarliestDeleteMicros());
     }
     return timeMicros;
   }
 
   private void compactSelectedFiles(boolean isFull) throws IOException {
-    Selection selection;
-    long timeMicros;
-    RangeView view;
-    synchronized (core) {
-      int fileCount = core.layers.getFiles().size();
-      if (!canCompact() || fileCount == 0) {
+    long clockMicros = core.retentionClock.getCellMicros();
+    try (RangeView view = core.tryAcquireView()) {
+      if (view == null || view.hasRecoveredRun() || view.getCommittedFiles().isEmpty()) {
         return;
       }
-      selection = isFull ? new Selection(0, fileCount) : selectFiles();
-      timeMicros = getCompactionTime();
-      view = core.layers.acquireView();
-    }
-    try (view) {
-      if (view != null && selection != null) {
-        List<FileReference> files = view.getCommittedFiles();
+      List<FileReference> files = view.getCommittedFiles();
+      long timeMicros = getCompactionTime(view, clockMicros);
+      Selection selection = isFull ? new Selection(0, files.size()) : selectFiles(view, timeMicros);
+      if (selection != null) {
         List<FileReference> inputs = files.subList(selection.startIndex(), selection.endIndex());
         long rateLimit =
             isFull ? 0 : context.compactionPolicy.getRateLimit(toCandidates(inputs), files.size());
@@ -149,7 +154,7 @@ final class RangeCompactor {
             .map(file -> file.getDescriptor().getLastSequence())
             .max(RangeFlusher.SEQUENCE_ORDER)
             .orElseThrow();
-    TokenTable tokens = RangeTokens.readTokens(core, inputs);
+    TokenTable tokens = SavedTokens.readTokens(core, inputs);
     TableSchema schema = core.getSchema();
     // The files hold every edit of earlier epochs, so the GC rule changes of those are in force.
     Sequence readPoint =
@@ -194,10 +199,6 @@ final class RangeCompactor {
     }
     context.environment.reachProbe("compaction.committed");
     commit.getInputsList().forEach(context.openFiles::markReplaced);
-    synchronized (core) {
-      if (!core.isReleased()) {
-        core.layers.completeCompaction(inputs, outputs);
-      }
-    }
+    stateMachine.completeCompaction(inputs, outputs);
   }
 }

@@ -23,12 +23,11 @@ public final class RangeContext {
   final Executor metadataExecutor;
   final CompactionPolicy compactionPolicy;
   final long tokenWindowMicros;
-  final long maxTokenBytes;
+  final TokenMemory tokenMemory;
+  final TokenExpirer tokenExpirer;
   final long maxEarlyWriteBytes;
 
   final AtomicLong memoryBytes = new AtomicLong();
-  final AtomicLong tokenBytes = new AtomicLong();
-  final AtomicLong watermarkedTokenBytes = new AtomicLong();
   final AtomicLong earlyWriteBytes = new AtomicLong();
 
   public RangeContext(
@@ -50,7 +49,10 @@ public final class RangeContext {
     compactionPolicy = new CompactionPolicy(settings);
     tokenWindowMicros = settings.get(RangeSettings.TOKEN_WINDOW).toNanos() / 1000;
     long heapBytes = settings.get(RuntimeSettings.SERVER_MEMORY);
-    maxTokenBytes = (long) (heapBytes * settings.get(RangeSettings.TOKEN_MEMORY_FRACTION));
+    tokenMemory =
+        new TokenMemory((long) (heapBytes * settings.get(RangeSettings.TOKEN_MEMORY_FRACTION)));
+    tokenExpirer =
+        new TokenExpirer(environment, tokenMemory, settings.get(RangeSettings.TOKEN_WINDOW));
     maxEarlyWriteBytes =
         settings.get(RangeSettings.EARLY_WRITES)
             ? Math.min(
@@ -58,7 +60,9 @@ public final class RangeContext {
                 (long) (heapBytes * settings.get(RangeSettings.EARLY_WRITE_MEMORY_FRACTION)))
             : 0;
     environment.getMeterRegistry().gauge("froe.range.memory.bytes", memoryBytes);
-    environment.getMeterRegistry().gauge("froe.token.memory.bytes", tokenBytes);
+    environment
+        .getMeterRegistry()
+        .gauge("froe.token.memory.bytes", tokenMemory, TokenMemory::getUsedBytes);
     environment.getMeterRegistry().gauge("froe.range.early.write.bytes", earlyWriteBytes);
   }
 

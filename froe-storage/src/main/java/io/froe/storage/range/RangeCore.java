@@ -7,21 +7,15 @@ import io.froe.storage.edit.MutationTranslator;
 import io.froe.storage.row.RowResolver;
 import io.froe.storage.row.TableSchema;
 import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The state that the writers, reader, flusher and compactor of one range share. Its monitor is the
- * range lock, which is never held across a blocking call.
+ * What any thread may read of a range without its lock: its constants, and the state, schema and
+ * view that {@link RangeStateMachine} publishes. Thread-safe.
  *
- * <p>Invariants, for the counters of this epoch:
- *
- * <ul>
- *   <li>Under the lock, every edit up to {@code lastCounter} is in the log's buffer and in the
- *       layers, in counter order.
- *   <li>Every edit up to the visible counter is durable, and every acknowledged or flushed edit is
- *       at or below it.
- * </ul>
+ * <p>Invariant: every edit of this epoch up to the visible counter is durable, and every
+ * acknowledged or flushed edit is at or below it.
  */
 final class RangeCore {
   final RangeContext context;
@@ -31,41 +25,48 @@ final class RangeCore {
 
   final long epoch;
   final KeyBounds bounds;
-  final RangeLayers layers;
   final RetentionClock retentionClock;
   final KeySampler keySampler = new KeySampler();
   private final AtomicLong visibleCounter = new AtomicLong();
 
-  // Written under the lock.
-  volatile RangeState state;
-  volatile MutationTranslator translator;
+  private volatile RangeState state;
+  private volatile MutationTranslator translator;
 
-  // Guarded by the lock.
-  long lastCounter;
-  long lastLogPosition;
-  long maxServerTimestamp;
-
-  /** Writes are refused with {@link WriteOutcome#NOT_READY} until this is done. */
-  CompletableFuture<Void> writeSuspension = CompletableFuture.completedFuture(null);
+  /** Null once the range is released. */
+  private volatile @Nullable RangeView view;
 
   RangeCore(RangeContext context, RangeDescriptor descriptor, TableSchema schema) {
     this.context = context;
     this.descriptor = descriptor;
     epoch = descriptor.getEpoch();
     bounds = new KeyBounds(descriptor.getStartKey(), descriptor.getEndKey());
-    layers = new RangeLayers(context, descriptor.getFilesList());
     retentionClock = new RetentionClock(context.environment, context.clock);
     state = descriptor.getPendingLogsCount() == 0 ? RangeState.SERVING : RangeState.RECOVERING;
     translator = createTranslator(context, schema);
-    maxServerTimestamp = descriptor.getMaxServerTimestamp();
   }
 
-  static MutationTranslator createTranslator(RangeContext context, TableSchema schema) {
+  private static MutationTranslator createTranslator(RangeContext context, TableSchema schema) {
     return new MutationTranslator(context.clock::getMicros, schema);
   }
 
   TableSchema getSchema() {
     return translator.getSchema();
+  }
+
+  MutationTranslator getTranslator() {
+    return translator;
+  }
+
+  void publishSchema(TableSchema schema) {
+    translator = createTranslator(context, schema);
+  }
+
+  RangeState getState() {
+    return state;
+  }
+
+  void publishState(RangeState newState) {
+    state = newState;
   }
 
   long getVisibleCounter() {
@@ -118,11 +119,34 @@ final class RangeCore {
 
   /** Returns the current view, which the caller closes. */
   RangeView acquireView() throws RangeUnavailableException {
-    RangeView view = layers.acquireView();
-    if (view == null) {
+    RangeView current = tryAcquireView();
+    if (current == null) {
       throw new RangeUnavailableException(this, WriteOutcome.NOT_OWNED);
     }
+    return current;
+  }
+
+  /** Returns the current view, which the caller closes; null if the range is released. */
+  @Nullable RangeView tryAcquireView() {
+    RangeView current = view;
+    while (current != null && !current.tryRetain()) {
+      current = view;
+    }
+    return current;
+  }
+
+  /** Returns the current view for its sizes alone, or null: its files may close at any time. */
+  @Nullable RangeView peekView() {
     return view;
+  }
+
+  /** Takes over the caller's reference to {@code newView}, and closes the previous view. */
+  void publishView(@Nullable RangeView newView) {
+    RangeView oldView = view;
+    view = newView;
+    if (oldView != null) {
+      oldView.close();
+    }
   }
 
   /**

@@ -38,7 +38,7 @@ final class RangeFlusher {
   /**
    * Keeps a caller that flushes until memory or log space is free from spinning during a replay.
    */
-  private static final Duration FUTILE_FLUSH_DELAY = Duration.ofMillis(20);
+  private static final Duration NO_OP_FLUSH_DELAY = Duration.ofMillis(20);
 
   /** The edits of one flush; {@code commit} lacks only the file that is written for them. */
   private record Snapshot(
@@ -50,8 +50,7 @@ final class RangeFlusher {
 
   private final RangeCore core;
   private final RangeContext context;
-  private final RangeTokens tokens;
-  private final EarlyWrites earlyWrites;
+  private final RangeStateMachine stateMachine;
   private final TaskMutex mutex;
 
   /** The limit of the running flush, or 0. */
@@ -61,10 +60,9 @@ final class RangeFlusher {
   private SequenceNumber flushedSequence;
   private @Nullable Snapshot uncommittedSnapshot;
 
-  RangeFlusher(RangeCore core, RangeTokens tokens, EarlyWrites earlyWrites) {
+  RangeFlusher(RangeCore core, RangeStateMachine stateMachine) {
     this.core = core;
-    this.tokens = tokens;
-    this.earlyWrites = earlyWrites;
+    this.stateMachine = stateMachine;
     context = core.context;
     mutex = new TaskMutex(context.environment);
     flushedSequence = core.descriptor.getFlushedSequence();
@@ -84,10 +82,8 @@ final class RangeFlusher {
     bytesPerSecond = maxBytesPerSecond;
     mutex.runExclusively(
         () -> {
-          if (core.state == RangeState.RECOVERING) {
-            if (!earlyWrites.appendAgain()) {
-              context.environment.sleep(FUTILE_FLUSH_DELAY);
-            }
+          if (core.getState() == RangeState.RECOVERING) {
+            appendEarlyWritesAgain();
             return;
           }
           if (uncommittedSnapshot != null) {
@@ -102,33 +98,45 @@ final class RangeFlusher {
         });
   }
 
-  private @Nullable Snapshot takeSnapshot() {
-    synchronized (core) {
-      RecoveredRun run = core.layers.getRun();
-      if (run == null && core.layers.getActiveBuffer().editCount == 0) {
-        return null;
-      }
-      RangeFlushed.Builder commit =
-          RangeFlushed.newBuilder()
-              .setRangeId(core.descriptor.getId())
-              .setEpoch(core.epoch)
-              .setFrom(flushedSequence)
-              .setMaxServerTimestamp(core.maxServerTimestamp);
-      List<CellSource> sources = new ArrayList<>();
-      sources.add(core.layers.freezeActiveBuffer().memtable);
-      if (run != null) {
-        sources.addAll(run.sources());
-        commit
-            .addAllFiles(run.files())
-            .addAllCoveredLogs(run.coveredLogs())
-            .setTo(Collections.max(List.of(flushedSequence, run.lastSequence()), SEQUENCE_ORDER));
-      }
-      if (core.lastCounter > 0) {
-        commit.setTo(SequenceNumber.newBuilder().setEpoch(core.epoch).setCounter(core.lastCounter));
-      }
-      return new Snapshot(
-          sources, tokens.takeChanges(), core.lastCounter, core.lastLogPosition, commit.build());
+  /** Blocks until the recovering range needs no log file before the current one. */
+  private void appendEarlyWritesAgain() throws IOException {
+    EarlyWrites.Copy copy = stateMachine.copyEarlyWrites();
+    if (copy == null) {
+      context.environment.sleep(NO_OP_FLUSH_DELAY);
+      return;
     }
+    context.environment.reachProbe("range.early-writes-appended-again");
+    context.environment.await(context.log.awaitDurable(copy.lastPosition()));
+    stateMachine.confirmEarlyWrites(copy);
+  }
+
+  private @Nullable Snapshot takeSnapshot() {
+    RangeStateMachine.FrozenEdits edits = stateMachine.freezeEdits();
+    if (edits == null) {
+      return null;
+    }
+    RangeFlushed.Builder commit =
+        RangeFlushed.newBuilder()
+            .setRangeId(core.descriptor.getId())
+            .setEpoch(core.epoch)
+            .setFrom(flushedSequence)
+            .setMaxServerTimestamp(edits.maxServerTimestamp());
+    List<CellSource> sources = new ArrayList<>();
+    sources.add(edits.buffer().getSource());
+    RecoveredRun run = edits.run();
+    if (run != null) {
+      sources.addAll(run.sources());
+      commit
+          .addAllFiles(run.files())
+          .addAllCoveredLogs(run.coveredLogs())
+          .setTo(Collections.max(List.of(flushedSequence, run.lastSequence()), SEQUENCE_ORDER));
+    }
+    if (edits.lastCounter() > 0) {
+      commit.setTo(
+          SequenceNumber.newBuilder().setEpoch(core.epoch).setCounter(edits.lastCounter()));
+    }
+    return new Snapshot(
+        sources, edits.tokens(), edits.lastCounter(), edits.lastLogPosition(), commit.build());
   }
 
   private void flushSnapshot(Snapshot snapshot) throws IOException {
@@ -195,10 +203,6 @@ final class RangeFlusher {
     }
     context.environment.reachProbe("flush.committed");
     flushedSequence = commit.getTo();
-    synchronized (core) {
-      if (!core.isReleased()) {
-        core.layers.completeFlush(commit.getFilesList());
-      }
-    }
+    stateMachine.completeFlush(commit.getFilesList());
   }
 }

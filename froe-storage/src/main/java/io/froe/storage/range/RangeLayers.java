@@ -3,7 +3,7 @@ package io.froe.storage.range;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.froe.protocol.DataFile;
-import io.froe.storage.cell.CellSource;
+import io.froe.storage.edit.EditEncoder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,50 +14,37 @@ import org.jspecify.annotations.Nullable;
  * memtable of a flush, the recovered run, and the committed files.
  *
  * <p>Invariant: each change publishes one new view that holds the same edits as the previous one,
- * or more. Guarded by the range lock, except for {@link #acquireView}.
+ * or more. Not thread-safe.
  */
 final class RangeLayers {
+  private final RangeCore core;
   private final RangeContext context;
   private final List<FileReference> files = new ArrayList<>();
-  private WriteBuffer activeBuffer = new WriteBuffer();
+  private WriteBuffer activeBuffer = new WriteBuffer(0);
   private @Nullable WriteBuffer frozenBuffer;
   private @Nullable RecoveredRun run;
   private List<FileReference> runFiles = List.of();
 
-  /** Null once the layers are released. */
-  private volatile @Nullable RangeView view;
-
-  RangeLayers(RangeContext context, List<DataFile> committedFiles) {
-    this.context = context;
-    files.addAll(openFiles(committedFiles));
-    view = new RangeView(List.of(activeBuffer.memtable), files, runFiles);
-  }
-
-  /** Returns the current view, which the caller closes; null if the layers are released. */
-  @Nullable RangeView acquireView() {
-    RangeView current = view;
-    while (current != null && !current.tryRetain()) {
-      current = view;
-    }
-    return current;
+  RangeLayers(RangeCore core) {
+    this.core = core;
+    context = core.context;
+    files.addAll(openFiles(core.descriptor.getFilesList()));
+    publishView();
   }
 
   WriteBuffer getActiveBuffer() {
     return activeBuffer;
   }
 
-  /** Returns the buffers whose edits are in no committed file. */
-  List<WriteBuffer> getUnflushedBuffers() {
-    return frozenBuffer == null ? List.of(activeBuffer) : List.of(activeBuffer, frozenBuffer);
+  void addEdit(EditWorkspace workspace, EditEncoder edit) {
+    long addedBytes = activeBuffer.addEdit(workspace, edit);
+    if (addedBytes != 0) {
+      context.memoryBytes.addAndGet(addedBytes);
+    }
   }
 
   @Nullable RecoveredRun getRun() {
     return run;
-  }
-
-  /** Returns the committed files, oldest first. The list is valid while the lock is held. */
-  List<FileReference> getFiles() {
-    return Collections.unmodifiableList(files);
   }
 
   void addRun(RecoveredRun recoveredRun) {
@@ -72,7 +59,7 @@ final class RangeLayers {
     checkState(frozenBuffer == null, "the previous frozen memtable is not flushed");
     WriteBuffer buffer = activeBuffer;
     frozenBuffer = buffer;
-    activeBuffer = new WriteBuffer();
+    activeBuffer = new WriteBuffer(activeBuffer.getLastCounter());
     publishView();
     return buffer;
   }
@@ -96,15 +83,15 @@ final class RangeLayers {
   /** Frees all memory and files, except for what running reads still use. */
   void releaseAll() {
     releaseFrozenLayers();
-    context.memoryBytes.addAndGet(-activeBuffer.accountedBytes);
-    activeBuffer = new WriteBuffer();
+    context.memoryBytes.addAndGet(-activeBuffer.getMemoryBytes());
+    activeBuffer = new WriteBuffer(activeBuffer.getLastCounter());
     files.clear();
-    replaceView(null);
+    core.publishView(null);
   }
 
   private void releaseFrozenLayers() {
     if (frozenBuffer != null) {
-      context.memoryBytes.addAndGet(-frozenBuffer.accountedBytes);
+      context.memoryBytes.addAndGet(-frozenBuffer.getMemoryBytes());
       frozenBuffer = null;
     }
     if (run != null) {
@@ -120,19 +107,8 @@ final class RangeLayers {
   }
 
   private void publishView() {
-    List<CellSource> memorySources = new ArrayList<>();
-    getUnflushedBuffers().forEach(buffer -> memorySources.add(buffer.memtable));
-    if (run != null) {
-      memorySources.addAll(run.sources());
-    }
-    replaceView(new RangeView(memorySources, files, runFiles));
-  }
-
-  private void replaceView(@Nullable RangeView newView) {
-    RangeView oldView = view;
-    view = newView;
-    if (oldView != null) {
-      oldView.close();
-    }
+    List<WriteBuffer> buffers =
+        frozenBuffer == null ? List.of(activeBuffer) : List.of(activeBuffer, frozenBuffer);
+    core.publishView(new RangeView(buffers, run, files, runFiles));
   }
 }

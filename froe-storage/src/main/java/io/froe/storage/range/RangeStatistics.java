@@ -1,7 +1,8 @@
 package io.froe.storage.range;
 
 /**
- * The sizes and counters of a range at one moment.
+ * The sizes and counters of a range. They are read without its lock, so each may lack the latest
+ * edit.
  *
  * @param memoryBytes the memory that a flush frees: memtables and the recovered run
  * @param unflushedEdits the edits of this epoch that only the log makes durable
@@ -24,4 +25,7 @@ public record RangeStatistics(
     boolean hasRecoveredRun) {
 
   public static final long NO_LOG_POSITION = Long.MAX_VALUE;
+
+  static final RangeStatistics RELEASED =
+      new RangeStatistics(0, 0, 0, NO_LOG_POSITION, 0, 0, 0, 0, false);
 }

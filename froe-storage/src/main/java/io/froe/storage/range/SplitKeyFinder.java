@@ -19,7 +19,7 @@ final class SplitKeyFinder {
   static @Nullable ByteString findKeyBySize(RangeCore core, long unflushedBytes)
       throws IOException {
     List<WeightedKey> keys = new ArrayList<>();
-    try (RangeView view = core.layers.acquireView()) {
+    try (RangeView view = core.tryAcquireView()) {
       if (view == null) {
         return null;
       }

@@ -1,8 +1,8 @@
 /**
  * One row range on its owner: writes, reads, flushes, compactions and the close.
  *
- * <p>{@link io.froe.storage.range.Range} and {@link io.froe.storage.range.WriteBatch} are the entry
- * points. The package decides how each operation is done; its caller decides when. It may depend on
- * every storage package except {@code logsplit} and {@code filestore}.
+ * <p>{@link io.froe.storage.range.Range} and {@link io.froe.storage.range.MultiRangeWriter} are the
+ * entry points. The package decides how each operation is done; its caller decides when. It may
+ * depend on every storage package except {@code logsplit} and {@code filestore}.
  */
 package io.froe.storage.range;

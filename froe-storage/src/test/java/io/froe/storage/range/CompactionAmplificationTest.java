@@ -117,7 +117,7 @@ class CompactionAmplificationTest {
   private static void writeRows(
       RangeFixture fixture, Range range, Workload workload, SplittableRandom random)
       throws Exception {
-    WriteBatch batch = new WriteBatch(fixture.getOwner(range).context);
+    MultiRangeWriter batch = new MultiRangeWriter(fixture.getOwner(range).context);
     long timestampMicros = fixture.simulation.getWallMicros() / 1000 * 1000;
     for (int index = 0; index < ROWS_PER_FLUSH; index++) {
       int device = random.nextInt(LIVE_FLUSH_COUNT * ROWS_PER_FLUSH);

@@ -8,6 +8,7 @@ import static io.froe.storage.range.RangeFixture.setCell;
 import static io.froe.storage.range.RangeFixture.startIncrement;
 import static io.froe.storage.range.RangeFixture.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.bigtable.v2.ReadModifyWriteRowResponse;
@@ -20,11 +21,14 @@ import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.row.Cell;
 import io.froe.storage.row.ReadHints;
+import io.froe.storage.row.Row;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class ConditionalWriteTest extends RangeTestBase {
@@ -43,7 +47,7 @@ class ConditionalWriteTest extends RangeTestBase {
   void repliesToFailedConditionOnlyAfterObservedWriteIsDurable() throws Exception {
     Range range = fixture.createRange();
     fixture.putRow(range, "a", "1");
-    new WriteBatch(fixture.getOwner(range).context)
+    new MultiRangeWriter(fixture.getOwner(range).context)
         .add(range, toBytes("a"), List.of(setCell(1000, "2")), null);
     CompletableFuture<Boolean> reply = compareAndSet(range, "1", "3");
 
@@ -133,6 +137,54 @@ class ConditionalWriteTest extends RangeTestBase {
     fileRead.resume();
 
     assertThat(simulation.await(increment)).isEqualTo(1);
+  }
+
+  @Test
+  void evaluatesCachedPredicateWithoutTheRangeLock() throws Exception {
+    Range range = fixture.createRange();
+    fixture.putRow(range, "a", "1");
+    Predicate<Row> canOtherThreadTakeLock =
+        row ->
+            CompletableFuture.supplyAsync(() -> range.awaitReady().isDone())
+                .completeOnTimeout(false, 20, TimeUnit.SECONDS)
+                .join();
+
+    assertThat(simulation.await(deleteCachedRowIf(range, canOtherThreadTakeLock))).isTrue();
+  }
+
+  @Test
+  void evaluatesCachedPredicateAgainOnlyIfItsRowChanges() throws Exception {
+    Range range = fixture.createRange();
+    fixture.putRow(range, "a", "1");
+    List<String> observedValues = new ArrayList<>();
+    Predicate<Row> isOne =
+        row -> {
+          String value = row.cells().get(0).value().toStringUtf8();
+          observedValues.add(value);
+          ByteString key = toBytes(observedValues.size() == 1 ? "a" : "b");
+          assertThatCode(
+                  () ->
+                      new MultiRangeWriter(fixture.getOwner(range).context)
+                          .add(range, key, List.of(setCell(1000, "2")), null))
+              .doesNotThrowAnyException();
+          return value.equals("1");
+        };
+
+    assertThat(simulation.await(deleteCachedRowIf(range, isOne))).isFalse();
+    assertThat(observedValues).containsExactly("1", "2");
+    assertThat(scanValues(range)).containsExactly("a=2", "b=2");
+  }
+
+  private static CompletableFuture<Boolean> deleteCachedRowIf(Range range, Predicate<Row> predicate)
+      throws Exception {
+    return range.checkAndMutate(
+        toBytes("a"),
+        ReadHints.ALL,
+        predicate,
+        List.of(deleteRow()),
+        List.of(),
+        null,
+        ReadMode.CACHED_ONLY);
   }
 
   private Range createRangeWithUncachedCounter() throws Exception {

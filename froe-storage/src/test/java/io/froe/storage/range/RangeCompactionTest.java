@@ -240,7 +240,7 @@ class RangeCompactionTest extends RangeTestBase {
 
   private void putRows(Range range, String prefix, int rowCount, long timestampMicros)
       throws Exception {
-    WriteBatch batch = new WriteBatch(fixture.getOwner(range).context);
+    MultiRangeWriter batch = new MultiRangeWriter(fixture.getOwner(range).context);
     for (int index = 0; index < rowCount; index++) {
       String value =
           simulation

@@ -103,7 +103,7 @@ class RangeConcurrencyTest {
   private boolean writeAndRead(RangeContext context, Range range, String name) throws Exception {
     long lastSum = 0;
     for (int round = 0; round < ROUND_COUNT; round++) {
-      WriteBatch batch = new WriteBatch(context);
+      MultiRangeWriter batch = new MultiRangeWriter(context);
       batch.add(range, toBytes("shared"), List.of(setCell(0, name + round), addToSum(1)), null);
       context.environment.await(batch.commit());
       long sum = readSum(range);

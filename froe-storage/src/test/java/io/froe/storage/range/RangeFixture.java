@@ -216,7 +216,7 @@ final class RangeFixture implements AutoCloseable {
   @CanIgnoreReturnValue
   WriteOutcome writeRow(Range range, String key, @Nullable WriteToken token, Mutation... mutations)
       throws Exception {
-    WriteBatch batch = new WriteBatch(getOwner(range).context);
+    MultiRangeWriter batch = new MultiRangeWriter(getOwner(range).context);
     WriteOutcome outcome = batch.add(range, toBytes(key), List.of(mutations), token);
     simulation.await(batch.commit());
     return outcome;

@@ -69,7 +69,7 @@ class RangeFlushTest extends RangeTestBase {
   @Test
   void flushesEditThatHasCounterButNoAcknowledgment() throws Exception {
     Range range = fixture.createRange();
-    new WriteBatch(fixture.getOwner(range).context)
+    new MultiRangeWriter(fixture.getOwner(range).context)
         .add(range, toBytes("a"), List.of(setCell(0, "1"), addToSum(1)), null);
     range.flush();
     fixture.getOwner(range).trimLog();

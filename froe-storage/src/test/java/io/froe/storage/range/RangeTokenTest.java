@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.bigtable.v2.Mutation;
 import com.google.common.primitives.Longs;
 import com.google.rpc.Code;
+import io.froe.runtime.RuntimeSettings;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
 import io.froe.storage.cell.ReadMode;
@@ -19,6 +20,7 @@ import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.token.WriteToken;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -84,8 +86,8 @@ class RangeTokenTest extends RangeTestBase {
     Range range = fixture.createRange();
     WriteToken token = fixture.createToken(1, 1);
     RangeContext context = fixture.getOwner(range).context;
-    new WriteBatch(context).add(range, toBytes("a"), List.of(setCell(0, "1")), token);
-    WriteBatch retry = new WriteBatch(context);
+    new MultiRangeWriter(context).add(range, toBytes("a"), List.of(setCell(0, "1")), token);
+    MultiRangeWriter retry = new MultiRangeWriter(context);
     retry.add(range, toBytes("a"), List.of(setCell(0, "1")), token);
     CompletableFuture<Void> acknowledgment = retry.commit();
 
@@ -128,7 +130,7 @@ class RangeTokenTest extends RangeTestBase {
     fixture.writeRow(range, "a", token, setCell(1000, "1"));
     simulation.runFor(Duration.ofSeconds(20));
 
-    assertThat(fixture.getOwner(range).context.tokenBytes).hasValue(0);
+    assertThat(fixture.getOwner(range).context.tokenMemory.getUsedBytes()).isZero();
     assertRefusal(range, token, Code.FAILED_PRECONDITION);
     Range successor = fixture.moveRange(range);
     fixture.getOwner(successor).process.setClockOffset(Duration.ofSeconds(-20));
@@ -149,6 +151,12 @@ class RangeTokenTest extends RangeTestBase {
 
     retryWrite(range, "a", appliedToken, addToSum(1));
     retryWrite(range, "b", unsentToken, addToSum(1));
+
+    for (String key : List.of("a", "b")) {
+      assertThat(readCells(range, key))
+          .extracting(cell -> Longs.fromByteArray(cell.value().toByteArray()))
+          .containsExactly(1L);
+    }
   }
 
   @Test
@@ -202,7 +210,7 @@ class RangeTokenTest extends RangeTestBase {
     range = fixture.moveRange(range);
     assertRefusal(range, createApiToken(200), Code.RESOURCE_EXHAUSTED);
     RangeContext context = fixture.getOwner(range).context;
-    assertThat(context.tokenBytes).hasValueGreaterThan(context.maxTokenBytes);
+    assertThat(context.tokenMemory.getUsedBytes()).isGreaterThan(context.tokenMemory.getMaxBytes());
 
     retryWrite(range, "a", fixture.createToken(1, 1), setCell(1000, "2"));
   }
@@ -217,6 +225,53 @@ class RangeTokenTest extends RangeTestBase {
 
     retryWrite(range, "a", fixture.createToken(2, 1), setCell(1000, "2"));
     assertThat(scanValues(range)).containsExactly("a=2");
+  }
+
+  @Test
+  void acceptsASteadyStreamOfShortLivedClientsInManyRanges() throws Exception {
+    List<Range> ranges = createRangesOnOneServer(8);
+    // The memory holds the clients of about 15 s.
+    for (int clientId = 1; clientId <= 200; clientId++) {
+      for (Range range : ranges) {
+        writeAsClient(range, clientId);
+      }
+      simulation.runFor(Duration.ofMillis(300));
+    }
+  }
+
+  @Test
+  void acceptsNewClientWhileOtherRangesFillTheTokenMemory() throws Exception {
+    List<Range> ranges = createRangesOnOneServer(2);
+    assertThatThrownBy(
+            () -> {
+              for (int clientId = 1; clientId <= 1000; clientId++) {
+                writeAsClient(ranges.get(0), clientId);
+              }
+            })
+        .hasMessageContaining("idempotency tokens exceed");
+
+    writeAsClient(ranges.get(1), 1001);
+  }
+
+  private List<Range> createRangesOnOneServer(int rangeCount) throws Exception {
+    fixture.setSetting(RuntimeSettings.SERVER_MEMORY, "1GB");
+    fixture.setSetting(RangeSettings.TOKEN_MEMORY_FRACTION, "0.00007");
+    Range parent = fixture.createRange();
+    parent.close();
+    var server = fixture.startServer();
+    List<Range> ranges = new ArrayList<>();
+    long id = parent.getDescriptor().getId();
+    for (int index = rangeCount; index > 0; index--) {
+      List<Long> ids = fixture.catalog.splitRange(id, toBytes("key-" + index));
+      id = ids.get(0);
+      ranges.add(server.openRange(ids.get(1)));
+    }
+    return ranges;
+  }
+
+  private void writeAsClient(Range range, long clientId) throws Exception {
+    WriteToken token = new WriteToken(clientId, 1, 1, simulation.getWallMicros(), range.getEpoch());
+    retryWrite(range, range.getDescriptor().getStartKey().toStringUtf8(), token, addToSum(1));
   }
 
   private WriteToken createApiToken(int index) {

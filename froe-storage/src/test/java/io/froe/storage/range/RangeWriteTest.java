@@ -34,7 +34,7 @@ class RangeWriteTest extends RangeTestBase {
     Range range = fixture.createRange();
     Breakpoint sync =
         fixture.hdfs.addBreakpoint(FileOperation.SYNC, LogFileNames.getPath("/logs/1", 1));
-    WriteBatch batch = new WriteBatch(fixture.getOwner(range).context);
+    MultiRangeWriter batch = new MultiRangeWriter(fixture.getOwner(range).context);
     batch.add(range, toBytes("a"), List.of(setCell(0, "1")), null);
     CompletableFuture<Void> acknowledgment = batch.commit();
     runUntilReached(sync);
@@ -51,7 +51,7 @@ class RangeWriteTest extends RangeTestBase {
     Server server = fixture.startServer();
     Range left = server.openRange(fixture.catalog.createRange("", "m"));
     Range right = server.openRange(fixture.catalog.createRange("m", ""));
-    WriteBatch batch = new WriteBatch(server.context);
+    MultiRangeWriter batch = new MultiRangeWriter(server.context);
     for (String key : List.of("a", "m", "b", "c", "z", "d", "y")) {
       Range range = key.compareTo("m") < 0 ? left : right;
       assertThat(batch.add(range, toBytes(key), List.of(setCell(0, "1")), null))

@@ -107,8 +107,8 @@ public final class LocalOwner implements OwnerConnection {
   @Override
   public CompletableFuture<WriteRowsResponse> writeRows(WriteRowsRequest request) {
     entryCounter.increment(request.getEntriesCount());
-    BatchWriter writer =
-        new BatchWriter(host, request.getEntriesCount(), environment.getWallMicros());
+    WriteRowsHandler writer =
+        new WriteRowsHandler(host, request.getEntriesCount(), environment.getWallMicros());
     if (!host.isOverloaded()) {
       return writer.writeEntries(request);
     }

@@ -4,7 +4,6 @@ import com.google.bigtable.v2.Mutation;
 import com.google.protobuf.ByteString;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.token.WriteToken;
-import io.froe.storage.wal.LogWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Never blocks, and allocates nothing per write. Not thread-safe, and used for one commit.
  */
-public final class WriteBatch {
+public final class MultiRangeWriter {
   private static final int INITIAL_CAPACITY = 4;
 
   private final RangeContext context;
@@ -27,7 +26,7 @@ public final class WriteBatch {
   private int rangeCount;
   private long lastLogPosition;
 
-  public WriteBatch(RangeContext context) {
+  public MultiRangeWriter(RangeContext context) {
     this.context = context;
     nowMicros = context.environment.getWallMicros();
   }
@@ -63,7 +62,7 @@ public final class WriteBatch {
     RangeCore[] writtenRanges = ranges;
     long[] writtenCounters = counters;
     int count = rangeCount;
-    return awaitLog(
+    return RangeWriter.awaitLog(
         context.log,
         lastLogPosition,
         () -> {
@@ -72,13 +71,6 @@ public final class WriteBatch {
           }
         },
         workspace.needsReadLease);
-  }
-
-  /** Runs {@code publication} once {@code logPosition} is durable, then checks the read lease. */
-  static CompletableFuture<Void> awaitLog(
-      LogWriter log, long logPosition, Runnable publication, boolean needsReadLease) {
-    CompletableFuture<Void> visibility = log.awaitDurable(logPosition).thenRun(publication);
-    return needsReadLease ? visibility.thenCompose(unused -> log.awaitReadLease()) : visibility;
   }
 
   private void addRange(RangeCore range) {

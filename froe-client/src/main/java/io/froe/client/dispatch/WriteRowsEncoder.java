@@ -6,8 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the message for a batch of entries. */
-final class WriteBatches {
-  private WriteBatches() {}
+final class WriteRowsEncoder {
+  private WriteRowsEncoder() {}
 
   /** Gives each operation that has no token one from {@code session}. */
   static void assignTokens(List<? extends Operation> operations, TokenSession session) {

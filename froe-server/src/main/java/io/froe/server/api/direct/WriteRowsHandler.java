@@ -8,8 +8,8 @@ import io.froe.protocol.WriteRowsRequest;
 import io.froe.protocol.WriteRowsResponse;
 import io.froe.server.hosting.RangeHost;
 import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.range.MultiRangeWriter;
 import io.froe.storage.range.Range;
-import io.froe.storage.range.WriteBatch;
 import io.froe.storage.range.WriteOutcome;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.WriteToken;
@@ -24,14 +24,14 @@ import org.jspecify.annotations.Nullable;
  * Applies one request's blind writes, with one wait for the log. An entry that its range cannot
  * take now is rejected, so it delays no other. Never blocks; used once.
  */
-final class BatchWriter {
+final class WriteRowsHandler {
   private final RangeHost host;
   private final int entryCount;
   private final long nowMicros;
   private final Map<Rejection, RejectedEntries.Builder> entriesByRejection = new LinkedHashMap<>();
   private final BitSet isRejectedByIndex = new BitSet(0);
 
-  BatchWriter(RangeHost host, int entryCount, long nowMicros) {
+  WriteRowsHandler(RangeHost host, int entryCount, long nowMicros) {
     this.host = host;
     this.entryCount = entryCount;
     this.nowMicros = nowMicros;
@@ -43,7 +43,7 @@ final class BatchWriter {
     if (table == null) {
       return CompletableFuture.completedFuture(rejectRemainingEntries(Rejections.WRONG_OWNER));
     }
-    WriteBatch batch = new WriteBatch(host.getRangeContext());
+    MultiRangeWriter batch = new MultiRangeWriter(host.getRangeContext());
     Iterator<TokenRun> runs = request.getTokensList().iterator();
     TokenRun run = TokenRun.getDefaultInstance();
     int runStartIndex = 0;
@@ -81,7 +81,7 @@ final class BatchWriter {
   }
 
   private @Nullable Rejection addEntry(
-      WriteBatch batch,
+      MultiRangeWriter batch,
       TableSchema table,
       MutateRowsRequest.Entry entry,
       @Nullable WriteToken clientToken) {

@@ -1,0 +1,427 @@
+package io.froe.storage.range;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.google.protobuf.ByteString;
+import io.froe.protocol.DataFile;
+import io.froe.protocol.RangeState;
+import io.froe.storage.cell.EntryType;
+import io.froe.storage.edit.EditEncoder;
+import io.froe.storage.edit.EditReader;
+import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.row.TableSchema;
+import io.froe.storage.token.TokenTable;
+import io.froe.storage.token.WriteToken;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only owner of a range's lock and of the state that it guards. Each method is one atomic
+ * transition, which neither blocks nor reads a row. Reads and heartbeats take no lock: they use
+ * what the transitions publish in {@link RangeCore}.
+ *
+ * <p>Invariant: every edit up to {@code lastCounter} is in the log's buffer, the layers and the
+ * token table. The order in the log is therefore the order that reads see.
+ */
+final class RangeStateMachine {
+  /** The edits that one flush writes. */
+  record FrozenEdits(
+      WriteBuffer buffer,
+      @Nullable RecoveredRun run,
+      TokenTable tokens,
+      long lastCounter,
+      long lastLogPosition,
+      long maxServerTimestamp) {}
+
+  private final RangeCore core;
+  private final RangeContext context;
+  private final Object lock = new Object();
+
+  @GuardedBy("lock")
+  private final RangeLayers layers;
+
+  @GuardedBy("lock")
+  private final RangeTokens tokens;
+
+  @GuardedBy("lock")
+  private final EarlyWrites earlyWrites;
+
+  @GuardedBy("lock")
+  private final ServerTimestamps timestamps;
+
+  @GuardedBy("lock")
+  private final RowTransactions transactions = new RowTransactions();
+
+  @GuardedBy("lock")
+  private long lastCounter;
+
+  @GuardedBy("lock")
+  private long lastLogPosition;
+
+  /** The schema version whose GC rules are in force. */
+  @GuardedBy("lock")
+  private long loggedSchemaVersion;
+
+  /** Writes are refused with {@link WriteOutcome#NOT_READY} until this is done. */
+  @GuardedBy("lock")
+  private CompletableFuture<Void> writeSuspension = CompletableFuture.completedFuture(null);
+
+  /** The running or last read of the tokens in the data files. */
+  @GuardedBy("lock")
+  private CompletableFuture<Void> tokenLoad = CompletableFuture.completedFuture(null);
+
+  RangeStateMachine(RangeCore core) {
+    this.core = core;
+    context = core.context;
+    layers = new RangeLayers(core);
+    tokens = new RangeTokens(core);
+    earlyWrites = new EarlyWrites(context);
+    timestamps = new ServerTimestamps(core);
+  }
+
+  /** Applies an edit that does not depend on the row's content, unless its token is known. */
+  WriteOutcome applyBlindWrite(
+      EditWorkspace workspace, ByteString rowKey, @Nullable WriteToken token, boolean lacksTime)
+      throws InvalidRequestException {
+    EditEncoder edit = workspace.edit;
+    synchronized (lock) {
+      if (core.isStopped()) {
+        return WriteOutcome.NOT_OWNED;
+      }
+      if (!writeSuspension.isDone() || !prepareTokenHistory(token)) {
+        return WriteOutcome.NOT_READY;
+      }
+      if (token != null && tokens.findResult(token) != null) {
+        dependOnAppliedEdits(workspace);
+        return WriteOutcome.ACCEPTED;
+      }
+      if (lacksTime && edit.dependsOnTime()) {
+        return WriteOutcome.TIME_UNCONFIRMED;
+      }
+      if (core.getState() == RangeState.RECOVERING
+          && (edit.needsServerTimestamp() || !earlyWrites.hasCapacity(edit.getLength()))) {
+        return WriteOutcome.NOT_READY;
+      }
+      if (transactions.findReservation(rowKey) != null) {
+        context.environment.reachProbe("range.write-to-reserved-row");
+        return WriteOutcome.NOT_READY;
+      }
+      transactions.invalidateRow(rowKey);
+      appendEdit(workspace, edit, edit.needsServerTimestamp() ? timestamps.getNextTimestamp() : 0);
+    }
+    return WriteOutcome.ACCEPTED;
+  }
+
+  /** Deletes the rows in {@code interval}; returns false if it is empty. */
+  boolean dropRows(EditWorkspace workspace, KeyBounds interval) throws RangeUnavailableException {
+    synchronized (lock) {
+      core.checkServing();
+      if (interval.isEmpty()) {
+        return false;
+      }
+      appendRangeEdit(workspace, EntryType.DROP_ROW_RANGE, interval, 0);
+      return true;
+    }
+  }
+
+  /** Changes the schema, and returns whether its GC rules needed an edit to take effect. */
+  boolean setSchema(EditWorkspace workspace, TableSchema schema) {
+    synchronized (lock) {
+      if (schema.getVersion() >= core.getSchema().getVersion()) {
+        core.publishSchema(schema);
+      }
+      if (core.isStopped() || !hasRuleChangeAfter(schema, loggedSchemaVersion)) {
+        return false;
+      }
+      loggedSchemaVersion = schema.getVersion();
+      appendRangeEdit(workspace, EntryType.GC_RULE_CHANGE, core.bounds, loggedSchemaVersion);
+      return true;
+    }
+  }
+
+  /**
+   * Starts a conditional write.
+   *
+   * @param reservesRow whether other edits of the row wait for the transaction, instead of
+   *     invalidating it
+   */
+  TransactionStart beginTransaction(
+      EditWorkspace workspace, ByteString rowKey, @Nullable WriteToken token, boolean reservesRow)
+      throws InvalidRequestException, RangeUnavailableException {
+    synchronized (lock) {
+      ByteString earlierResult = findEarlierResult(workspace, token);
+      if (earlierResult != null) {
+        return new TransactionStart.Duplicate(earlierResult);
+      }
+      CompletableFuture<Void> reservation = transactions.findReservation(rowKey);
+      if (reservation != null) {
+        return new TransactionStart.RowReserved(reservation);
+      }
+      RowTransaction transaction =
+          new RowTransaction(
+              rowKey,
+              token,
+              core.acquireView(),
+              lastCounter,
+              timestamps.getNextTimestamp(),
+              reservesRow ? new CompletableFuture<>() : null);
+      transactions.addTransaction(transaction);
+      return transaction;
+    }
+  }
+
+  /**
+   * Applies {@code edit}, unless the transaction's token is known by now.
+   *
+   * @return {@code result} or that of the token; null if the row has changed since the snapshot
+   */
+  @Nullable ByteString commitTransaction(
+      EditWorkspace workspace, RowTransaction transaction, EditEncoder edit, ByteString result)
+      throws InvalidRequestException, RangeUnavailableException {
+    synchronized (lock) {
+      if (!transactions.removeTransaction(transaction)) {
+        return null;
+      }
+      ByteString earlierResult = findEarlierResult(workspace, transaction.token);
+      if (earlierResult != null) {
+        return earlierResult;
+      }
+      if (edit.getMutationCount() > 0) {
+        if (transactions.findReservation(transaction.rowKey) != null) {
+          return null;
+        }
+        transactions.invalidateRow(transaction.rowKey);
+      } else if (transaction.token == null) {
+        dependOnAppliedEdits(workspace);
+        return result;
+      }
+      appendEdit(
+          workspace, edit, Math.max(transaction.serverTimestamp, timestamps.getNextTimestamp()));
+      return result;
+    }
+  }
+
+  void abortTransaction(RowTransaction transaction) {
+    synchronized (lock) {
+      transactions.removeTransaction(transaction);
+    }
+  }
+
+  /** Returns the futures of the conditions, other than the replay, that now delay some writes. */
+  List<CompletableFuture<Void>> getWriteBarriers() {
+    synchronized (lock) {
+      List<CompletableFuture<Void>> barriers = new ArrayList<>(transactions.getReservations());
+      barriers.add(writeSuspension);
+      barriers.add(tokenLoad);
+      return barriers;
+    }
+  }
+
+  /** Starts to serve with {@code run}; returns false if the range is not recovering. */
+  boolean completeReplay(RecoveredRun run) {
+    synchronized (lock) {
+      if (core.getState() != RangeState.RECOVERING) {
+        return false;
+      }
+      layers.addRun(run);
+      tokens.addTokens(run.tokens());
+      timestamps.observeTimestamp(run.maxServerTimestamp());
+      earlyWrites.clear();
+      core.publishState(RangeState.SERVING);
+      return true;
+    }
+  }
+
+  /** Appends the early writes to the log again; returns null if they keep no old log file. */
+  EarlyWrites.@Nullable Copy copyEarlyWrites() {
+    synchronized (lock) {
+      return earlyWrites.appendAgain(layers.getActiveBuffer());
+    }
+  }
+
+  /** Releases the log before {@code copy}, which is durable. */
+  void confirmEarlyWrites(EarlyWrites.Copy copy) {
+    synchronized (lock) {
+      copy.buffer().setOldestLogPosition(copy.firstPosition());
+    }
+  }
+
+  /** Starts a new memtable; returns null if there is nothing to flush. */
+  @Nullable FrozenEdits freezeEdits() {
+    synchronized (lock) {
+      RecoveredRun run = layers.getRun();
+      if (run == null && layers.getActiveBuffer().getEditCount() == 0) {
+        return null;
+      }
+      return new FrozenEdits(
+          layers.freezeActiveBuffer(),
+          run,
+          tokens.takeChanges(),
+          lastCounter,
+          lastLogPosition,
+          timestamps.getMaxTimestamp());
+    }
+  }
+
+  void completeFlush(List<DataFile> files) {
+    synchronized (lock) {
+      if (!core.isReleased()) {
+        layers.completeFlush(files);
+      }
+    }
+  }
+
+  void completeCompaction(List<FileReference> inputs, List<DataFile> outputs) {
+    synchronized (lock) {
+      if (!core.isReleased()) {
+        layers.completeCompaction(inputs, outputs);
+      }
+    }
+  }
+
+  void addSavedTokens(TokenTable savedTokens) {
+    synchronized (lock) {
+      if (!core.isReleased()) {
+        tokens.addSavedTokens(savedTokens);
+      }
+    }
+  }
+
+  void expireTokens() {
+    synchronized (lock) {
+      tokens.expireTokens();
+    }
+  }
+
+  void expireIdleClients(long idleSeconds) {
+    synchronized (lock) {
+      tokens.expireIdleClients(idleSeconds);
+    }
+  }
+
+  /** Stops a recovering range that has accepted no write, and so needs no replay to close. */
+  void stopUnwrittenRecovery() {
+    synchronized (lock) {
+      if (core.getState() == RangeState.RECOVERING && lastCounter == 0) {
+        core.publishState(RangeState.CLOSING);
+      }
+    }
+  }
+
+  void suspendWritesUntil(CompletableFuture<Void> suspension) {
+    synchronized (lock) {
+      writeSuspension = suspension;
+    }
+  }
+
+  /** Stops serving unless writes have resumed, and returns whether the range is stopped. */
+  boolean stopIfSuspended() {
+    synchronized (lock) {
+      if (!writeSuspension.isDone() && !core.isStopped()) {
+        core.publishState(RangeState.CLOSING);
+      }
+      return core.isStopped();
+    }
+  }
+
+  long getLastCounter() {
+    synchronized (lock) {
+      return lastCounter;
+    }
+  }
+
+  void releaseAll() {
+    synchronized (lock) {
+      core.publishState(RangeState.UNASSIGNED);
+      layers.releaseAll();
+      tokens.releaseAll();
+      earlyWrites.clear();
+    }
+  }
+
+  /**
+   * Returns whether the table holds all that earlier epochs know about {@code token}. If it does
+   * not, the missing part is being read or replayed.
+   */
+  @GuardedBy("lock")
+  private boolean prepareTokenHistory(@Nullable WriteToken token) {
+    if (token == null || token.epochStamp() >= core.epoch) {
+      return true;
+    }
+    if (!tokens.mayBeOnlyInFiles(token)) {
+      return core.getState() != RangeState.RECOVERING;
+    }
+    if (tokenLoad.isDone()) {
+      tokenLoad = SavedTokens.startLoad(core, this::addSavedTokens);
+    }
+    return false;
+  }
+
+  @GuardedBy("lock")
+  private @Nullable ByteString findEarlierResult(
+      EditWorkspace workspace, @Nullable WriteToken token)
+      throws InvalidRequestException, RangeUnavailableException {
+    boolean hasHistory = core.isStopped() || prepareTokenHistory(token);
+    core.checkServing();
+    if (!hasHistory || !writeSuspension.isDone()) {
+      throw new RangeUnavailableException(core, WriteOutcome.NOT_READY);
+    }
+    ByteString result = token == null ? null : tokens.findResult(token);
+    if (result != null) {
+      dependOnAppliedEdits(workspace);
+    }
+    return result;
+  }
+
+  /** Prepares a reply that reveals the applied edits without adding one. */
+  @GuardedBy("lock")
+  private void dependOnAppliedEdits(EditWorkspace workspace) {
+    workspace.counter = lastCounter;
+    workspace.logPosition = lastLogPosition;
+    workspace.needsReadLease = true;
+  }
+
+  /** Gives {@code edit} the next counter and applies it, which cannot fail. */
+  @GuardedBy("lock")
+  private void appendEdit(EditWorkspace workspace, EditEncoder edit, long serverTimestamp) {
+    WriteBuffer buffer = layers.getActiveBuffer();
+    edit.finishEdit(core.epoch, lastCounter + 1, serverTimestamp);
+    byte[] record = edit.getBuffer();
+    lastLogPosition = buffer.appendToLog(context.log, edit);
+    workspace.counter = ++lastCounter;
+    workspace.logPosition = lastLogPosition;
+
+    EditReader reader = workspace.reader;
+    reader.reset(record, edit.getOffset(), edit.getLength());
+    timestamps.observeTimestamp(reader.getServerTimestamp());
+    if (reader.hasToken()) {
+      tokens.addToken(reader);
+    }
+    layers.addEdit(workspace, edit);
+    core.keySampler.offerKey(lastCounter, record, reader.getRowOffset(), reader.getRowLength());
+    if (core.getState() == RangeState.RECOVERING) {
+      earlyWrites.addRecord(record, edit.getOffset(), edit.getLength());
+    }
+  }
+
+  /** A reservation does not delay an edit of a whole key interval. */
+  @GuardedBy("lock")
+  private void appendRangeEdit(
+      EditWorkspace workspace, EntryType type, KeyBounds interval, long schemaVersion) {
+    workspace.edit.encodeRangeEdit(
+        type, interval.getStartKey(), interval.getEndKey(), schemaVersion);
+    appendEdit(workspace, workspace.edit, 0);
+    transactions.invalidateAll();
+    layers.getActiveBuffer().markRangeEdit();
+  }
+
+  private boolean hasRuleChangeAfter(TableSchema schema, long schemaVersion) {
+    return schema.getFamilies().stream()
+        .flatMap(family -> family.policyChanges().stream())
+        .anyMatch(
+            change ->
+                change.latestSequence().epoch() > core.epoch
+                    && change.schemaVersion() > schemaVersion);
+  }
+}
