@@ -3,8 +3,10 @@ package io.froe.hdfs;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Joiner;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.hdfs.datanode.DataNodeExtensionService;
 import io.froe.hdfs.datanode.GuardedDatasetFactory;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
@@ -19,13 +21,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.qjournal.server.JournalNode;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
+import org.apache.hadoop.hdfs.server.datanode.fsdataset.FsDatasetSpi;
 import org.apache.hadoop.hdfs.server.namenode.FSNamesystem;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.apache.hadoop.hdfs.server.namenode.ha.BootstrapStandby;
 import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
+import org.apache.hadoop.security.HadoopKerberosName;
 import org.apache.hadoop.security.SecurityUtil;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.slf4j.Logger;
@@ -112,6 +117,7 @@ public final class HdfsDaemons {
     ExcludedHosts excludedHosts = new ExcludedHosts(configuration);
     String initialExclusions = excludedHosts.readContent();
     NameNode nameNode = new NameNode(new Configuration(configuration));
+    LeaseExpiry.disableExpiry(nameNode.getNamesystem());
     excludedHosts.startWatching(nameNode, initialExclusions);
     new ScheduledBlockCleaner(nameNode.getNamesystem().getBlockManager().getDatanodeManager())
         .startCleaning();
@@ -200,10 +206,23 @@ public final class HdfsDaemons {
             .toList();
     DiskRollbackGuard.protectDirectories(settings, blockDirectories);
     new MetadataSyncer(blockDirectories).startSyncing();
-    DataNode dataNode = DataNode.createDataNode(new String[0], configuration);
+    DataNode dataNode = DataNode.instantiateDataNode(new String[0], configuration);
+    if (FsDatasetSpi.Factory.getFactory(configuration) instanceof GuardedDatasetFactory) {
+      DataNodeExtensionService.registerService(dataNode, getNodeUsers());
+    }
+    dataNode.runDatanodeDaemon();
     while (dataNode.isDatanodeUp()) {
       Thread.sleep(LIVENESS_INTERVAL_MILLIS);
     }
+  }
+
+  /** Returns the short user names of this daemon, and of the servers and coordinators. */
+  private Set<String> getNodeUsers() throws IOException {
+    String ownUser = UserGroupInformation.getLoginUser().getShortUserName();
+    String principal = settings.get(HdfsSettings.KERBEROS_PRINCIPAL);
+    return principal.isEmpty()
+        ? ImmutableSet.of(ownUser)
+        : ImmutableSet.of(ownUser, new HadoopKerberosName(principal).getShortName());
   }
 
   private void serveJournal() throws IOException, InterruptedException {

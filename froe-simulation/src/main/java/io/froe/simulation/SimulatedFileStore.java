@@ -56,7 +56,7 @@ final class SimulatedFileStore implements FileStore {
         });
   }
 
-  /** Opens the first {@code length} bytes of an open or closed file, on any replica. */
+  @Override
   public ReadableFile openFilePrefix(String path, long length) throws IOException {
     return calls.call(
         FileOperation.OPEN,
@@ -64,7 +64,7 @@ final class SimulatedFileStore implements FileStore {
         () -> new SimulatedReadableFile(hdfs, calls, path, namespace.getFile(path), length, null));
   }
 
-  /** Returns the replicas that the NameNode lists, and none before the file's first sync. */
+  @Override
   public List<LogReplica> listLogReplicas(String path) throws IOException {
     return calls.call(
         FileOperation.GET_REPLICAS,

@@ -10,24 +10,29 @@ import java.util.concurrent.Executors;
 import org.apache.hadoop.hdfs.server.datanode.LocalReplica;
 import org.apache.hadoop.hdfs.server.datanode.fsdataset.ReplicaOutputStreams;
 
-/** The streams of a replica that is being written, which store its length at each sync. */
+/** The streams of a replica that is being written, whose syncs must pass its {@link SyncGate}. */
 final class RecordingStreams extends ReplicaOutputStreams {
   /** Has at most one thread for each open replica, which HDFS limits. */
   private static final Executor SYNC_EXECUTOR =
       Executors.newCachedThreadPool(
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("froe-fsync-%d").build());
 
+  /** The sync of more bytes is slow on a healthy disk too. */
+  private static final int MAX_MEASURED_SYNC_BYTES = 1 << 20;
+
   private final LocalReplica replica;
-  private final String blockPoolId;
-  private final SyncedLengths syncedLengths;
+  private final SyncGate gate;
+  private final SyncDelayMonitor delayMonitor;
+  private long writtenLength;
+  private long syncedLength;
   private boolean isDirectorySynced;
   private boolean isDataSynced;
 
   RecordingStreams(
       ReplicaOutputStreams streams,
       LocalReplica replica,
-      String blockPoolId,
-      SyncedLengths syncedLengths) {
+      SyncGate gate,
+      SyncDelayMonitor delayMonitor) {
     super(
         streams.getDataOut(),
         streams.getChecksumOut(),
@@ -35,14 +40,15 @@ final class RecordingStreams extends ReplicaOutputStreams {
         replica.getVolume(),
         replica.getFileIoProvider());
     this.replica = replica;
-    this.blockPoolId = blockPoolId;
-    this.syncedLengths = syncedLengths;
+    this.gate = gate;
+    this.delayMonitor = delayMonitor;
   }
 
   @Override
   public void writeDataToDisk(byte[] bytes, int offset, int length) throws IOException {
     isDataSynced = false;
     super.writeDataToDisk(bytes, offset, length);
+    writtenLength += length;
   }
 
   /** Syncs the block file meanwhile, which HDFS would do next. Both are durable on return. */
@@ -52,7 +58,11 @@ final class RecordingStreams extends ReplicaOutputStreams {
         Environment.submitTask(
             SYNC_EXECUTOR,
             () -> {
-              super.syncDataOut();
+              if (writtenLength - syncedLength <= MAX_MEASURED_SYNC_BYTES) {
+                delayMonitor.measureSync(super::syncDataOut);
+              } else {
+                super.syncDataOut();
+              }
               return true;
             });
     try {
@@ -74,6 +84,7 @@ final class RecordingStreams extends ReplicaOutputStreams {
       replica.fsyncDirectory();
       isDirectorySynced = true;
     }
-    syncedLengths.storeLength(blockPoolId, replica.getBlockId(), replica.getBlockDataLength());
+    syncedLength = writtenLength;
+    gate.commitSync(syncedLength);
   }
 }

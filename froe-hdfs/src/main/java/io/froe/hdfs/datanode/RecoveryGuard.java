@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
+import org.apache.hadoop.hdfs.ExtendedBlockId;
 import org.apache.hadoop.hdfs.protocol.Block;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.server.datanode.BlockMetadataHeader;
@@ -111,9 +112,8 @@ final class RecoveryGuard {
    * Discards what is known of a replica that has been finalized. A recovery may have cut its
    * unacknowledged tail, and the next attempt must not take that for damage.
    */
-  void forgetReplica(ExtendedBlock block) throws IOException {
+  void forgetReplica(ExtendedBlock block) {
     validLengthsByBlock.invalidate(block.toString());
-    syncedLengths.deleteLength(block.getBlockPoolId(), block.getBlockId());
   }
 
   /** Then all three replicas take part, and a corrupt one displaces no other. */
@@ -159,7 +159,7 @@ final class RecoveryGuard {
   }
 
   private OptionalLong findSyncedLength(ExtendedBlock block) throws IOException {
-    return syncedLengths.findLength(block.getBlockPoolId(), block.getBlockId());
+    return syncedLengths.findLength(ExtendedBlockId.fromExtendedBlock(block));
   }
 
   /** Stops at the first checksum mismatch, so that a corrupt replica displaces no intact one. */

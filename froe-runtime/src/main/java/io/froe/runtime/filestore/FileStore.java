@@ -55,6 +55,20 @@ public interface FileStore {
   ReadableFile openFile(String path) throws IOException;
 
   /**
+   * Opens the first {@code length} bytes of an open or closed file. A read needs one replica that
+   * has its bytes, also if they were never acknowledged or its node has restarted.
+   */
+  ReadableFile openFilePrefix(String path, long length) throws IOException;
+
+  /**
+   * Returns the known replicas of an open or closed log file, also those on dead nodes. The list is
+   * empty only if no sync of the file has returned.
+   *
+   * @throws IOException if the file has synced bytes, but no known replica
+   */
+  List<LogReplica> listLogReplicas(String path) throws IOException;
+
+  /**
    * Opens a closed file whose reader verifies checksums of its own, and answers a mismatch with
    * {@link ReadableFile#readFullyFromReplica}. The store may then skip its checks.
    */

@@ -4,51 +4,44 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileStore;
-import java.io.EOFException;
 import java.io.IOException;
-import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.hdfs.DFSClient;
-import org.apache.hadoop.hdfs.DFSUtilClient;
-import org.apache.hadoop.hdfs.protocol.ClientDatanodeProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
-import org.apache.hadoop.ipc.RPC;
 import org.apache.hadoop.ipc.RemoteException;
 
 /**
  * Asks DataNodes directly about themselves and their replicas, and remembers which ones did not
- * answer. The NameNode needs seconds to notice the same.
+ * answer or have a slow disk. The NameNode needs seconds to notice the same.
  *
  * <p>Suspicion only orders choices, and never affects safety. Thread-safe.
  */
 final class DataNodeProber {
   private static final long RECHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
 
-  private final DFSClient client;
-  private final Configuration configuration;
+  private final DataNodeClient client;
+  private final DiskRanking diskRanking;
   private final Executor executor;
-  private final ReplicaLengthClient lengthClient;
   private final Map<String, Long> recheckNanosBySuspect = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Boolean>> pingsByAddress = new ConcurrentHashMap<>();
+  private volatile Set<String> unhealthyAddresses = Set.of();
 
-  DataNodeProber(DFSClient client, Configuration configuration, Executor executor) {
+  DataNodeProber(DataNodeClient client, DiskRanking diskRanking, Executor executor) {
     this.client = client;
-    this.configuration = configuration;
+    this.diskRanking = diskRanking;
     this.executor = executor;
-    lengthClient =
-        new ReplicaLengthClient(
-            configuration,
-            client.getConf().getSocketTimeout(),
-            client.getConf().isConnectToDnViaHostname());
+  }
+
+  void setUnhealthyNodes(Set<String> addresses) {
+    unhealthyAddresses = Set.copyOf(addresses);
   }
 
   void suspectNode(DatanodeInfo node) {
@@ -66,6 +59,19 @@ final class DataNodeProber {
     return recheckNanos != null;
   }
 
+  /**
+   * Returns whether to use {@code node} only if no other is available. A node with a slow disk
+   * stays degraded until it reports a normal sync delay itself.
+   */
+  boolean isDegraded(DatanodeInfo node) {
+    long nowNanos = System.nanoTime();
+    boolean isSlow = diskRanking.isSlow(node.getXferAddr(), nowNanos);
+    if (isSlow && diskRanking.getAgeNanos(node.getXferAddr(), nowNanos) > RECHECK_INTERVAL_NANOS) {
+      pingNode(node);
+    }
+    return isSlow || unhealthyAddresses.contains(node.getXferAddr());
+  }
+
   /** Completes with whether {@code node} answered within the socket timeout. */
   CompletableFuture<Boolean> pingNode(DatanodeInfo node) {
     CompletableFuture<Boolean> ping = new CompletableFuture<>();
@@ -73,10 +79,12 @@ final class DataNodeProber {
     if (outstanding != null) {
       return outstanding;
     }
-    Environment.submitTask(executor, () -> sendPing(node))
+    Environment.submitTask(executor, () -> client.requestSyncDelay(node))
         .whenComplete(
-            (unused, failure) -> {
+            (syncDelay, failure) -> {
               boolean hasAnswered = failure == null || failure instanceof RemoteException;
+              diskRanking.recordDelay(
+                  node.getXferAddr(), failure == null ? syncDelay : null, System.nanoTime());
               if (hasAnswered) {
                 recheckNanosBySuspect.remove(node.getXferAddr());
               } else {
@@ -97,7 +105,7 @@ final class DataNodeProber {
     List<CompletableFuture<?>> replies = new ArrayList<>();
     for (DatanodeInfo node : block.getLocations()) {
       replies.add(
-          Environment.submitTask(executor, () -> lengthClient.requestVisibleLength(node, block))
+          Environment.submitTask(executor, () -> client.requestVisibleLength(node, block))
               .thenAccept(
                   length -> {
                     if (length >= minLength) {
@@ -117,7 +125,7 @@ final class DataNodeProber {
   long findLongestLength(LocatedBlock block) throws IOException {
     LongSummaryStatistics lengths = new LongSummaryStatistics();
     for (DatanodeInfo node : block.getLocations()) {
-      lengths.accept(lengthClient.requestVisibleLength(node, block));
+      lengths.accept(client.requestVisibleLength(node, block));
     }
     if (lengths.getCount() < FileStore.REPLICA_COUNT || lengths.getMin() < 0) {
       throw new IOException("a replica of block=" + block.getBlock() + " has no known length");
@@ -125,33 +133,8 @@ final class DataNodeProber {
     return lengths.getMax();
   }
 
-  private Object sendPing(DatanodeInfo node) throws IOException {
-    ClientDatanodeProtocol proxy = createProxy(node);
-    try {
-      return proxy.getDatanodeInfo();
-    } catch (EOFException | SocketException e) {
-      // Hadoop notices only in a call that a restarted node has closed the cached connection.
-      return proxy.getDatanodeInfo();
-    } finally {
-      RPC.stopProxy(proxy);
-    }
-  }
-
   /** Returns the path of the block file on the machine of {@code node}. Blocks. */
   String requestBlockPath(DatanodeInfo node, LocatedBlock block) throws IOException {
-    ClientDatanodeProtocol proxy = createProxy(node);
-    try {
-      return proxy.getBlockLocalPathInfo(block.getBlock(), block.getBlockToken()).getBlockPath();
-    } finally {
-      RPC.stopProxy(proxy);
-    }
-  }
-
-  private ClientDatanodeProtocol createProxy(DatanodeInfo node) throws IOException {
-    return DFSUtilClient.createClientDatanodeProtocolProxy(
-        node,
-        configuration,
-        client.getConf().getSocketTimeout(),
-        client.getConf().isConnectToDnViaHostname());
+    return client.requestBlockPath(node, block);
   }
 }

@@ -61,6 +61,8 @@ public final class HdfsDefaults {
           .put("dfs.client.block.write.locateFollowingBlock.retries", "12")
           .put("dfs.client.write.byte-array-manager.enabled", "true")
           .put("dfs.client.write.byte-array-manager.count-threshold", "4")
+          // A failed stream never returns its current buffer, and writes block at this limit.
+          .put("dfs.client.write.byte-array-manager.count-limit", String.valueOf(Integer.MAX_VALUE))
           .put("dfs.client.write.max-packets-in-flight", "32")
           .put("dfs.client.socketcache.capacity", "256")
           .put("dfs.client.cached.conn.retry", "1")
@@ -74,6 +76,7 @@ public final class HdfsDefaults {
           "dfs.client.block.write.replace-datanode-on-failure.policy", "ALWAYS",
           "dfs.client.block.write.replace-datanode-on-failure.best-effort", "false",
           "dfs.client.block.write.replace-datanode-on-failure.min-replication", "0",
+          "dfs.client.write.recover.lease.on.close.exception", "false",
           "dfs.bytes-per-checksum", "512");
 
   private HdfsDefaults() {}

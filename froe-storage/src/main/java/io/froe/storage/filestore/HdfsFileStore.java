@@ -10,6 +10,7 @@ import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.WritableFile;
 import java.io.Closeable;
@@ -24,6 +25,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -80,6 +82,7 @@ public final class HdfsFileStore implements FileStore, Closeable {
   /** Its threads may block until a pipeline times out, which must not delay probes. */
   private final Executor writeExecutor = createPool("write");
 
+  private final DataNodeClient dataNodeClient;
   private final DataNodeProber prober;
   private final ReplicaPlacer placer;
   private final HdfsReadableFile.Context readContext;
@@ -114,7 +117,8 @@ public final class HdfsFileStore implements FileStore, Closeable {
     dataClient =
         createClient(
             configuration, Map.of("dfs.client-write-packet-size", Long.toString(packetSize)));
-    prober = new DataNodeProber(client, configuration, probeExecutor);
+    dataNodeClient = closer.register(new DataNodeClient(client.getConf(), configuration));
+    prober = new DataNodeProber(dataNodeClient, new DiskRanking(responseTimeout), probeExecutor);
     placer = new ReplicaPlacer(client, prober, responseTimeout);
     localReplicas =
         settings.get(HdfsSettings.LOCAL_READS)
@@ -148,11 +152,30 @@ public final class HdfsFileStore implements FileStore, Closeable {
   @Override
   public WritableFile createLogFile(String path, long maxLength, Set<String> avoidedNodes)
       throws IOException {
-    long blockSize = (maxLength / BLOCK_SIZE_UNIT + 1) * BLOCK_SIZE_UNIT;
+    long blockSize = computeLogBlockSize(maxLength);
     PlacementPreference preference =
         new PlacementPreference(writerHost, writerRack, avoidedNodes, /* prefersLocal= */ false);
     List<DatanodeInfo> nodes = placer.chooseNodes(preference, blockSize);
     return createFile(client, resolvePath(path), nodes, blockSize, maxLength);
+  }
+
+  @Override
+  public WritableFile createProbeFile(String path, long maxLength, Set<String> nodeNames)
+      throws IOException {
+    List<DatanodeInfo> nodes = placer.getResponsiveNodes(nodeNames);
+    return createFile(client, resolvePath(path), nodes, computeLogBlockSize(maxLength), maxLength);
+  }
+
+  @Override
+  public Map<String, String> listStorageNodes() throws IOException {
+    Map<String, String> hostsByName = new TreeMap<>();
+    placer.listLiveNodes().forEach(node -> hostsByName.put(node.getXferAddr(), node.getHostName()));
+    return hostsByName;
+  }
+
+  @Override
+  public void setUnhealthyNodes(Set<String> nodes) {
+    prober.setUnhealthyNodes(nodes);
   }
 
   @Override
@@ -162,18 +185,45 @@ public final class HdfsFileStore implements FileStore, Closeable {
     List<DatanodeInfo> nodes = placer.chooseNodes(preference, dataBlockSize);
     HdfsWritableFile file =
         createFile(dataClient, resolvePath(path), nodes, dataBlockSize, Long.MAX_VALUE);
-    return new MonitoredDataFile(
-        resolvePath(path), file, nodes, prober, writeExecutor, responseTimeout);
+    return new MonitoredDataFile(resolvePath(path), file, prober, writeExecutor, responseTimeout);
   }
 
   @Override
   public ReadableFile openFile(String path) throws IOException {
-    return new HdfsReadableFile(readContext, resolvePath(path));
+    return HdfsReadableFile.openFile(readContext, resolvePath(path));
+  }
+
+  @Override
+  public ReadableFile openFilePrefix(String path, long length) throws IOException {
+    LocatedBlocks blocks = client.getLocatedBlocks(resolvePath(path), 0, Long.MAX_VALUE);
+    return HdfsReadableFile.openPrefix(
+        readContext, resolvePath(path), blocks, length, /* onlyNode= */ null);
+  }
+
+  @Override
+  public List<LogReplica> listLogReplicas(String path) throws IOException {
+    LocatedBlocks blocks = client.getLocatedBlocks(resolvePath(path), 0, Long.MAX_VALUE);
+    LocatedBlock block = blocks.getLastLocatedBlock();
+    // The first sync returns only after the NameNode has logged a length for the block.
+    if (block == null || block.getBlockSize() == 0) {
+      return List.of();
+    }
+    if (block.getLocations().length == 0) {
+      throw new IOException(
+          "file="
+              + resolvePath(path)
+              + " has synced bytes, but no DataNode has reported a replica");
+    }
+    return Arrays.stream(block.getLocations())
+        .<LogReplica>map(
+            node ->
+                new HdfsLogReplica(dataNodeClient, readContext, resolvePath(path), blocks, node))
+        .toList();
   }
 
   @Override
   public ReadableFile openSelfCheckedFile(String path) throws IOException {
-    HdfsReadableFile file = new HdfsReadableFile(readContext, resolvePath(path));
+    HdfsReadableFile file = HdfsReadableFile.openFile(readContext, resolvePath(path));
     return localReplicas == null ? file : new LocalReplicaFile(file, localReplicas);
   }
 
@@ -355,12 +405,17 @@ public final class HdfsFileStore implements FileStore, Closeable {
     } catch (IOException e) {
       throw translateAlreadyExists(e, path);
     }
-    HdfsWritableFile file = new HdfsWritableFile(path, stream, blockSize, maxLength, writeExecutor);
+    HdfsWritableFile file =
+        new HdfsWritableFile(writer, path, stream, nodes, blockSize, maxLength, writeExecutor);
     if (stream.getFileEncryptionInfo() != null) {
       file.abort();
       throw new IOException("file=" + path + " is in an encryption zone, which is not supported");
     }
     return file;
+  }
+
+  private static long computeLogBlockSize(long maxLength) {
+    return (maxLength / BLOCK_SIZE_UNIT + 1) * BLOCK_SIZE_UNIT;
   }
 
   private String resolvePath(String path) {

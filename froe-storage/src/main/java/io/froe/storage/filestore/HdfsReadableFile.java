@@ -21,6 +21,7 @@ import org.apache.hadoop.hdfs.protocol.datatransfer.InvalidEncryptionKeyExceptio
 import org.apache.hadoop.hdfs.security.token.block.BlockTokenIdentifier;
 import org.apache.hadoop.hdfs.security.token.block.InvalidBlockTokenException;
 import org.apache.hadoop.security.token.Token;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,17 +49,48 @@ final class HdfsReadableFile implements ReadableFile {
   private final Context context;
   private final String path;
   private final long length;
+  private final @Nullable DatanodeInfo onlyNode;
   private volatile LocatedBlocks locations;
 
-  HdfsReadableFile(Context context, String path) throws IOException {
+  private HdfsReadableFile(
+      Context context,
+      String path,
+      LocatedBlocks locations,
+      long length,
+      @Nullable DatanodeInfo onlyNode) {
     this.context = context;
     this.path = path;
-    locations = context.client().getLocatedBlocks(path, 0, Long.MAX_VALUE);
+    this.locations = locations;
+    this.length = length;
+    this.onlyNode = onlyNode;
+  }
+
+  /** Opens all bytes of a closed file, or the visible bytes of an open one. */
+  static HdfsReadableFile openFile(Context context, String path) throws IOException {
+    LocatedBlocks locations = context.client().getLocatedBlocks(path, 0, Long.MAX_VALUE);
     LocatedBlock last = locations.getLastLocatedBlock();
-    length =
+    long length =
         last == null || locations.isLastBlockComplete()
             ? locations.getFileLength()
-            : last.getStartOffset() + findVisibleLength(last);
+            : last.getStartOffset() + findVisibleLength(context, path, last);
+    return new HdfsReadableFile(context, path, locations, length, /* onlyNode= */ null);
+  }
+
+  /** Opens the first {@code length} bytes, on {@code onlyNode} or, if that is null, on any node. */
+  static HdfsReadableFile openPrefix(
+      Context context,
+      String path,
+      LocatedBlocks locations,
+      long length,
+      @Nullable DatanodeInfo onlyNode)
+      throws IOException {
+    if (!locations.isUnderConstruction() && length > locations.getFileLength()) {
+      throw new EOFException(
+          String.format(
+              "file=%s has length=%d, less than prefixLength=%d",
+              path, locations.getFileLength(), length));
+    }
+    return new HdfsReadableFile(context, path, locations, length, onlyNode);
   }
 
   @Override
@@ -108,7 +140,8 @@ final class HdfsReadableFile implements ReadableFile {
   public void close() {}
 
   /** Each running replica shows at least the bytes of every sync that has returned. */
-  private long findVisibleLength(LocatedBlock block) throws IOException {
+  private static long findVisibleLength(Context context, String path, LocatedBlock block)
+      throws IOException {
     // The first sync in a block gives the NameNode a length, and returns only after that.
     if (block.getBlockSize() == 0) {
       return 0;
@@ -153,6 +186,10 @@ final class HdfsReadableFile implements ReadableFile {
       BiConsumer<DatanodeInfo, IOException> onFailure =
           (node, failure) -> {
             failures.add(failure);
+            if (locations.isUnderConstruction()) {
+              // Healthy replicas of an open file differ in length, and HDFS replaces none.
+              return;
+            }
             if (failure instanceof ChecksumException) {
               corruptNodes.add(node);
             } else if (isLastRound || !isCredentialFailure(block, failure)) {
@@ -208,11 +245,15 @@ final class HdfsReadableFile implements ReadableFile {
 
   /** Returns none if all are suspects and not included: the locations are then likely outdated. */
   private List<DatanodeInfo> orderReplicas(LocatedBlock block, boolean includesSuspects) {
+    if (onlyNode != null) {
+      return List.of(onlyNode);
+    }
     List<DatanodeInfo> nodes = new ArrayList<>();
     List<DatanodeInfo> suspects = new ArrayList<>();
     for (DatanodeInfo node : block.getLocations()) {
       (context.prober().isSuspect(node) ? suspects : nodes).add(node);
     }
+    nodes.sort(Comparator.comparing(context.prober()::isDegraded));
     if (includesSuspects || !nodes.isEmpty()) {
       nodes.addAll(suspects);
     }

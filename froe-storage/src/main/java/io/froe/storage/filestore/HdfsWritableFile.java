@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class HdfsWritableFile implements WritableFile {
   /** Far below a block, so that the pipeline of every block is seen between two slices. */
   private static final int MAX_SLICE_LENGTH = 1 << 20;
 
+  private final DFSClient client;
   private final String path;
   private final DFSOutputStream stream;
   private final long blockSize;
@@ -35,16 +37,20 @@ final class HdfsWritableFile implements WritableFile {
   private long length;
   private long syncedLength;
   private @Nullable IOException failure;
-  private volatile DatanodeInfo[] pipeline = new DatanodeInfo[0];
+  private volatile DatanodeInfo[] pipeline;
 
   HdfsWritableFile(
+      DFSClient client,
       String path,
       DFSOutputStream stream,
+      List<DatanodeInfo> chosenNodes,
       long blockSize,
       long maxLength,
       Executor backgroundExecutor) {
+    this.client = client;
     this.path = path;
     this.stream = stream;
+    pipeline = chosenNodes.toArray(DatanodeInfo[]::new);
     this.blockSize = blockSize;
     this.maxLength = maxLength;
     this.backgroundExecutor = backgroundExecutor;
@@ -90,6 +96,7 @@ final class HdfsWritableFile implements WritableFile {
         sync();
       }
       stream.close();
+      confirmClosed();
     } catch (IOException e) {
       abort();
       throw e;
@@ -114,9 +121,23 @@ final class HdfsWritableFile implements WritableFile {
     return Arrays.stream(pipeline).map(DatanodeInfo::getXferAddr).collect(toImmutableSet());
   }
 
-  /** Returns the last pipeline that was seen; empty before the first. Thread-safe. */
+  /** Returns the last pipeline that was seen; before the first, the chosen nodes. Thread-safe. */
   List<DatanodeInfo> getLastPipeline() {
     return List.of(pipeline);
+  }
+
+  /**
+   * The NameNode answers a retried close before it has synced the edit. After a failover the file
+   * could be open again, and HDFS would never restore its replicas. The first call here returns
+   * after all earlier edits are synced.
+   */
+  private void confirmClosed() throws IOException {
+    // This name survives a rename of the directory.
+    String inodePath = "/.reserved/.inodes/" + stream.getFileId();
+    client.setTimes(inodePath, System.currentTimeMillis(), /* atime= */ -1);
+    if (!client.isFileClosed(inodePath)) {
+      throw new IOException("the close of file=" + path + " was lost in a NameNode failure");
+    }
   }
 
   private void checkUsable() throws IOException {

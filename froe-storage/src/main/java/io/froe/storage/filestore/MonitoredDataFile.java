@@ -8,7 +8,6 @@ import io.froe.runtime.filestore.WritableFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -31,7 +30,6 @@ final class MonitoredDataFile implements WritableFile {
 
   private final String path;
   private final HdfsWritableFile file;
-  private final List<DatanodeInfo> chosenNodes;
   private final DataNodeProber prober;
   private final Executor executor;
   private final Duration responseTimeout;
@@ -42,13 +40,11 @@ final class MonitoredDataFile implements WritableFile {
   MonitoredDataFile(
       String path,
       HdfsWritableFile file,
-      List<DatanodeInfo> chosenNodes,
       DataNodeProber prober,
       Executor executor,
       Duration responseTimeout) {
     this.path = path;
     this.file = file;
-    this.chosenNodes = chosenNodes;
     this.prober = prober;
     this.executor = executor;
     this.responseTimeout = responseTimeout;
@@ -114,8 +110,7 @@ final class MonitoredDataFile implements WritableFile {
 
   /** A ping has the whole socket timeout, because a failure discards all that was written. */
   private void checkNodes() throws IOException {
-    List<DatanodeInfo> pipeline = file.getLastPipeline();
-    for (DatanodeInfo node : pipeline.isEmpty() ? chosenNodes : pipeline) {
+    for (DatanodeInfo node : file.getLastPipeline()) {
       CompletableFuture<Boolean> ping = prober.pingNode(node);
       Failures.joinFuture(CompletableFuture.anyOf(ping, lastCall));
       if (lastCall.isDone()) {

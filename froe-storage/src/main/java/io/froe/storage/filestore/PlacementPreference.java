@@ -6,25 +6,33 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 
 /**
  * Ranks DataNodes for a new file.
  *
- * @param avoidedNodes transfer addresses to leave out, unless that costs a rack
+ * @param avoidedNodes transfer addresses to leave out, even if that costs a rack
  * @param prefersLocal true for data files, which their writer reads; false for logs, which are read
  *     when the writer's machine or rack has failed
  */
 record PlacementPreference(
     String writerHost, String writerRack, Set<String> avoidedNodes, boolean prefersLocal) {
 
-  /** Returns up to three of {@code candidates}. Ties are broken by their order. */
-  List<DatanodeInfo> selectNodes(List<DatanodeInfo> candidates) {
+  /**
+   * Returns up to three of {@code candidates}. Ties are broken by their order. Degraded nodes come
+   * last, because every sync would wait for them.
+   */
+  List<DatanodeInfo> selectNodes(
+      List<DatanodeInfo> candidates, Predicate<DatanodeInfo> isDegraded) {
     List<DatanodeInfo> remaining = new ArrayList<>(candidates);
     List<DatanodeInfo> selected = new ArrayList<>();
     Comparator<DatanodeInfo> order =
-        Comparator.<DatanodeInfo>comparingLong(node -> countInSameRack(selected, node))
+        Comparator.comparing(isDegraded::test)
+            // The NameNode would replace a third node of one rack with a random one.
+            .thenComparing(node -> countInSameRack(selected, node) == FileStore.REPLICA_COUNT - 1)
             .thenComparing(node -> avoidedNodes.contains(node.getXferAddr()))
+            .thenComparingLong(node -> countInSameRack(selected, node))
             .thenComparingInt(node -> prefersLocal ? getDistance(node) : -getDistance(node));
     while (selected.size() < FileStore.REPLICA_COUNT && !remaining.isEmpty()) {
       DatanodeInfo best = Collections.min(remaining, order);

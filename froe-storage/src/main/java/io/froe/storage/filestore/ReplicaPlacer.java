@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.hadoop.hdfs.DFSClient;
@@ -49,26 +50,47 @@ final class ReplicaPlacer {
    */
   List<DatanodeInfo> chooseNodes(PlacementPreference preference, long blockSize)
       throws IOException {
-    if (System.nanoTime() - report.expiryNanos() >= 0) {
-      refreshReport();
-    }
+    refreshExpiredReport();
     if (isReportDenied) {
       return List.of();
     }
     List<DatanodeInfo> candidates = getCandidates(blockSize);
     for (int round = 0; round < MAX_QUICK_ROUND_COUNT; round++) {
       candidates.removeIf(prober::isSuspect);
-      List<DatanodeInfo> selected = preference.selectNodes(candidates);
+      List<DatanodeInfo> selected = preference.selectNodes(candidates, prober::isDegraded);
       if (selected.size() < FileStore.REPLICA_COUNT) {
         break;
       }
       List<DatanodeInfo> responsive = findResponsiveNodes(selected, responseTimeout);
-      if (responsive.size() == selected.size()) {
+      // The pings may have revealed a slow disk.
+      if (responsive.size() == selected.size()
+          && selected.equals(preference.selectNodes(candidates, prober::isDegraded))) {
         return selected;
       }
       selected.stream().filter(node -> !responsive.contains(node)).forEach(prober::suspectNode);
     }
     return chooseAmongAllNodes(preference, blockSize);
+  }
+
+  /** Returns the live DataNodes of a recent report, or none if this user may not list them. */
+  List<DatanodeInfo> listLiveNodes() throws IOException {
+    refreshExpiredReport();
+    return report.nodes();
+  }
+
+  /** Returns the DataNodes at {@code addresses}, or throws unless all of them answer. */
+  List<DatanodeInfo> getResponsiveNodes(Set<String> addresses) throws IOException {
+    List<DatanodeInfo> nodes =
+        findResponsiveNodes(
+            listLiveNodes().stream()
+                .filter(node -> addresses.contains(node.getXferAddr()))
+                .toList(),
+            Duration.ofMillis(client.getConf().getSocketTimeout()),
+            addresses.size());
+    if (nodes.size() < addresses.size()) {
+      throw new IOException("only nodes=" + nodes + " of " + addresses + " answer");
+    }
+    return nodes;
   }
 
   private List<DatanodeInfo> chooseAmongAllNodes(PlacementPreference preference, long blockSize)
@@ -86,7 +108,7 @@ final class ReplicaPlacer {
     }
     // Three nodes have answered. The others get a moment, so that the racks can still differ.
     return preference.selectNodes(
-        findResponsiveNodes(candidates, responseTimeout, candidates.size()));
+        findResponsiveNodes(candidates, responseTimeout, candidates.size()), prober::isDegraded);
   }
 
   /** Returns as soon as three of {@code nodes} have answered. */
@@ -122,6 +144,12 @@ final class ReplicaPlacer {
     candidates.removeIf(node -> !node.isInService() || node.getRemaining() < blockSize);
     Collections.shuffle(candidates);
     return candidates;
+  }
+
+  private void refreshExpiredReport() throws IOException {
+    if (System.nanoTime() - report.expiryNanos() >= 0) {
+      refreshReport();
+    }
   }
 
   private void refreshReport() throws IOException {

@@ -10,13 +10,32 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.client.impl.DfsClientConf;
+import org.apache.hadoop.hdfs.util.ByteArrayManager;
 import org.apache.hadoop.ipc.RPC;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class HdfsDefaultsTest {
+  /** Each failed stream keeps one buffer, and Hadoop's default pool blocks after 2,048. */
+  @Test
+  @Timeout(60)
+  void allocatesPacketBuffersAfterManyWereNeverReturned() throws InterruptedException {
+    DfsClientConf client =
+        new DfsClientConf(HdfsDefaults.createClientConfiguration(Settings.DEFAULTS));
+    ByteArrayManager pool = ByteArrayManager.newInstance(client.getWriteByteArrayManagerConf());
+
+    for (int leakedCount = 0; leakedCount < 100_000; leakedCount++) {
+      assertThat(pool.newByteArray(64)).hasSize(64);
+    }
+    byte[] buffer = pool.newByteArray(64);
+    pool.release(buffer);
+    assertThat(pool.newByteArray(64)).isSameAs(buffer);
+  }
+
   @Test
   void combinesAConfDirectoryWithDefaultsAndPassThroughSettings(@TempDir Path directory)
       throws IOException {

@@ -18,12 +18,35 @@ class PlacementPreferenceTest {
   }
 
   @Test
-  void usesAnAvoidedNodeRatherThanFewerRacks() {
+  void usesTwoRacksRatherThanAnAvoidedNode() {
+    PlacementPreference preference =
+        new PlacementPreference("client", "other", Set.of("host-1:1"), /* prefersLocal= */ false);
+
+    assertThat(selectHosts(preference, 4, 3)).containsExactly("host-0", "host-2", "host-3");
+  }
+
+  @Test
+  void usesAnAvoidedNodeRatherThanOneRack() {
     PlacementPreference preference =
         new PlacementPreference(
-            "client", "other", Set.of("host-0:1", "host-1:1"), /* prefersLocal= */ false);
+            "client", "other", Set.of("host-1:1", "host-3:1"), /* prefersLocal= */ false);
 
-    assertThat(selectHosts(preference, 4, 3)).containsExactly("host-2", "host-3", "host-1");
+    assertThat(selectHosts(preference, 5, 2)).containsExactly("host-0", "host-2", "host-1");
+  }
+
+  @Test
+  void usesADegradedNodeOnlyIfNoOtherExists() {
+    PlacementPreference preference =
+        new PlacementPreference(
+            "host-2",
+            "rack-2",
+            Set.of("host-0:1", "host-1:1", "host-3:1"),
+            /* prefersLocal= */ true);
+
+    assertThat(selectHosts(preference, 4, 3, "host-2"))
+        .containsExactly("host-0", "host-1", "host-3");
+    assertThat(selectHosts(preference, 3, 3, "host-2"))
+        .containsExactly("host-0", "host-1", "host-2");
   }
 
   @Test
@@ -35,7 +58,7 @@ class PlacementPreferenceTest {
   }
 
   private static List<String> selectHosts(
-      PlacementPreference preference, int nodeCount, int rackCount) {
+      PlacementPreference preference, int nodeCount, int rackCount, String... degradedHosts) {
     List<DatanodeInfo> nodes =
         IntStream.range(0, nodeCount)
             .mapToObj(
@@ -48,6 +71,10 @@ class PlacementPreferenceTest {
                         .setNetworkLocation("/rack-" + index % rackCount)
                         .build())
             .toList();
-    return preference.selectNodes(nodes).stream().map(DatanodeInfo::getHostName).toList();
+    return preference
+        .selectNodes(nodes, node -> List.of(degradedHosts).contains(node.getHostName()))
+        .stream()
+        .map(DatanodeInfo::getHostName)
+        .toList();
   }
 }

@@ -1,6 +1,7 @@
 package io.froe.testing.filestore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.froe.daemon.config.Role;
 import io.froe.runtime.filestore.ReadableFile;
@@ -56,6 +57,21 @@ class BlockTokenIT {
       assertThat(file.findLongestReplicaLength()).isEqualTo(1024);
     }
     output.close();
+  }
+
+  @Test
+  void refusesAFenceFromAReaderWithABlockToken() throws IOException {
+    WritableFile output = hdfs.store.createLogFile("/guarded", 1024, Set.of());
+    output.write(new byte[512], 0, 512);
+    output.sync();
+
+    assertThatThrownBy(() -> hdfs.fenceWithBlockToken("/guarded"))
+        .hasMessageContaining("is not a node of Froe");
+    output.write(new byte[512], 0, 512);
+    output.sync();
+    assertThat(hdfs.store.listLogReplicas("/guarded").get(0).fenceReplica().isFenced()).isTrue();
+    assertThatThrownBy(output::sync).isInstanceOf(IOException.class);
+    output.abort();
   }
 
   /** Without its synced length, a replica joins a recovery only if a peer answers. */

@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.ReadableFile;
+import io.froe.runtime.filestore.ReplicaReport;
 import io.froe.runtime.filestore.WritableFile;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
@@ -200,6 +204,64 @@ abstract class FileStoreContract {
   }
 
   @Test
+  void stopsAWriterByAFenceOnAnyOneReplicaAndNotByARename() throws IOException {
+    for (int replicaIndex = 0; replicaIndex < 3; replicaIndex++) {
+      String renamedPath = path + replicaIndex;
+      WritableFile file = writeLogFile(path, 512);
+      store.rename(path, renamedPath);
+      file.write(createBytes(1024), 0, 1024);
+      file.sync();
+      List<LogReplica> replicas = store.listLogReplicas(renamedPath);
+      assertThat(replicas)
+          .map(LogReplica::getNodeName)
+          .containsExactlyInAnyOrderElementsOf(file.getPipelineNodes());
+
+      assertThat(replicas.get(replicaIndex).fenceReplica())
+          .isEqualTo(new ReplicaReport(/* isFenced= */ true, 1536, OptionalLong.of(1536)));
+      assertThatThrownBy(
+              () -> {
+                file.write(createBytes(512), 0, 512);
+                file.sync();
+              })
+          .isInstanceOf(IOException.class);
+      assertThatThrownBy(file::sync).isInstanceOf(IOException.class);
+      file.abort();
+
+      assertThat(replicas.get(replicaIndex).fenceReplica().notedLength()).hasValue(1536);
+      assertThat(store.isFileClosed(renamedPath)).isFalse();
+      assertThat(readBytes(store.openFilePrefix(renamedPath, 1536))).endsWith(createBytes(1024));
+      for (LogReplica replica : replicas) {
+        assertThat(readBytes(replica.openReplica(1536))).endsWith(createBytes(1024));
+      }
+    }
+  }
+
+  @Test
+  void listsNoReplicaBeforeTheFirstSync() throws IOException {
+    WritableFile file = store.createLogFile(path, MAX_LENGTH, Set.of());
+    file.write(createBytes(512 << 10), 0, 512 << 10);
+    assertThat(store.listLogReplicas(path)).isEmpty();
+
+    file.sync();
+    assertThat(store.listLogReplicas(path)).hasSize(3);
+    assertThatThrownBy(() -> readBytes(store.openFilePrefix(path, MAX_LENGTH)))
+        .isInstanceOf(IOException.class);
+    file.close();
+    assertThatThrownBy(() -> store.listLogReplicas(path + "2"))
+        .isInstanceOf(FileNotFoundException.class);
+  }
+
+  @Test
+  void reportsTheLengthOfAClosedFileAsNoted() throws IOException {
+    writeLogFile(path, 1024).close();
+
+    assertThat(store.listLogReplicas(path).get(0).fenceReplica())
+        .isEqualTo(new ReplicaReport(/* isFenced= */ true, 1024, OptionalLong.of(1024)));
+    assertThat(readBytes(store.openFilePrefix(path, 512)))
+        .isEqualTo(Arrays.copyOf(createBytes(1024), 512));
+  }
+
+  @Test
   void closesAFileWithoutABlockAtOnce() throws IOException {
     WritableFile file = store.createLogFile(path, MAX_LENGTH, Set.of());
 
@@ -244,7 +306,11 @@ abstract class FileStoreContract {
   }
 
   private byte[] readFile(String filePath) throws IOException {
-    try (ReadableFile file = store.openFile(filePath)) {
+    return readBytes(store.openFile(filePath));
+  }
+
+  private static byte[] readBytes(ReadableFile file) throws IOException {
+    try (file) {
       byte[] bytes = new byte[(int) file.getLength()];
       file.readFully(0, bytes, 0, bytes.length);
       return bytes;

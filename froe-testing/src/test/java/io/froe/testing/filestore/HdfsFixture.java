@@ -7,10 +7,12 @@ import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.Role;
+import io.froe.protocol.ReplicaId;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
 import io.froe.runtime.process.Polling;
+import io.froe.storage.filestore.DataNodeExtensionProtocol;
 import io.froe.storage.filestore.HdfsDefaults;
 import io.froe.storage.filestore.HdfsFileStore;
 import io.froe.storage.filestore.HdfsSettings;
@@ -38,19 +40,35 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DFSOutputStream;
+import org.apache.hadoop.hdfs.DFSUtilClient;
+import org.apache.hadoop.hdfs.protocol.ClientDatanodeProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocolPB.InterDatanodeProtocolTranslatorPB;
+import org.apache.hadoop.hdfs.security.token.block.BlockTokenSelector;
 import org.apache.hadoop.hdfs.server.protocol.BlockRecoveryCommand.RecoveringBlock;
+import org.apache.hadoop.ipc.ProtobufRpcEngine2;
+import org.apache.hadoop.ipc.ProtocolInfo;
+import org.apache.hadoop.ipc.RPC;
 import org.apache.hadoop.net.NetUtils;
 import org.apache.hadoop.security.UserGroupInformation;
+import org.apache.hadoop.security.token.TokenInfo;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
+import org.apache.hadoop.thirdparty.protobuf.BytesValue;
+import org.apache.hadoop.thirdparty.protobuf.ServiceException;
 
 /** A real HDFS without Froe's servers, and clients of it in this JVM. */
 final class HdfsFixture implements AutoCloseable {
   /** Only a hang reaches it. */
   static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  @TokenInfo(BlockTokenSelector.class)
+  @ProtocolInfo(
+      protocolName = "io.froe.storage.filestore.DataNodeExtensionProtocol",
+      protocolVersion = 1)
+  interface TokenProtocol extends DataNodeExtensionProtocol {}
 
   final LocalCluster cluster;
   final Settings settings;
@@ -135,6 +153,49 @@ final class HdfsFixture implements AutoCloseable {
         block.setNumBytes(length);
         dataNode.updateReplicaUnderRecovery(block, recoveryId, block.getBlockId(), length);
       }
+    }
+  }
+
+  /** Has {@code node} announce a restart to its writers, which then try to recover the pipeline. */
+  void shutDownForUpgrade(Node node) throws IOException {
+    Configuration configuration = HdfsDefaults.createConfiguration(settings);
+    ClientDatanodeProtocol proxy =
+        DFSUtilClient.createClientDatanodeProtocolProxy(
+            new InetSocketAddress(node.host(), node.port() + 2),
+            UserGroupInformation.getCurrentUser(),
+            configuration,
+            NetUtils.getDefaultSocketFactory(configuration));
+    proxy.shutdownDatanode(/* forUpgrade= */ true);
+    RPC.stopProxy(proxy);
+    Polling.waitUntil("the DataNode exits", TIMEOUT, () -> !cluster.isRunning(node.name()));
+  }
+
+  /** Sends a fence request on a connection that only the block's token authenticates. */
+  void fenceWithBlockToken(String path) throws IOException, ServiceException {
+    LocatedBlock block = getLastBlock(path);
+    UserGroupInformation reader = UserGroupInformation.createRemoteUser("reader");
+    reader.addToken(block.getBlockToken());
+    Configuration configuration = HdfsDefaults.createConfiguration(settings);
+    RPC.setProtocolEngine(configuration, TokenProtocol.class, ProtobufRpcEngine2.class);
+    DatanodeInfo node = block.getLocations()[0];
+    TokenProtocol proxy =
+        RPC.getProxy(
+            TokenProtocol.class,
+            1,
+            NetUtils.createSocketAddr(node.getIpcAddr(false)),
+            reader,
+            configuration,
+            NetUtils.getDefaultSocketFactory(configuration));
+    ReplicaId id =
+        ReplicaId.newBuilder()
+            .setDatanodeUuid(node.getDatanodeUuid())
+            .setBlockPoolId(block.getBlock().getBlockPoolId())
+            .setBlockId(block.getBlock().getBlockId())
+            .build();
+    try {
+      proxy.fenceReplica(null, BytesValue.of(ByteString.copyFrom(id.toByteArray())));
+    } finally {
+      RPC.stopProxy(proxy);
     }
   }
 

@@ -14,27 +14,27 @@ import org.apache.hadoop.ipc.RpcInvocationHandler;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the concurrent calls to one NameNode share the result of one connection attempt.
+ * Makes the concurrent calls to one HDFS daemon share the result of one connection attempt.
  *
  * <p>Hadoop connects while it holds the connection's monitor. After a failure, each call that was
  * blocked on that monitor makes an attempt of its own, so the last of N calls to a silent host
- * fails after N timeouts. Here, unless the NameNode has just responded, one call is sent as a
- * probe. The others are sent after its response, or fail with it. Thread-safe.
+ * fails after N timeouts. Here, unless the daemon has just responded, one call is sent as a probe.
+ * The others are sent after its response, or fail with it. Thread-safe.
  */
-final class NameNodeCallHandler implements RpcInvocationHandler {
+class ProbingCallHandler implements RpcInvocationHandler {
   /** Below the RPC timeout and the idle timeout, after which Hadoop closes a connection. */
   private static final long RESPONSE_VALIDITY_NANOS = SECONDS.toNanos(1);
 
   private final Object target;
   private final String address;
 
-  /** Completes with null if the NameNode has responded to the probe, or else with the failure. */
+  /** Completes with null if the daemon has responded to the probe, or else with the failure. */
   private final AtomicReference<@Nullable CompletableFuture<@Nullable Throwable>> runningProbe =
       new AtomicReference<>();
 
   private volatile long responseExpiryNanos = System.nanoTime();
 
-  NameNodeCallHandler(Object target, String address) {
+  ProbingCallHandler(Object target, String address) {
     this.target = target;
     this.address = address;
   }
@@ -85,7 +85,7 @@ final class NameNodeCallHandler implements RpcInvocationHandler {
     if (failure != null) {
       // Only a sent call consumes the thread's call id, and the retry requires it to be unset.
       Client.setCallIdAndRetryCountUnprotected(null, 0, null);
-      throw new ConnectException("nameNode=" + address + " did not respond to a concurrent call")
+      throw new ConnectException("address=" + address + " did not respond to a concurrent call")
           .initCause(failure);
     }
   }

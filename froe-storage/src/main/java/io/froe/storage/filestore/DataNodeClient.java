@@ -1,0 +1,220 @@
+package io.froe.storage.filestore;
+
+import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.reflect.Reflection;
+import io.froe.protocol.DiskStatus;
+import io.froe.protocol.ReplicaId;
+import io.froe.protocol.ReplicaLengths;
+import io.froe.runtime.filestore.ReplicaReport;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.ConnectException;
+import java.net.SocketException;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.ExecutionException;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.DFSUtilClient;
+import org.apache.hadoop.hdfs.client.impl.DfsClientConf;
+import org.apache.hadoop.hdfs.protocol.ClientDatanodeProtocol;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.ipc.ProtobufRpcEngine2;
+import org.apache.hadoop.ipc.RPC;
+import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.ipc.RpcNoSuchProtocolException;
+import org.apache.hadoop.net.NetUtils;
+import org.apache.hadoop.security.UserGroupInformation;
+import org.apache.hadoop.security.authorize.AuthorizationException;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
+import org.apache.hadoop.thirdparty.protobuf.BytesValue;
+import org.apache.hadoop.thirdparty.protobuf.ServiceException;
+
+/**
+ * Calls the IPC ports of DataNodes, Froe's and stock ones. Thread-safe; each call blocks for up to
+ * the socket timeout.
+ */
+final class DataNodeClient implements Closeable {
+  /** A stock DataNode logs each call of a protocol that it does not know. */
+  private static final Duration STOCK_NODE_RECHECK_INTERVAL = Duration.ofMinutes(10);
+
+  private interface ExtensionCall {
+    BytesValue sendCall(DataNodeExtensionProtocol proxy) throws ServiceException;
+  }
+
+  private interface NodeCall<T> {
+    T sendCall() throws IOException;
+  }
+
+  private final Configuration configuration;
+  private final int timeoutMillis;
+  private final boolean usesHostName;
+  private final UserGroupInformation user;
+  private final ReplicaLengthClient lengthClient;
+  private final Cache<String, DataNodeExtensionProtocol> proxiesByAddress =
+      CacheBuilder.newBuilder().build();
+  private final Cache<String, Boolean> stockNodeAddresses =
+      CacheBuilder.newBuilder().expireAfterWrite(STOCK_NODE_RECHECK_INTERVAL).build();
+
+  DataNodeClient(DfsClientConf clientSettings, Configuration configuration) throws IOException {
+    this.configuration = new Configuration(configuration);
+    RPC.setProtocolEngine(
+        this.configuration, DataNodeExtensionProtocol.class, ProtobufRpcEngine2.class);
+    timeoutMillis = clientSettings.getSocketTimeout();
+    usesHostName = clientSettings.isConnectToDnViaHostname();
+    user = UserGroupInformation.getCurrentUser();
+    lengthClient = new ReplicaLengthClient(configuration, timeoutMillis, usesHostName);
+  }
+
+  ReplicaReport fenceReplica(DatanodeInfo node, LocatedBlock block) throws IOException {
+    BytesValue request = encodeReplicaId(node, block.getBlock());
+    return requestReport(
+        node, block, /* isFence= */ true, proxy -> proxy.fenceReplica(null, request));
+  }
+
+  /** Reports a replica without an effect on its writer, and without verifying its checksums. */
+  ReplicaReport inspectReplica(DatanodeInfo node, LocatedBlock block) throws IOException {
+    BytesValue request = encodeReplicaId(node, block.getBlock());
+    return isStockNode(node)
+        ? requestStockReport(node, block)
+        : requestReport(
+            node, block, /* isFence= */ false, proxy -> proxy.inspectReplica(null, request));
+  }
+
+  /** Returns the duration of the node's slowest recent fsync; zero for a stock DataNode. */
+  Duration requestSyncDelay(DatanodeInfo node) throws IOException {
+    if (isStockNode(node)) {
+      ClientDatanodeProtocol proxy = createStockProxy(node);
+      try {
+        retryOnClosedConnection(proxy::getDatanodeInfo);
+        return Duration.ZERO;
+      } finally {
+        RPC.stopProxy(proxy);
+      }
+    }
+    byte[] response =
+        callExtension(node, proxy -> proxy.getDiskStatus(null, BytesValue.getDefaultInstance()));
+    return Duration.ofNanos(DiskStatus.parseFrom(response).getSyncDelayNanos());
+  }
+
+  /** Returns a negative length for a replica that was open when its DataNode restarted. */
+  long requestVisibleLength(DatanodeInfo node, LocatedBlock block) throws IOException {
+    return lengthClient.requestVisibleLength(node, block);
+  }
+
+  /** Returns the path of the block file on the machine of {@code node}. */
+  String requestBlockPath(DatanodeInfo node, LocatedBlock block) throws IOException {
+    ClientDatanodeProtocol proxy = createStockProxy(node);
+    try {
+      return proxy.getBlockLocalPathInfo(block.getBlock(), block.getBlockToken()).getBlockPath();
+    } finally {
+      RPC.stopProxy(proxy);
+    }
+  }
+
+  @Override
+  public void close() {
+    proxiesByAddress.asMap().values().forEach(RPC::stopProxy);
+  }
+
+  private ReplicaReport requestReport(
+      DatanodeInfo node, LocatedBlock block, boolean isFence, ExtensionCall call)
+      throws IOException {
+    try {
+      ReplicaLengths lengths = ReplicaLengths.parseFrom(callExtension(node, call));
+      // Every node has acknowledged the length that the NameNode knows.
+      return new ReplicaReport(
+          isFence,
+          lengths.getReadableLength(),
+          lengths.hasNotedLength()
+              ? OptionalLong.of(Math.max(lengths.getNotedLength(), block.getBlockSize()))
+              : OptionalLong.empty());
+    } catch (RemoteException e) {
+      if (!isUnknownProtocol(e)) {
+        throw e;
+      }
+      return requestStockReport(node, block);
+    }
+  }
+
+  private ReplicaReport requestStockReport(DatanodeInfo node, LocatedBlock block)
+      throws IOException {
+    long readableLength = Math.max(0, requestVisibleLength(node, block));
+    return new ReplicaReport(/* isFenced= */ false, readableLength, OptionalLong.empty());
+  }
+
+  private byte[] callExtension(DatanodeInfo node, ExtensionCall call) throws IOException {
+    String address = node.getIpcAddr(usesHostName);
+    return retryOnClosedConnection(
+        () -> {
+          try {
+            DataNodeExtensionProtocol proxy =
+                proxiesByAddress.get(address, () -> createExtensionProxy(address));
+            return call.sendCall(proxy).getValue().toByteArray();
+          } catch (ServiceException | ExecutionException e) {
+            if (e.getCause() instanceof RemoteException remote && isUnknownProtocol(remote)) {
+              stockNodeAddresses.put(node.getXferAddr(), true);
+            }
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+          }
+        });
+  }
+
+  /** Hadoop notices only in a call that a restarted node has closed the cached connection. */
+  private static <T> T retryOnClosedConnection(NodeCall<T> call) throws IOException {
+    try {
+      return call.sendCall();
+    } catch (EOFException | SocketException e) {
+      Throwable cause = Throwables.getRootCause(e);
+      if (cause instanceof ConnectException || cause instanceof InterruptedIOException) {
+        throw e;
+      }
+      return call.sendCall();
+    }
+  }
+
+  private boolean isStockNode(DatanodeInfo node) {
+    return stockNodeAddresses.getIfPresent(node.getXferAddr()) != null;
+  }
+
+  /** With service authorization, a DataNode rejects an unknown protocol as unauthorized. */
+  private static boolean isUnknownProtocol(RemoteException failure) {
+    return failure.getClassName().equals(RpcNoSuchProtocolException.class.getName())
+        || failure.getClassName().equals(AuthorizationException.class.getName());
+  }
+
+  private DataNodeExtensionProtocol createExtensionProxy(String address) throws IOException {
+    Class<DataNodeExtensionProtocol> protocol = DataNodeExtensionProtocol.class;
+    DataNodeExtensionProtocol target =
+        RPC.getProxy(
+            protocol,
+            RPC.getProtocolVersion(protocol),
+            NetUtils.createSocketAddr(address),
+            user,
+            configuration,
+            NetUtils.getDefaultSocketFactory(configuration),
+            timeoutMillis);
+    return Reflection.newProxy(protocol, new ProbingCallHandler(target, address));
+  }
+
+  private ClientDatanodeProtocol createStockProxy(DatanodeInfo node) throws IOException {
+    return DFSUtilClient.createClientDatanodeProtocolProxy(
+        node, configuration, timeoutMillis, usesHostName);
+  }
+
+  private static BytesValue encodeReplicaId(DatanodeInfo node, ExtendedBlock block) {
+    ReplicaId id =
+        ReplicaId.newBuilder()
+            .setDatanodeUuid(node.getDatanodeUuid())
+            .setBlockPoolId(block.getBlockPoolId())
+            .setBlockId(block.getBlockId())
+            .setGenerationStamp(block.getGenerationStamp())
+            .build();
+    return BytesValue.of(ByteString.copyFrom(id.toByteArray()));
+  }
+}

@@ -1,0 +1,235 @@
+package io.froe.testing.filestore;
+
+import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.froe.cli.cluster.Node;
+import io.froe.daemon.config.Role;
+import io.froe.hdfs.HdfsDaemonSettings;
+import io.froe.runtime.Environment;
+import io.froe.runtime.filestore.LogReplica;
+import io.froe.runtime.filestore.ReadableFile;
+import io.froe.runtime.filestore.ReplicaReport;
+import io.froe.runtime.filestore.WritableFile;
+import io.froe.runtime.process.Polling;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The fence and the reads of open files on three DataNodes, below the level of the sealer. */
+@Tag("full")
+class ReplicaFenceIT {
+  private static final byte[] CONTENT = FileStoreContract.createBytes(32 << 20);
+  private static final int SYNCED_LENGTH = 8192;
+
+  private static HdfsFixture hdfs;
+
+  @BeforeAll
+  static void startHdfs(@TempDir Path directory) throws IOException {
+    hdfs =
+        new HdfsFixture(
+            directory,
+            3,
+            /* isHighlyAvailable= */ false,
+            Map.of("hdfs.hadoop.security.authorization", "true"));
+    hdfs.store.createDirectories("/");
+  }
+
+  @AfterAll
+  static void stopHdfs() throws IOException {
+    hdfs.close();
+  }
+
+  @AfterEach
+  void startStoppedNodes() throws IOException {
+    hdfs.startNodes(hdfs.cluster.getNodes());
+  }
+
+  @Test
+  void coversEveryAcknowledgedByteOfARunningWriter() throws IOException {
+    Executor executor = hdfs.environment.createExecutor("writer", 1);
+    for (int round = 0; round < 12; round++) {
+      String path = "/running-" + round;
+      WritableFile file = writeLogFile(path);
+      AtomicInteger acknowledgedLength = new AtomicInteger(SYNCED_LENGTH);
+      // 126 chunks fill a packet, so the sync request follows in an empty one.
+      int batchLength = round % 2 == 0 ? 512 : 126 * 512;
+      CompletableFuture<?> writer =
+          Environment.submitTask(
+              executor,
+              () -> {
+                while (true) {
+                  file.write(CONTENT, acknowledgedLength.get(), batchLength);
+                  file.sync();
+                  acknowledgedLength.addAndGet(batchLength);
+                }
+              });
+      Polling.waitUntil("a sync returns", TIMEOUT, () -> acknowledgedLength.get() > SYNCED_LENGTH);
+
+      LogReplica replica = findReplica(path, round % 3);
+      ReplicaReport report = replica.fenceReplica();
+
+      assertThat(writer.handle((result, failure) -> failure)).succeedsWithin(TIMEOUT).isNotNull();
+      file.abort();
+      assertThat(report.isFenced()).isTrue();
+      assertThat(report.notedLength().orElseThrow())
+          .isBetween((long) acknowledgedLength.get(), report.readableLength());
+      assertContent(replica.openReplica(report.readableLength()));
+    }
+  }
+
+  @Test
+  void failsAReadPastTheEndOfAReplicaWithoutATimeout() throws IOException {
+    WritableFile file = writeLogFile("/short");
+
+    assertThatThrownBy(() -> assertContent(hdfs.store.openFilePrefix("/short", SYNCED_LENGTH + 1)))
+        .hasMessageContaining("don't match block")
+        .hasMessageNotContaining("Timeout");
+    file.close();
+  }
+
+  @Test
+  void reportsIntactAndDamagedReplicasAfterRestarts() throws IOException {
+    String path = "/restarted";
+    WritableFile file = writeLogFile(path);
+    List<Path> blockFiles = findBlockFiles(path);
+    List<Node> nameNodes = hdfs.cluster.getNodes(Role.NAMENODE);
+    hdfs.killNodes(getDataNodes());
+    hdfs.killNodes(nameNodes);
+    file.abort();
+    try (FileChannel truncated = FileChannel.open(blockFiles.get(1), WRITE);
+        FileChannel corrupt = FileChannel.open(blockFiles.get(2), WRITE)) {
+      truncated.truncate(4096);
+      corrupt.write(ByteBuffer.allocate(100), 2048);
+    }
+    hdfs.startNodes(hdfs.cluster.getNodes());
+
+    OptionalLong notedLength = OptionalLong.of(SYNCED_LENGTH);
+    assertThat(fenceReplica(path, 0)).isEqualTo(new ReplicaReport(true, 8192, notedLength));
+    assertThat(fenceReplica(path, 1)).isEqualTo(new ReplicaReport(true, 4096, notedLength));
+    assertThatThrownBy(() -> assertContent(findReplica(path, 2).openReplica(SYNCED_LENGTH)))
+        .hasMessageContaining("Checksum");
+    assertContent(hdfs.store.openFilePrefix(path, SYNCED_LENGTH));
+
+    hdfs.killNodes(getDataNodes());
+    FileUtils.deleteDirectory(hdfs.cluster.getSyncedLengthDirectory().toFile());
+    hdfs.cluster.startNode(
+        getDataNodes().get(0).name(),
+        Map.of(HdfsDaemonSettings.TRUST_UNVERIFIED_REPLICAS.key(), "true"));
+    hdfs.startNodes(getDataNodes());
+
+    assertThat(fenceReplica(path, 0)).isEqualTo(new ReplicaReport(true, 8192, notedLength));
+    assertThat(fenceReplica(path, 2))
+        .isEqualTo(new ReplicaReport(true, 2048, OptionalLong.empty()));
+    hdfs.store.delete(path);
+    awaitDeletion(blockFiles);
+  }
+
+  @Test
+  void failsAWriterWhoseFencedDataNodeRestartsForAnUpgrade() throws IOException {
+    WritableFile file = writeLogFile("/upgrade");
+    assertThat(fenceReplica("/upgrade", 1).isFenced()).isTrue();
+    hdfs.shutDownForUpgrade(getDataNodes().get(1));
+    hdfs.startNodes(getDataNodes());
+
+    assertThatThrownBy(file::sync).isInstanceOf(IOException.class);
+    file.abort();
+    for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+      assertThat(fenceReplica("/upgrade", nodeIndex).notedLength()).hasValue(SYNCED_LENGTH);
+      assertContent(findReplica("/upgrade", nodeIndex).openReplica(SYNCED_LENGTH));
+    }
+  }
+
+  @Test
+  void deletesTheReplicasOfADeletedOpenFile() throws IOException {
+    WritableFile file = writeLogFile("/deleted");
+    List<Path> blockFiles = findBlockFiles("/deleted");
+    assertThat(fenceReplica("/deleted", 0).isFenced()).isTrue();
+    assertThatThrownBy(file::sync).isInstanceOf(IOException.class);
+    file.abort();
+
+    hdfs.store.delete("/deleted");
+    awaitDeletion(blockFiles);
+  }
+
+  @Test
+  void keepsSyncingAfterTheNotedLengthsAreDeleted() throws IOException {
+    WritableFile file = writeLogFile("/unnoted");
+    FileUtils.deleteDirectory(hdfs.cluster.getSyncedLengthDirectory().toFile());
+
+    file.write(CONTENT, SYNCED_LENGTH, 512);
+    file.sync();
+    assertThat(fenceReplica("/unnoted", 0).notedLength()).hasValue(SYNCED_LENGTH + 512);
+    file.abort();
+  }
+
+  private static WritableFile writeLogFile(String path) throws IOException {
+    WritableFile file = hdfs.store.createLogFile(path, CONTENT.length, Set.of());
+    file.write(CONTENT, 0, 512);
+    file.sync();
+    file.write(CONTENT, 512, SYNCED_LENGTH - 512);
+    file.sync();
+    return file;
+  }
+
+  private static List<Node> getDataNodes() {
+    return hdfs.cluster.getNodes(Role.DATANODE);
+  }
+
+  private static List<Path> findBlockFiles(String path) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Node node : getDataNodes()) {
+      files.add(hdfs.findBlockFile(node, path));
+    }
+    return files;
+  }
+
+  private static void awaitDeletion(List<Path> blockFiles) throws IOException {
+    Polling.waitUntil(
+        "the replicas are deleted", TIMEOUT, () -> blockFiles.stream().noneMatch(Files::exists));
+  }
+
+  private static LogReplica findReplica(String path, int nodeIndex) throws IOException {
+    return hdfs.store.listLogReplicas(path).stream()
+        .filter(
+            replica -> replica.getNodeName().equals(getDataNodes().get(nodeIndex).getEndpoint()))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private static ReplicaReport fenceReplica(String path, int nodeIndex) throws IOException {
+    LogReplica replica = findReplica(path, nodeIndex);
+    Polling.waitUntil(
+        "the DataNode responds", TIMEOUT, () -> catchThrowable(replica::fenceReplica) == null);
+    return replica.fenceReplica();
+  }
+
+  private static void assertContent(ReadableFile file) throws IOException {
+    try (file) {
+      byte[] actual = new byte[(int) file.getLength()];
+      file.readFully(0, actual, 0, actual.length);
+      assertThat(actual).isEqualTo(Arrays.copyOf(CONTENT, actual.length));
+    }
+  }
+}
