@@ -3,6 +3,7 @@ package io.froe.coordinator;
 import io.froe.coordinator.admin.AdminHandlers;
 import io.froe.coordinator.admin.OperatorCommands;
 import io.froe.coordinator.admin.RangeMaintenance;
+import io.froe.coordinator.admin.SchemaChanges;
 import io.froe.coordinator.admin.StatusQueries;
 import io.froe.coordinator.admin.StoreCommands;
 import io.froe.coordinator.admin.TableAdmin;
@@ -20,6 +21,7 @@ import io.froe.coordinator.recovery.LockView;
 import io.froe.coordinator.recovery.RecoveryManager;
 import io.froe.coordinator.recovery.RecoveryTimelines;
 import io.froe.coordinator.session.Publisher;
+import io.froe.coordinator.session.ServerBarrier;
 import io.froe.coordinator.session.ServerRequests;
 import io.froe.coordinator.session.SessionManager;
 import io.froe.coordinator.store.CatalogLog;
@@ -83,7 +85,9 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMo
             isElected);
     FileCollector collector =
         new FileCollector(environment, settings, process.fileStore(), log, process.gcExecutor());
-    TableAdmin tables = new TableAdmin(log, sessions, publisher.getClock());
+    ServerBarrier barrier = new ServerBarrier(log, sessions, publisher);
+    SchemaChanges schemaChanges = new SchemaChanges(environment, log, publisher, barrier);
+    TableAdmin tables = new TableAdmin(log, schemaChanges, publisher);
 
     List.of(
             sessions,
@@ -94,9 +98,9 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMo
             recoveries,
             liveness,
             collector,
-            tables)
+            barrier)
         .forEach(catalog::addListener);
-    List.of(publisher, loads, pool, operations, tables, liveness).forEach(sessions::addListener);
+    List.of(publisher, loads, pool, operations, barrier, liveness).forEach(sessions::addListener);
     loads.addReportListener(timelines::examineRange);
     loads.addReportListener(resizer::examineRange);
     log.addBatchListener(operations::completeOperations);

@@ -1,5 +1,6 @@
 package io.froe.runtime;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,20 +11,30 @@ public final class ClusterClock {
   /** Covers the delay of the cluster's time, and ordinary differences between clocks. */
   private static final long TOLERANCE_MICROS = 10_000_000;
 
+  /** A larger lag of the retention time means a long outage, or that all clocks are wrong. */
+  public static final Duration MAX_RETENTION_LAG = Duration.ofHours(1);
+
   private final Environment environment;
 
   /** The last confirmed time minus the monotonic time. */
   private volatile @Nullable Long offsetMicros;
 
   private volatile boolean isUnconfirmed;
+  private volatile RetentionClock retentionClock;
 
   public ClusterClock(Environment environment) {
     this.environment = environment;
+    retentionClock = new RetentionClock(environment, environment.getWallMicros());
   }
 
-  /** Accepts the time of a coordinator's message, which is 0 if too few servers confirm one. */
-  public void setClusterTime(long clusterMicros) {
+  /** Accepts the times of a coordinator's message, which are 0 if too few servers confirm one. */
+  public void setClusterTime(long clusterMicros, long retentionMicros) {
     if (clusterMicros != 0) {
+      if (offsetMicros == null) {
+        retentionClock = new RetentionClock(environment, retentionMicros);
+      } else {
+        retentionClock.acceptTime(retentionMicros);
+      }
       offsetMicros = clusterMicros - environment.getMonotonicNanos() / 1000;
     }
     isUnconfirmed = offsetMicros == null;
@@ -45,7 +56,8 @@ public final class ClusterClock {
     return isUnconfirmed || correctTime(wallMicros) != wallMicros;
   }
 
-  private long correctTime(long wallMicros) {
+  /** Returns what {@link #getMicros} returns in a process whose clock shows {@code wallMicros}. */
+  public long correctTime(long wallMicros) {
     Long offset = offsetMicros;
     if (offset == null) {
       return wallMicros;
@@ -56,6 +68,16 @@ public final class ClusterClock {
 
   /** Returns a time that has surely passed, by which cells may expire for good. */
   public long getPassedMicros() {
-    return isUnconfirmed ? 0 : Math.min(environment.getWallMicros(), getMicros());
+    return isUnconfirmed ? 0 : Math.min(environment.getWallMicros(), getRetentionMicros());
+  }
+
+  /** Returns the retention time: {@link #getMicros}, less what it has recently jumped forward. */
+  public long getRetentionMicros() {
+    return retentionClock.followTime(getMicros());
+  }
+
+  /** Returns {@link #getMicros}, but at most {@link #MAX_RETENTION_LAG} past the retention time. */
+  public long getBoundedMicros() {
+    return Math.min(getMicros(), getRetentionMicros() + MAX_RETENTION_LAG.toNanos() / 1000);
   }
 }

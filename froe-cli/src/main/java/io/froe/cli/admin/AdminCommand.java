@@ -7,6 +7,7 @@ import io.froe.cli.command.ExitCodes;
 import io.froe.cli.command.OutputOptions;
 import io.froe.cli.command.Report;
 import io.froe.protocol.AcceptLossRequest;
+import io.froe.protocol.AcceptTimeRequest;
 import io.froe.protocol.AdminServiceGrpc.AdminServiceBlockingStub;
 import io.froe.protocol.CheckReport;
 import io.froe.protocol.CheckRequest;
@@ -21,8 +22,10 @@ import io.froe.protocol.RecoveryQuery;
 import io.froe.protocol.ServerQuery;
 import io.froe.protocol.ServerStatus;
 import io.froe.protocol.SplitRangeRequest;
+import io.froe.protocol.TimeReport;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -276,6 +279,32 @@ public final class AdminCommand {
       report.getProblemsList().forEach(System.out::println);
     }
     return report.getProblemCount() == 0 ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
+  }
+
+  @Command(
+      name = "accept-time",
+      description = {
+        "Show how far the retention time, by which expired data is discarded, is behind the clocks.",
+        "With --confirm, advance it to them, as after a long outage. Check the clocks first."
+      },
+      footer = {"  froe admin accept-time", "  froe admin accept-time --confirm"})
+  void acceptTime(
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output,
+      @Option(names = "--confirm", description = "Discard what has expired by the cluster's time.")
+          boolean isConfirmed)
+      throws IOException {
+    AcceptTimeRequest request = AcceptTimeRequest.newBuilder().setIsConfirmed(isConfirmed).build();
+    TimeReport report = queryCluster(connection, stub -> stub.acceptTime(request));
+    output.printReport(
+        new Report()
+            .addField(
+                "cluster_time",
+                Instant.ofEpochMilli(report.getClusterTimeMicros() / 1000).toString())
+            .addField(
+                "retention_time",
+                Instant.ofEpochMilli(report.getRetentionTimeMicros() / 1000).toString())
+            .addField("accepted", isConfirmed));
   }
 
   @Command(

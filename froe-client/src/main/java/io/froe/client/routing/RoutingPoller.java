@@ -41,6 +41,7 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
   private final Duration pollInterval;
   private final AtomicBoolean isCrossCheckRunning = new AtomicBoolean();
   private final AtomicBoolean isReportedCheckRunning = new AtomicBoolean();
+  private final AtomicBoolean needsConfirmation = new AtomicBoolean();
   private volatile @Nullable Cancellable crossCheckTimer;
   private volatile String sourceEndpoint;
   private volatile @Nullable Long lastRefreshNanos;
@@ -76,8 +77,17 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
     return sourceEndpoint;
   }
 
+  /** Has the next poll ask for a confirmation if the last one is older than {@code nanos}. */
   @Override
   public boolean isRefreshedSince(long nanos) {
+    boolean isConfirmed = isConfirmedSince(nanos);
+    if (!isConfirmed && routingTable.getVersion() != null) {
+      needsConfirmation.set(true);
+    }
+    return isConfirmed;
+  }
+
+  private boolean isConfirmedSince(long nanos) {
     Long refreshNanos = lastRefreshNanos;
     return refreshNanos != null && refreshNanos - nanos >= 0;
   }
@@ -173,7 +183,9 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
   private CompletableFuture<GetRoutesResponse> fetchRoutes(
       String endpoint, Duration pollTimeout, Duration rpcTimeout) {
     GetRoutesRequest.Builder request =
-        GetRoutesRequest.newBuilder().setTimeoutMillis((int) pollTimeout.toMillis());
+        GetRoutesRequest.newBuilder()
+            .setTimeoutMillis((int) pollTimeout.toMillis())
+            .setNeedsConfirmation(needsConfirmation.getAndSet(false));
     CatalogVersion knownVersion = routingTable.getVersion();
     if (knownVersion != null) {
       request.setKnownVersion(knownVersion);
@@ -187,7 +199,7 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
         .thenApply(
             response -> {
               response.getUpdatesList().forEach(routingTable::apply);
-              if (response.hasVersion() && !isRefreshedSince(startNanos)) {
+              if (request.getNeedsConfirmation() && !isConfirmedSince(startNanos)) {
                 lastRefreshNanos = startNanos;
               }
               return response;

@@ -8,6 +8,7 @@ import com.google.common.base.Suppliers;
 import io.froe.coordinator.catalog.RequestErrors;
 import io.froe.coordinator.store.EventLoop;
 import io.froe.protocol.AcceptLossRequest;
+import io.froe.protocol.AcceptTimeRequest;
 import io.froe.protocol.AdminResponse;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.CheckReport;
@@ -29,15 +30,18 @@ import io.froe.protocol.SplitRangeRequest;
 import io.froe.protocol.TableChange;
 import io.froe.protocol.TableList;
 import io.froe.protocol.TableQuery;
+import io.froe.protocol.TimeReport;
 import io.froe.runtime.Environment;
 import io.froe.transport.UnaryCalls;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -75,23 +79,24 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
   @Override
   public void createTable(CreateTableRequest request, StreamObserver<TableChange> observer) {
-    runOperation(observer, term -> term.tables().createTable(request));
+    runOperation(observer, term -> term.tables().createTable(request, watchCancellation(observer)));
   }
 
   @Override
   public void deleteTable(DeleteTableRequest request, StreamObserver<TableChange> observer) {
-    runOperation(observer, term -> term.tables().deleteTable(request));
+    runOperation(observer, term -> term.tables().deleteTable(request, watchCancellation(observer)));
   }
 
   @Override
   public void modifyColumnFamilies(
       ModifyColumnFamiliesRequest request, StreamObserver<TableChange> observer) {
-    runOperation(observer, term -> term.tables().modifyFamilies(request));
+    runOperation(
+        observer, term -> term.tables().modifyFamilies(request, watchCancellation(observer)));
   }
 
   @Override
   public void updateTable(UpdateTableRequest request, StreamObserver<TableChange> observer) {
-    runOperation(observer, term -> term.tables().updateTable(request));
+    runQuery(observer, term -> term.tables().updateTable(request));
   }
 
   @Override
@@ -152,6 +157,15 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
   @Override
   public void acceptLoss(AcceptLossRequest request, StreamObserver<LossReport> observer) {
     answerCall(observer, term -> term.storeCommands().acceptLoss(request));
+  }
+
+  @Override
+  public void acceptTime(AcceptTimeRequest request, StreamObserver<TimeReport> observer) {
+    runQuery(observer, term -> term.tables().acceptTime(request));
+  }
+
+  private static BooleanSupplier watchCancellation(StreamObserver<?> observer) {
+    return ((ServerCallStreamObserver<?>) observer)::isCancelled;
   }
 
   private void runCommand(

@@ -56,6 +56,7 @@ public final class Catalog {
   long nextRangeId;
   long nextEpoch;
   int expectedServerCount;
+  long retentionTimeMicros;
 
   public Catalog(CatalogSnapshot snapshot) {
     SnapshotHeader header = snapshot.header();
@@ -66,6 +67,7 @@ public final class Catalog {
     nextRangeId = header.getNextRangeId();
     nextEpoch = header.getNextEpoch();
     expectedServerCount = header.getExpectedServerCount();
+    retentionTimeMicros = header.getRetentionTimeMicros();
     routingHistory = new RoutingHistory(this, header.getRoutingIndex());
     allocatedIncarnations.addAll(header.getAllocatedIncarnationsList());
     for (ServerSnapshot server : snapshot.servers()) {
@@ -98,6 +100,7 @@ public final class Catalog {
             .setNextRangeId(nextRangeId)
             .setNextEpoch(nextEpoch)
             .setExpectedServerCount(expectedServerCount)
+            .setRetentionTimeMicros(retentionTimeMicros)
             .setRoutingIndex(routingHistory.getLastChangeIndex())
             .addAllAllocatedIncarnations(allocatedIncarnations)
             .build();
@@ -133,6 +136,11 @@ public final class Catalog {
   /** Returns the number of servers of which a majority confirms the time. */
   public int getExpectedServerCount() {
     return expectedServerCount;
+  }
+
+  /** Returns the last recorded retention time, or 0 before the first. */
+  public long getRetentionTimeMicros() {
+    return retentionTimeMicros;
   }
 
   /** Returns the id that the next new range gets. */

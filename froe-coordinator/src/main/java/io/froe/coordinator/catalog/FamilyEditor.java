@@ -7,7 +7,6 @@ import static io.grpc.Status.ALREADY_EXISTS;
 import static io.grpc.Status.FAILED_PRECONDITION;
 import static io.grpc.Status.INVALID_ARGUMENT;
 import static io.grpc.Status.NOT_FOUND;
-import static io.grpc.Status.UNAVAILABLE;
 import static io.grpc.Status.UNIMPLEMENTED;
 
 import com.google.bigtable.admin.v2.ColumnFamily;
@@ -22,6 +21,7 @@ import io.froe.storage.row.GcPolicy;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 
 /** Builds the next schema version of a table from validated changes to its families. */
@@ -94,9 +94,9 @@ final class FamilyEditor {
 
   /**
    * Returns the next version, which records each changed rule with {@code nextEpoch}. {@code
-   * timeMicros} is 0 while the servers have confirmed no time.
+   * ruleEndMicros} is asked only if a max-age rule is replaced, and may reject the request.
    */
-  TableDescriptor buildDescriptor(long nextEpoch, long timeMicros) {
+  TableDescriptor buildDescriptor(long nextEpoch, LongSupplier ruleEndMicros) {
     long version = original.getSchemaVersion() + 1;
     for (FamilyDescriptor before : original.getFamiliesList()) {
       FamilyDescriptor after = familiesByName.get(before.getName());
@@ -109,11 +109,8 @@ final class FamilyEditor {
             "family=%s has reached the limit of %s changes of its gc_rule",
             after.getName(),
             MAX_GC_RULE_CHANGE_COUNT);
-        checkRequest(
-            timeMicros != 0 || !GcPolicy.compile(before.getGcRule()).hasMaxAge(),
-            UNAVAILABLE,
-            "the max-age rule of family=%s cannot change until most servers run and agree on the time",
-            after.getName());
+        long timeMicros =
+            GcPolicy.compile(before.getGcRule()).hasMaxAge() ? ruleEndMicros.getAsLong() : 0;
         GcRuleChange.Builder change =
             GcRuleChange.newBuilder()
                 .setPreviousRule(before.getGcRule())

@@ -57,6 +57,7 @@ final class RecordApplier {
       case RANGES_ASSIGNED -> assignRanges(record.getRangesAssigned());
       case RANGE_SPLIT -> splitRange(record.getRangeSplit());
       case EXPECTED_SERVER_COUNT -> catalog.expectedServerCount = record.getExpectedServerCount();
+      case RETENTION_TIME_MICROS -> catalog.retentionTimeMicros = record.getRetentionTimeMicros();
       case RANGES_MERGED -> mergeRanges(record.getRangesMerged());
       case CHANGE_NOT_SET ->
           throw new IllegalStateException(

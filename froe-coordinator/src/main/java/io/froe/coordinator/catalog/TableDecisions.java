@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 
 /**
@@ -100,14 +101,17 @@ public final class TableDecisions {
                 .build());
     new TreeMap<>(table.getColumnFamiliesMap()).forEach(editor::createFamily);
     return TableCreated.newBuilder()
-        .setTable(editor.buildDescriptor(catalog.nextEpoch, 0))
+        .setTable(editor.buildDescriptor(catalog.nextEpoch, () -> 0))
         .addAllSplitKeys(sortSplitKeys(request))
         .build();
   }
 
   /** Applies all modifications in order, or none. */
   public static TableDescriptor decideModification(
-      Catalog catalog, CatalogTable table, List<Modification> modifications, long timeMicros) {
+      Catalog catalog,
+      CatalogTable table,
+      List<Modification> modifications,
+      LongSupplier ruleEndMicros) {
     checkRequest(!modifications.isEmpty(), INVALID_ARGUMENT, "modifications is empty");
     FamilyEditor editor = new FamilyEditor(table.getDescriptor());
     for (Modification modification : modifications) {
@@ -126,7 +130,7 @@ public final class TableDecisions {
             shortenName(name));
       }
     }
-    return editor.buildDescriptor(catalog.nextEpoch, timeMicros);
+    return editor.buildDescriptor(catalog.nextEpoch, ruleEndMicros);
   }
 
   public static TableDescriptor decideUpdate(CatalogTable table, UpdateTableRequest request) {

@@ -1,7 +1,6 @@
 package io.froe.coordinator.gc;
 
 import com.google.common.collect.Comparators;
-import com.google.common.primitives.Longs;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogListener;
 import io.froe.coordinator.catalog.CatalogServer;
@@ -122,11 +121,8 @@ public final class FileCollector implements CatalogListener {
 
   private void scanRoot(String root, Function<Long, FileTask> scanner) throws IOException {
     for (FileEntry entry : fileStore.listDirectory(root)) {
-      Long incarnation =
-          Longs.tryParse(entry.name().replaceFirst(StorePaths.SEALED_SUFFIX + "$", ""));
-      if (incarnation != null && incarnation > 0) {
-        runTask(scanner.apply(incarnation));
-      }
+      StorePaths.parseIncarnation(entry.name())
+          .ifPresent(incarnation -> runTask(scanner.apply(incarnation)));
     }
   }
 

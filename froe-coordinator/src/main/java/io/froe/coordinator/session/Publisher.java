@@ -11,14 +11,13 @@ import io.froe.protocol.Heartbeat;
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeAssignment;
 import io.froe.protocol.RangeDescriptor;
-import io.froe.runtime.ClusterClock;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -37,11 +36,9 @@ public final class Publisher implements CatalogListener, SessionListener {
   }
 
   private static final Duration CLOCK_CHECK_INTERVAL = Duration.ofMillis(200);
-  private static final long MAX_CLOCK_STEP_MICROS = 2_000_000;
 
-  private final Environment environment;
   private final ClockQuorum clockQuorum;
-  private final ClusterClock clock;
+  private final ClusterTime time;
   private final CatalogLog log;
   private final Catalog catalog;
   private final SessionManager sessions;
@@ -49,22 +46,34 @@ public final class Publisher implements CatalogListener, SessionListener {
   private final Set<ServerSession> changedSessions = new LinkedHashSet<>();
   private long publishedRoutingIndex;
 
-  /** The cluster's time minus the monotonic time, as the servers know it. */
-  private OptionalLong clusterOffsetMicros = OptionalLong.empty();
+  private List<String> suspendedTableNames = List.of();
+  private boolean needsHeartbeats;
 
   public Publisher(
       Environment environment, Settings settings, CatalogLog log, SessionManager sessions) {
-    this.environment = environment;
+
     this.log = log;
     this.sessions = sessions;
     catalog = log.getCatalog();
     clockQuorum = new ClockQuorum(environment, settings, log, sessions);
-    clock = new ClusterClock(environment);
-    clock.setClusterTime(0);
+    time = new ClusterTime(environment, log, sessions, clockQuorum);
   }
 
-  public ClusterClock getClock() {
-    return clock;
+  public ClusterTime getTime() {
+    return time;
+  }
+
+  /** Has every server apply the state at the end of this batch, and report that at once. */
+  public void requestHeartbeats() {
+    needsHeartbeats = true;
+    log.openBatch();
+    sessions.getSessions().forEach(this::markChanged);
+  }
+
+  /** Replaces the set of tables for which servers answer no request. A term starts with none. */
+  public void setSuspendedTableNames(List<String> tableNames) {
+    suspendedTableNames = tableNames;
+    sessions.getSessions().forEach(this::markChanged);
   }
 
   /** Starts to follow the cluster's time, and to publish it again after each step. */
@@ -73,33 +82,18 @@ public final class Publisher implements CatalogListener, SessionListener {
   }
 
   private void updateClusterTime() {
-    OptionalLong offset = clockQuorum.findOffsetMicros();
-    if (offset.isEmpty()) {
-      return;
-    }
-    if (clusterOffsetMicros.isEmpty()) {
-      clusterOffsetMicros = offset;
-    } else if (Math.abs(offset.getAsLong() - clusterOffsetMicros.getAsLong())
-        > MAX_CLOCK_STEP_MICROS) {
-      clusterOffsetMicros = offset;
+    if (time.updateTimes()) {
       sessions.getSessions().forEach(this::markChanged);
     }
-    clock.setClusterTime(getClusterTimeMicros());
-  }
-
-  private long getClusterTimeMicros() {
-    return clusterOffsetMicros.isEmpty()
-        ? 0
-        : environment.getMonotonicNanos() / 1000 + clusterOffsetMicros.getAsLong();
   }
 
   @Override
   public void onHeartbeat(ServerSession session, Heartbeat heartbeat) {
-    if (clusterOffsetMicros.isEmpty()) {
+    if (time.getClusterMicros() == 0) {
       // Tables with a max-age rule wait for this.
       updateClusterTime();
     }
-    if (heartbeat.getLacksClusterTime() && clusterOffsetMicros.isPresent()) {
+    if (heartbeat.getLacksClusterTime() && time.getClusterMicros() != 0) {
       markChanged(session);
     }
   }
@@ -167,10 +161,14 @@ public final class Publisher implements CatalogListener, SessionListener {
         log.runWhenDurable(
             () ->
                 session.stream.sendMessage(
-                    builder.setClusterTimeMicros(getClusterTimeMicros()).build()));
+                    builder
+                        .setClusterTimeMicros(time.getClusterMicros())
+                        .setRetentionTimeMicros(time.getRetentionMicros())
+                        .build()));
       }
     }
     changedSessions.clear();
+    needsHeartbeats = false;
   }
 
   /** Returns the bytes of the routing field, so that it is serialized once for all servers. */
@@ -193,6 +191,8 @@ public final class Publisher implements CatalogListener, SessionListener {
         CoordinatorMessage.newBuilder()
             .setVersion(catalog.getVersion())
             .setIsSnapshot(session.needsSnapshot)
+            .setNeedsHeartbeat(needsHeartbeats)
+            .addAllSuspendedTableNames(suspendedTableNames)
             .addAllRevokedEpochs(session.revokedEpochs);
     for (long rangeId :
         session.needsSnapshot ? session.getServer().getRangeIds() : session.changedRangeIds) {

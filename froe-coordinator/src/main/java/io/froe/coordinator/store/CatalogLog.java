@@ -31,13 +31,16 @@ public final class CatalogLog {
   private final LogWriter writer;
   private final EventLoop loop;
   private final SnapshotWriter snapshots;
+  private final IndexMark mark;
   private final List<Runnable> batchListeners = new ArrayList<>();
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private long durableIndex;
   private boolean isBatchOpen;
 
   /** Takes over a catalog whose records are all durable. */
-  CatalogLog(Catalog catalog, LogWriter writer, EventLoop loop, SnapshotWriter snapshots) {
+  CatalogLog(
+      Catalog catalog, LogWriter writer, EventLoop loop, SnapshotWriter snapshots, IndexMark mark) {
+    this.mark = mark;
     this.catalog = catalog;
     this.writer = writer;
     this.loop = loop;
@@ -146,6 +149,7 @@ public final class CatalogLog {
 
   private void markDurable(long index) {
     durableIndex = Math.max(durableIndex, index);
+    mark.advanceMark(durableIndex);
     while (!waiters.isEmpty() && waiters.element().index <= durableIndex) {
       waiters.remove().action.run();
     }

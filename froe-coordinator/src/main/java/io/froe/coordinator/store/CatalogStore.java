@@ -58,6 +58,7 @@ public final class CatalogStore {
   private final LogSealer sealer;
   private final LogSealer serverLogSealer;
   private final Executor executor;
+  private final IndexMark mark;
   private @Nullable StandbyCatalog standby;
   private boolean hasLoadFailed;
 
@@ -69,6 +70,7 @@ public final class CatalogStore {
     this.serverLogSealer = serverLogSealer;
     sealer = new LogSealer(environment, fileStore, this.settings);
     executor = environment.createExecutor("catalog-files", 4);
+    mark = new IndexMark(environment, fileStore);
   }
 
   /** Brings the standby's catalog up to date, so that a takeover has little to replay. */
@@ -125,6 +127,7 @@ public final class CatalogStore {
         snapshot.catalog.getIndex() - loadedIndex,
         extents.size(),
         term);
+    mark.checkComplete(snapshot.catalog);
     hasLoadFailed = false;
     mayCreateLog.complete(null);
     environment.reachProbe("catalog.takeover-loaded");
@@ -151,7 +154,8 @@ public final class CatalogStore {
         writer,
         loop,
         new SnapshotWriter(
-            environment, settings, fileStore, executor, directory, writer, inheritedBytes));
+            environment, settings, fileStore, executor, directory, writer, inheritedBytes),
+        mark);
   }
 
   /**

@@ -128,7 +128,6 @@ final class TableDecisionsTest {
                 .setPreviousRule(GcRule.getDefaultInstance())
                 .setSchemaVersion(2)
                 .setFirstEpoch(2)
-                .setTimeMicros(7)
                 .build());
   }
 
@@ -154,7 +153,10 @@ final class TableDecisionsTest {
   private TableDescriptor modifyFamilies(Modification.Builder... modifications) {
     TableDescriptor changed =
         TableDecisions.decideModification(
-            catalog, table, Stream.of(modifications).map(Modification.Builder::build).toList(), 7);
+            catalog,
+            table,
+            Stream.of(modifications).map(Modification.Builder::build).toList(),
+            () -> 7);
     fixture.applyRecord(CatalogRecord.newBuilder().setTableChanged(changed));
     return changed;
   }

@@ -12,6 +12,9 @@ public final class StorePaths {
 
   private static final Pattern DATA_FILE_NAME = Pattern.compile("([0-9]{1,18})\\.sst");
 
+  private static final Pattern SERVER_DIRECTORY_NAME =
+      Pattern.compile("([1-9][0-9]{0,17})(" + SEALED_SUFFIX + ")?");
+
   private StorePaths() {}
 
   public static String getLogDirectory(long incarnation) {
@@ -32,7 +35,15 @@ public final class StorePaths {
 
   /** Returns the number of the data file called {@code name}; empty for any other name. */
   public static OptionalLong parseDataFileNumber(String name) {
-    Matcher matcher = DATA_FILE_NAME.matcher(name);
+    return parseNumber(DATA_FILE_NAME.matcher(name));
+  }
+
+  /** Returns the incarnation of the log or data directory called {@code name}, if it is one. */
+  public static OptionalLong parseIncarnation(String name) {
+    return parseNumber(SERVER_DIRECTORY_NAME.matcher(name));
+  }
+
+  private static OptionalLong parseNumber(Matcher matcher) {
     return matcher.matches()
         ? OptionalLong.of(Long.parseLong(matcher.group(1)))
         : OptionalLong.empty();

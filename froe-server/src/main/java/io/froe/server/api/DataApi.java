@@ -3,7 +3,6 @@ package io.froe.server.api;
 import com.google.bigtable.admin.v2.BigtableInstanceAdminGrpc;
 import io.froe.client.ClientSettings;
 import io.froe.client.dispatch.Dispatcher;
-import io.froe.client.routing.RoutingSource;
 import io.froe.client.routing.RoutingTable;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
@@ -12,6 +11,7 @@ import io.froe.server.api.bigtable.CallDeadlines;
 import io.froe.server.api.bigtable.RowDropper;
 import io.froe.server.api.bigtable.UnsupportedCalls;
 import io.froe.server.api.direct.ApiSettings;
+import io.froe.server.api.direct.CoordinatorRoutes;
 import io.froe.server.api.direct.DirectService;
 import io.froe.server.api.direct.LocalOwner;
 import io.froe.server.api.direct.RoutingService;
@@ -47,6 +47,7 @@ public final class DataApi {
         new StalledScans(
             environment, ApiSettings.getBytes(settings, ApiSettings.SCAN_MEMORY_FRACTION));
     LocalOwner owner = new LocalOwner(environment, settings, host, stalledScans);
+    CoordinatorRoutes routes = new CoordinatorRoutes(routingTable, host.getRangeContext());
     Dispatcher dispatcher =
         new Dispatcher(
             environment,
@@ -56,7 +57,7 @@ public final class DataApi {
                 ApiSettings.getBytes(settings, ApiSettings.HOLD_MEMORY_FRACTION)),
             transport,
             routingTable,
-            new CoordinatorRoutes(routingTable),
+            routes,
             (server, connection) ->
                 server.getIncarnation() == host.getIncarnation()
                     ? owner
@@ -64,7 +65,7 @@ public final class DataApi {
     CallDeadlines deadlines = new CallDeadlines(environment, settings.get(ClientSettings.TIMEOUT));
     BigtableService bigtableService =
         new BigtableService(environment, dispatcher, deadlines, stalledScans);
-    RoutingService routingService = new RoutingService(environment, routingTable);
+    RoutingService routingService = new RoutingService(environment, routingTable, routes);
     routingService.start();
     registerGauge(environment, "froe.api.forwarded.bytes", dispatcher::getBufferedBytes);
     registerGauge(environment, "froe.api.held.bytes", dispatcher::getHeldBytes);
@@ -106,18 +107,5 @@ public final class DataApi {
 
   private static void registerGauge(Environment environment, String name, Supplier<Number> value) {
     Gauge.builder(name, value).register(environment.getMeterRegistry());
-  }
-
-  /** The coordinator pushes every change, so routes are current once they exist. */
-  private record CoordinatorRoutes(RoutingTable routingTable) implements RoutingSource {
-    @Override
-    public boolean isRefreshedSince(long nanos) {
-      return routingTable.getVersion() != null;
-    }
-
-    @Override
-    public String describeDelay() {
-      return "the server has not yet reached a coordinator";
-    }
   }
 }

@@ -90,12 +90,7 @@ public final class RangeHosting implements RangeHost {
             .setAddress(address)
             .setMemoryBudget(scheduler.getFlushMemoryBytes())
             .build(),
-        message -> {
-          applyMessage(message);
-          if (message.hasRouting()) {
-            routingListener.accept(message.getRouting());
-          }
-        });
+        message -> applyMessage(message, routingListener));
     repeatTask(settings.get(RuntimeSettings.HEARTBEAT_INTERVAL), heartbeats::sendHeartbeat);
     repeatTask(settings.get(HostingSettings.MAINTENANCE_INTERVAL), scheduler::scheduleWork);
   }
@@ -112,7 +107,9 @@ public final class RangeHosting implements RangeHost {
 
   @Override
   public @Nullable TableSchema findTable(String tableName) {
-    return ranges.findTable(tableName);
+    return context.getSuspendedTableNames().contains(tableName)
+        ? null
+        : ranges.findTable(tableName);
   }
 
   @Override
@@ -135,22 +132,30 @@ public final class RangeHosting implements RangeHost {
     return throttle.awaitCapacity();
   }
 
-  private void applyMessage(CoordinatorMessage message) {
-    context.getClock().setClusterTime(message.getClusterTimeMicros());
+  private void applyMessage(CoordinatorMessage message, Consumer<RoutingUpdate> routingListener) {
+    context
+        .getClock()
+        .setClusterTime(message.getClusterTimeMicros(), message.getRetentionTimeMicros());
     CompletableFuture<Void> schemaChange = applier.applyMessage(message);
-    long index = message.getVersion().getIndex();
+    if (message.hasRouting()) {
+      routingListener.accept(message.getRouting());
+    }
     if (schemaChange.isDone() && earlierMessages.isDone()) {
-      heartbeats.setAppliedIndex(index);
+      completeMessage(message);
       return;
     }
     earlierMessages =
         CompletableFuture.allOf(earlierMessages, schemaChange)
-            .thenRunAsync(
-                () -> {
-                  heartbeats.setAppliedIndex(index);
-                  queueUpdate();
-                },
-                eventThread);
+            .thenRunAsync(() -> completeMessage(message), eventThread);
+  }
+
+  /** Runs once reads use the schemas of {@code message}, so that no table resumes before that. */
+  private void completeMessage(CoordinatorMessage message) {
+    context.setSuspendedTableNames(message.getSuspendedTableNamesList());
+    heartbeats.setAppliedIndex(message.getVersion().getIndex());
+    if (message.getNeedsHeartbeat()) {
+      queueUpdate();
+    }
   }
 
   /** Sends a heartbeat and schedules work, once for all changes that are already queued. */

@@ -9,23 +9,23 @@ import com.google.bigtable.v2.Value;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
+import io.froe.runtime.ClusterClock;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.EntryType;
 import io.froe.storage.row.Family;
 import io.froe.storage.row.TableSchema;
 import java.util.List;
-import java.util.function.LongSupplier;
 
 /** Validates Bigtable mutations against a schema, and adds them to an edit. Thread-safe. */
 public final class MutationTranslator {
   private static final long SERVER_TIME = -1;
   private static final int MAX_QUOTED_NAME_LENGTH = 80;
 
-  private final LongSupplier clock;
+  private final ClusterClock clock;
   private final TableSchema schema;
   private final long granularityMicros;
 
-  public MutationTranslator(LongSupplier clock, TableSchema schema) {
+  public MutationTranslator(ClusterClock clock, TableSchema schema) {
     this.clock = clock;
     this.schema = schema;
     granularityMicros =
@@ -38,7 +38,7 @@ public final class MutationTranslator {
 
   /** Returns the wall time at the table's granularity. */
   public long getServerTimestamp() {
-    long wallMicros = clock.getAsLong();
+    long wallMicros = clock.getMicros();
     return wallMicros - wallMicros % granularityMicros;
   }
 
@@ -137,9 +137,10 @@ public final class MutationTranslator {
     }
     byte[] value = new byte[2 * Long.BYTES];
     Bytes.putLong(value, 0, startMicros);
-    long wallMicros = clock.getAsLong();
-    Bytes.putLong(value, Long.BYTES, wallMicros);
-    edit.setDeleteTime(wallMicros);
+    // What the GC rule has expired by this time stays gone.
+    long deleteMicros = clock.getBoundedMicros();
+    Bytes.putLong(value, Long.BYTES, deleteMicros);
+    edit.setDeleteTime(deleteMicros);
     edit.addMutation(
         EntryType.DELETE_TIME_RANGE, familyId, qualifier, endMicros, ByteString.copyFrom(value));
   }

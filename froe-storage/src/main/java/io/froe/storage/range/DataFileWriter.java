@@ -37,7 +37,7 @@ final class DataFileWriter {
     this.purpose = purpose;
     context = core.context;
     statistics =
-        new FileStatisticsCollector(schema, isFullCompaction, context.environment.getWallMicros());
+        new FileStatisticsCollector(schema, isFullCompaction, context.clock.getPassedMicros());
   }
 
   /** Blocks until the file is synced, and returns it; returns none if there is nothing to write. */

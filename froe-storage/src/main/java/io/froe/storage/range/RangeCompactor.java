@@ -54,8 +54,7 @@ final class RangeCompactor {
         && view != null
         && !view.hasRecoveredRun()
         && (needsFlushFirst(view)
-            || selectFiles(view, getCompactionTime(view, core.retentionClock.getCellMicros()))
-                != null);
+            || selectFiles(view, getCompactionTime(view, context.clock.getPassedMicros())) != null);
   }
 
   /** See {@link Range#compact}. */
@@ -120,7 +119,7 @@ final class RangeCompactor {
   }
 
   private void compactSelectedFiles(boolean isFull) throws IOException {
-    long clockMicros = core.retentionClock.getCellMicros();
+    long clockMicros = context.clock.getPassedMicros();
     try (RangeView view = core.tryAcquireView()) {
       if (view == null || view.hasRecoveredRun() || view.getCommittedFiles().isEmpty()) {
         return;

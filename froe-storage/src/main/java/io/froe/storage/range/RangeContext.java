@@ -1,5 +1,6 @@
 package io.froe.storage.range;
 
+import com.google.common.collect.ImmutableSet;
 import io.froe.runtime.ClusterClock;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
@@ -8,6 +9,8 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.storage.sstable.BlockCache;
 import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.LogWriter;
+import java.util.Collection;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -29,6 +32,8 @@ public final class RangeContext {
 
   final AtomicLong memoryBytes = new AtomicLong();
   final AtomicLong earlyWriteBytes = new AtomicLong();
+
+  private volatile Set<String> suspendedTableNames = Set.of();
 
   public RangeContext(
       Environment environment,
@@ -69,6 +74,15 @@ public final class RangeContext {
   /** Returns the memory of all memtables and recovered runs. */
   public long getMemoryBytes() {
     return memoryBytes.get();
+  }
+
+  /** Returns the tables whose schema the coordinator may already have changed. */
+  public Set<String> getSuspendedTableNames() {
+    return suspendedTableNames;
+  }
+
+  public void setSuspendedTableNames(Collection<String> tableNames) {
+    suspendedTableNames = ImmutableSet.copyOf(tableNames);
   }
 
   public ClusterClock getClock() {

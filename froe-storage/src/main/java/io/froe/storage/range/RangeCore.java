@@ -2,6 +2,7 @@ package io.froe.storage.range;
 
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeState;
+import io.froe.runtime.RetentionClock;
 import io.froe.storage.cell.Sequence;
 import io.froe.storage.edit.MutationTranslator;
 import io.froe.storage.row.RowResolver;
@@ -25,7 +26,7 @@ final class RangeCore {
 
   final long epoch;
   final KeyBounds bounds;
-  final RetentionClock retentionClock;
+  private final RetentionClock tokenClock;
   final KeySampler keySampler = new KeySampler();
   private final AtomicLong visibleCounter = new AtomicLong();
 
@@ -40,13 +41,13 @@ final class RangeCore {
     this.descriptor = descriptor;
     epoch = descriptor.getEpoch();
     bounds = new KeyBounds(descriptor.getStartKey(), descriptor.getEndKey());
-    retentionClock = new RetentionClock(context.environment, context.clock);
+    tokenClock = new RetentionClock(context.environment, context.environment.getWallMicros());
     state = descriptor.getPendingLogsCount() == 0 ? RangeState.SERVING : RangeState.RECOVERING;
     translator = createTranslator(context, schema);
   }
 
   private static MutationTranslator createTranslator(RangeContext context, TableSchema schema) {
-    return new MutationTranslator(context.clock::getMicros, schema);
+    return new MutationTranslator(context.clock, schema);
   }
 
   TableSchema getSchema() {
@@ -67,6 +68,12 @@ final class RangeCore {
 
   void publishState(RangeState newState) {
     state = newState;
+  }
+
+  /** Needs no confirmed time: tokens must free their memory, and an early expiry loses no data. */
+  long getTokenMicros() {
+    return Math.min(
+        tokenClock.followTime(context.environment.getWallMicros()), context.clock.getMicros());
   }
 
   long getVisibleCounter() {
@@ -155,11 +162,13 @@ final class RangeCore {
    */
   RowResolver createResolver(RangeView view, long counter) throws RangeUnavailableException {
     checkTime();
+    // In this order, a GC rule is never applied at a time after the suspension that ends it.
+    long nowMicros = context.clock.getMicros();
+    if (context.getSuspendedTableNames().contains(getSchema().getTableName())) {
+      throw new RangeUnavailableException(this, WriteOutcome.NOT_OWNED);
+    }
     return new RowResolver(
-        view.getSources(),
-        getSchema(),
-        Sequence.afterEdit(epoch, counter),
-        context.clock.getMicros());
+        view.getSources(), getSchema(), Sequence.afterEdit(epoch, counter), nowMicros);
   }
 
   /**

@@ -124,14 +124,13 @@ final class RangeTokens {
   }
 
   void expireIdleClients(long idleSeconds) {
-    table.expireIdleClients(core.retentionClock.getTokenMicros() / MICROS_PER_SECOND - idleSeconds);
+    table.expireIdleClients(core.getTokenMicros() / MICROS_PER_SECOND - idleSeconds);
     updateAccounting();
   }
 
   /** Returns the creation time before which tokens have left the window. */
   static long getCutoffSeconds(RangeCore core) {
-    return (core.retentionClock.getTokenMicros() - core.context.tokenWindowMicros)
-        / MICROS_PER_SECOND;
+    return (core.getTokenMicros() - core.context.tokenWindowMicros) / MICROS_PER_SECOND;
   }
 
   private void updateAccounting() {

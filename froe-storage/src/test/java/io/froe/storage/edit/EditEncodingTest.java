@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import com.google.rpc.Code;
 import io.froe.protocol.TableDescriptor;
+import io.froe.runtime.ClusterClock;
 import io.froe.simulation.Simulation;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.EntryEncoder;
@@ -174,7 +175,8 @@ class EditEncodingTest {
     for (String text : texts) {
       mutations.add(TextFormat.parse(text, Mutation.class));
     }
-    new MutationTranslator(simulation::getWallMicros, new TableSchema(table))
+    new MutationTranslator(
+            new ClusterClock(simulation.createProcess("server")), new TableSchema(table))
         .addMutations(mutations, edit);
   }
 

@@ -266,7 +266,9 @@ final class StubServer {
         closeRange(range);
       }
     }
-    if (message.getIsSnapshot() || message.getAssignmentsCount() > 0 || session.hasTableChange()) {
+    if (message.getIsSnapshot()
+        || message.getAssignmentsCount() > 0
+        || message.getNeedsHeartbeat()) {
       sendHeartbeat();
     }
   }

@@ -54,7 +54,6 @@ final class StubSession {
   private final Consumer<CoordinatorMessage> receiver;
   private ClientCall<ServerMessage, CoordinatorMessage> call;
   private boolean isAccepted;
-  private boolean hasTableChange;
 
   StubSession(
       Environment environment,
@@ -69,10 +68,6 @@ final class StubSession {
     this.address = address;
     this.parsesRoutes = parsesRoutes;
     this.receiver = receiver;
-  }
-
-  boolean hasTableChange() {
-    return hasTableChange;
   }
 
   void sendHeartbeat(Heartbeat.Builder heartbeat) {
@@ -123,7 +118,7 @@ final class StubSession {
       routingSnapshotCount += update.getIsSnapshot() ? 1 : 0;
       routing.apply(update);
     }
-    hasTableChange = update.getTablesCount() + update.getDeletedTableIdsCount() > 0;
+
     receiver.accept(message);
     call.request(1);
   }

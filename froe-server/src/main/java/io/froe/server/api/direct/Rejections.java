@@ -16,7 +16,9 @@ import org.slf4j.LoggerFactory;
 /** Converts the failures of storage to what a client needs in order to choose its next step. */
 final class Rejections {
   static final Rejection WRONG_OWNER =
-      createRejection(Rejection.Reason.WRONG_OWNER, "the range is moving to another server");
+      createRejection(
+          Rejection.Reason.WRONG_OWNER,
+          "the range is moving to another server, or its table is being changed");
   static final Rejection AWAITING_REPLAY =
       createRejection(Rejection.Reason.AWAITING_REPLAY, "the range is recovering");
 

@@ -7,6 +7,7 @@ import io.froe.protocol.GetRoutesResponse;
 import io.froe.protocol.RoutingServiceGrpc;
 import io.froe.protocol.RoutingUpdate;
 import io.froe.runtime.Environment;
+import io.froe.transport.UnaryCalls;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -19,13 +20,16 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
 
   private final Environment environment;
   private final RoutingTable routingTable;
+  private final CoordinatorRoutes routes;
 
   // Guarded by this. Whoever removes a poll answers it.
   private final Set<Poll> waitingPolls = new LinkedHashSet<>();
 
   private record Poll(GetRoutesRequest request, StreamObserver<GetRoutesResponse> observer) {}
 
-  public RoutingService(Environment environment, RoutingTable routingTable) {
+  public RoutingService(
+      Environment environment, RoutingTable routingTable, CoordinatorRoutes routes) {
+    this.routes = routes;
     this.environment = environment;
     this.routingTable = routingTable;
   }
@@ -39,7 +43,10 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
     Poll poll = new Poll(request, observer);
     long timeoutMillis =
         Math.min(Integer.toUnsignedLong(request.getTimeoutMillis()), MAX_TIMEOUT_MILLIS);
-    if (timeoutMillis > 0 && addPoll(poll)) {
+    if (request.getNeedsConfirmation()) {
+      UnaryCalls.sendResponse(
+          routes.confirmTables().thenApply(unused -> createResponse(request)), observer);
+    } else if (timeoutMillis > 0 && addPoll(poll)) {
       environment.schedule(Duration.ofMillis(timeoutMillis), () -> answerIfWaiting(poll));
     } else {
       answerPoll(poll);
@@ -75,15 +82,18 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
   }
 
   private void answerPoll(Poll poll) {
+    poll.observer.onNext(createResponse(poll.request));
+    poll.observer.onCompleted();
+  }
+
+  private GetRoutesResponse createResponse(GetRoutesRequest request) {
     CatalogVersion version = routingTable.getVersion();
     List<RoutingUpdate> updates =
-        routingTable.getUpdatesAfter(
-            poll.request.hasKnownVersion() ? poll.request.getKnownVersion() : null);
+        routingTable.getUpdatesAfter(request.hasKnownVersion() ? request.getKnownVersion() : null);
     GetRoutesResponse.Builder response = GetRoutesResponse.newBuilder().addAllUpdates(updates);
     if (version != null) {
       response.setVersion(version);
     }
-    poll.observer.onNext(response.build());
-    poll.observer.onCompleted();
+    return response.build();
   }
 }

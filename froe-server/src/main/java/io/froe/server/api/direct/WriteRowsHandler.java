@@ -59,7 +59,7 @@ final class WriteRowsHandler {
       }
     }
     if (isRejectedByIndex.cardinality() == entryCount) {
-      return CompletableFuture.completedFuture(createResponse());
+      return confirmRejections();
     }
     return batch
         .commit()
@@ -78,6 +78,26 @@ final class WriteRowsHandler {
       }
     }
     return createResponse();
+  }
+
+  /** A permanent rejection depends on the schema, which is outdated if this server is fenced. */
+  private CompletableFuture<WriteRowsResponse> confirmRejections() {
+    if (entriesByRejection.keySet().stream()
+        .noneMatch(rejection -> rejection.getReason() == Rejection.Reason.PERMANENT)) {
+      return CompletableFuture.completedFuture(createResponse());
+    }
+    return host.getRangeContext()
+        .getLog()
+        .awaitReadLease()
+        .handle(
+            (unused, failure) -> {
+              if (failure != null) {
+                entriesByRejection
+                    .values()
+                    .forEach(entries -> entries.setRejection(Rejections.WRONG_OWNER));
+              }
+              return createResponse();
+            });
   }
 
   private @Nullable Rejection addEntry(

@@ -1,0 +1,121 @@
+package io.froe.coordinator.session;
+
+import static io.froe.coordinator.catalog.RequestErrors.checkRequest;
+
+import io.froe.coordinator.store.CatalogLog;
+import io.froe.protocol.AcceptTimeRequest;
+import io.froe.protocol.CatalogRecord;
+import io.froe.protocol.TimeReport;
+import io.froe.runtime.ClusterClock;
+import io.froe.runtime.Environment;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.OptionalLong;
+
+/**
+ * The two times that the coordinator publishes: the one on which most servers agree, and the
+ * retention time, which follows it at a limited rate. The retention time is in the catalog, so that
+ * no crash, move or restart lets it skip to a wrong clock.
+ *
+ * <p>Confined to the event loop.
+ */
+public final class ClusterTime {
+  private static final long MAX_CLOCK_STEP_MICROS = 2_000_000;
+  private static final long RECORD_INTERVAL_MICROS = 10_000_000;
+
+  private final Environment environment;
+  private final CatalogLog log;
+  private final SessionManager sessions;
+  private final ClockQuorum quorum;
+  private final ClusterClock clock;
+
+  /** The cluster's time minus the monotonic time, as the servers know it. */
+  private OptionalLong offsetMicros = OptionalLong.empty();
+
+  ClusterTime(
+      Environment environment, CatalogLog log, SessionManager sessions, ClockQuorum quorum) {
+    this.environment = environment;
+    this.log = log;
+    this.sessions = sessions;
+    this.quorum = quorum;
+    clock = new ClusterClock(environment);
+  }
+
+  /** Returns the cluster's time, or 0 until most servers run and agree on one. */
+  public long getClusterMicros() {
+    return offsetMicros.isEmpty()
+        ? 0
+        : environment.getMonotonicNanos() / 1000 + offsetMicros.getAsLong();
+  }
+
+  /** Returns the time by which data may be discarded for good, or 0 without a cluster time. */
+  public long getRetentionMicros() {
+    return offsetMicros.isEmpty() ? 0 : clock.getRetentionMicros();
+  }
+
+  /**
+   * Returns the time at which a max-age rule ends if it is replaced now. No connected server has
+   * applied the rule at a later time. What it has expired by then stays gone, so this throws a
+   * status exception while the time is in doubt.
+   */
+  public long decideRuleEndMicros() {
+    checkConfirmed();
+    long nowMicros = clock.getMicros();
+    Duration lag = Duration.ofMillis((nowMicros - getRetentionMicros()) / 1000);
+    checkRequest(
+        lag.compareTo(ClusterClock.MAX_RETENTION_LAG) <= 0,
+        Status.FAILED_PRECONDITION,
+        "a max-age rule cannot change while the clocks are lagSeconds=%s ahead of the retention time, as after a long outage or a jump of all clocks. If they are right, run `froe admin accept-time --confirm`",
+        lag.toSeconds());
+    long monotonicMicros = environment.getMonotonicNanos() / 1000;
+    return sessions.getSessions().stream()
+        .filter(ServerSession::hasReportedClock)
+        .mapToLong(session -> clock.correctTime(monotonicMicros + session.getClockOffsetMicros()))
+        .reduce(nowMicros, Math::max);
+  }
+
+  /** Reports both times and, on the operator's word, advances the retention time to the clocks. */
+  public TimeReport acceptTime(AcceptTimeRequest request) {
+    checkConfirmed();
+    long clusterMicros = getClusterMicros();
+    TimeReport report =
+        TimeReport.newBuilder()
+            .setClusterTimeMicros(clusterMicros)
+            .setRetentionTimeMicros(getRetentionMicros())
+            .build();
+    if (request.getIsConfirmed()) {
+      clock.setClusterTime(clusterMicros, clusterMicros);
+      log.appendRecord(CatalogRecord.newBuilder().setRetentionTimeMicros(clusterMicros));
+    }
+    return report;
+  }
+
+  /** Follows the servers' clocks, and returns whether the cluster's time made a step. */
+  boolean updateTimes() {
+    OptionalLong offset = quorum.findOffsetMicros();
+    if (offset.isEmpty()) {
+      return false;
+    }
+    boolean isStep =
+        offsetMicros.isPresent()
+            && Math.abs(offset.getAsLong() - offsetMicros.getAsLong()) > MAX_CLOCK_STEP_MICROS;
+    if (offsetMicros.isEmpty() || isStep) {
+      offsetMicros = offset;
+    }
+    long recordedMicros = log.getCatalog().getRetentionTimeMicros();
+    clock.setClusterTime(
+        getClusterMicros(), recordedMicros == 0 ? getClusterMicros() : recordedMicros);
+    long retentionMicros = getRetentionMicros();
+    if (retentionMicros - recordedMicros >= RECORD_INTERVAL_MICROS) {
+      log.appendRecord(CatalogRecord.newBuilder().setRetentionTimeMicros(retentionMicros));
+    }
+    return isStep;
+  }
+
+  private void checkConfirmed() {
+    checkRequest(
+        offsetMicros.isPresent(),
+        Status.UNAVAILABLE,
+        "the request needs the cluster's time, and there is none until most servers run and agree on the time");
+  }
+}

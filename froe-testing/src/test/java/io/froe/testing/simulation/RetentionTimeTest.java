@@ -1,0 +1,121 @@
+package io.froe.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.bigtable.v2.Mutation;
+import io.froe.protocol.AcceptTimeRequest;
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.TimeReport;
+import io.froe.simulation.Simulation;
+import io.grpc.Status.Code;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** All clocks are a year ahead for a while, under a table with a max-age of 30 days. */
+final class RetentionTimeTest {
+  private static final Duration JUMP = Duration.ofDays(365);
+
+  private enum Event {
+    NONE,
+    OWNER_CRASH,
+    MOVE,
+    TAKEOVER,
+    POWER_LOSS,
+    RULE_CHANGE,
+    TIME_RANGE_DELETE
+  }
+
+  private final SimulatedCluster cluster = SimulatedCluster.createBuilder(1).startCluster();
+  private final Simulation simulation = cluster.getSimulation();
+  private final AgedTable table = new AgedTable(cluster);
+
+  @BeforeEach
+  void createTable() throws IOException {
+    table.createWithRows(Duration.ofDays(30));
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NONE,5",
+    "OWNER_CRASH,0",
+    "MOVE,0",
+    "TAKEOVER,0",
+    "POWER_LOSS,0",
+    "RULE_CHANGE,0",
+    "TIME_RANGE_DELETE,0"
+  })
+  void keepsCellsThroughAJumpOfAllClocks(Event event, int staggerSeconds) throws IOException {
+    setClocks(JUMP, Duration.ofSeconds(staggerSeconds));
+    injectEvent(event);
+    cluster.startStoppedNodes();
+    cluster.getAdmin().awaitServing();
+    table.compactRanges();
+    setClocks(Duration.ZERO, Duration.ZERO);
+
+    assertThat(table.readPresence("server-1", "a")).contains(true);
+    assertThat(table.readPresence("server-1", "z")).contains(true);
+  }
+
+  @Test
+  void discardsCellsAndChangesRulesOnceTheOperatorAcceptsTheTime() throws IOException {
+    setClocks(JUMP, Duration.ZERO);
+    TimeReport report =
+        cluster
+            .getAdmin()
+            .call(
+                AdminServiceGrpc.getAcceptTimeMethod(),
+                AcceptTimeRequest.newBuilder().setIsConfirmed(true).build());
+    simulation.runFor(Duration.ofSeconds(1));
+    table.compactRanges();
+
+    assertThat(report.getClusterTimeMicros() - report.getRetentionTimeMicros())
+        .isGreaterThan(JUMP.minusMinutes(1).toNanos() / 1000);
+    assertThat(cluster.getAdmin().listRanges(AgedTable.NAME))
+        .allMatch(range -> range.getFileCount() == 0);
+    assertThat(table.awaitCode(table.startRuleChange(Duration.ofDays(60)))).isEqualTo(Code.OK);
+  }
+
+  private void injectEvent(Event event) throws IOException {
+    switch (event) {
+      case NONE -> {}
+      case OWNER_CRASH -> cluster.getProcess("server-0").crash();
+      case MOVE -> table.moveRange("a", "server-2");
+      case TAKEOVER -> {
+        cluster.awaitActiveCoordinator().crash();
+        cluster.getAdmin().awaitServing();
+        table.moveRange("a", "server-2");
+      }
+      case POWER_LOSS -> cluster.restartAfterPowerLoss();
+      case RULE_CHANGE ->
+          assertThat(table.awaitCode(table.startRuleChange(Duration.ofDays(60))))
+              .isEqualTo(Code.FAILED_PRECONDITION);
+      case TIME_RANGE_DELETE -> {
+        Mutation.Builder mutation = Mutation.newBuilder();
+        mutation
+            .getDeleteFromColumnBuilder()
+            .setFamilyName(AgedTable.FAMILY)
+            .getTimeRangeBuilder()
+            .setEndTimestampMicros(1000);
+        assertThat(table.mutateRow("server-0", "a", mutation)).isEqualTo(Code.OK);
+      }
+    }
+  }
+
+  private void setClocks(Duration offset, Duration stagger) {
+    for (String name : cluster.getNodeNames()) {
+      cluster.setClockOffset(name, offset);
+      simulation.runFor(stagger);
+    }
+    simulation.runFor(Duration.ofSeconds(15));
+  }
+}
