@@ -185,12 +185,12 @@ final class SimulatedWritableFile implements WritableFile {
       file.isPipelineBroken = true;
       throw new IOException("a replica of path=" + path + " is fenced");
     }
-    if (isFirstSync && file.hasBlock) {
-      file.reportedLength = length;
-    }
     if (length > 0 && file.replicas.size() < REPLICA_COUNT) {
       simulation.countProbe("hdfs.short-pipeline");
       throw new IOException("path=" + path + " has pipelineLength=" + file.replicas.size());
+    }
+    if (isFirstSync && file.hasBlock) {
+      file.reportedLength = length;
     }
     if (operation == FileOperation.CLOSE) {
       file.closeAt(length);
