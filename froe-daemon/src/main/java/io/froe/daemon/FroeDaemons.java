@@ -9,6 +9,7 @@ import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
 import io.froe.runtime.filestore.LocalScratchStore;
+import io.froe.runtime.memory.MemoryPlan;
 import io.froe.server.TableServer;
 import io.froe.storage.filestore.HdfsFileStore;
 import io.froe.storage.wal.SealWarmUp;
@@ -29,6 +30,7 @@ final class FroeDaemons {
   private FroeDaemons() {}
 
   static void runServer(Settings settings) throws IOException, InterruptedException {
+    MemoryPlan.createFrom(settings).validatePlan(Runtime.getRuntime().maxMemory());
     Path directory = Path.of(settings.get(RuntimeSettings.NODE_DIRECTORY));
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     SystemEnvironment environment = SystemEnvironment.createForProcess(registry);

@@ -136,7 +136,7 @@ final class ServingWarmUp implements RangeHost, RangeCatalog {
             environment,
             context.getSettings(),
             this,
-            new StalledScans(environment, Long.MAX_VALUE));
+            new StalledScans(environment, context.getMemoryPool()));
     for (int round = 1; round <= ROUND_COUNT; round++) {
       WriteRowsResponse write = environment.await(owner.writeRows(createWrite(round)));
       if (write.getRejectedCount() > 0) {

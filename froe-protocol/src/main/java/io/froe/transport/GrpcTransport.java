@@ -8,6 +8,7 @@ import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
+import io.froe.runtime.memory.MemorySettings;
 import io.froe.runtime.network.PortProbes;
 import io.froe.runtime.network.PortState;
 import io.froe.transport.security.Credentials;
@@ -87,7 +88,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   }
 
   public static GrpcTransport create(Settings settings) {
-    double fraction = settings.get(RuntimeSettings.PARTIAL_REQUEST_MEMORY_FRACTION);
+    double fraction = settings.get(MemorySettings.PARTIAL_REQUEST_FRACTION);
     return new GrpcTransport(
         Credentials.loadFrom(settings),
         (long) (Runtime.getRuntime().maxMemory() * fraction),

@@ -27,12 +27,6 @@ public final class RuntimeSettings {
           "server.memory",
           "12GB",
           "Heap of a table server. All its memory budgets derive from it.");
-  public static final Setting<Double> PARTIAL_REQUEST_MEMORY_FRACTION =
-      Setting.defineDouble(
-          "node.partial-request-memory-fraction",
-          0.1,
-          "Memory for requests that are still arriving, as a fraction of the process's heap and"
-              + " outside it. Beyond it, some are refused with UNAVAILABLE.");
 
   /**
    * With 1 on the servers and the client, a write at low load is about 0.5 ms faster. It is off

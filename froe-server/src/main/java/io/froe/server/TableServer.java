@@ -149,7 +149,14 @@ public final class TableServer {
             new BlockCache(environment, settings),
             commits);
     SplitWorker worker =
-        new SplitWorker(environment, settings, fileStore, scratchStore, transport, session);
+        new SplitWorker(
+            environment,
+            settings,
+            context.getMemoryPool(),
+            fileStore,
+            scratchStore,
+            transport,
+            session);
     RangeReplayer replayer = new RangeReplayer(context, transport, session, worker);
     RangeHosting hosting =
         new RangeHosting(environment, settings, address, session, commits, context, replayer);

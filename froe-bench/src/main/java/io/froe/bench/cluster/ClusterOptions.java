@@ -7,7 +7,7 @@ import io.froe.bench.load.Progress;
 import io.froe.bench.load.RowFormat;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Setting;
-import io.froe.storage.sstable.SsTableSettings;
+import io.froe.runtime.memory.MemorySettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -148,7 +148,7 @@ public final class ClusterOptions {
     String fraction =
         String.format(
             Locale.ROOT, "%.6f", (double) totalBytes / serverCount / Setting.parseSize(memory));
-    addDefaultSetting(StoreSystem.FROE, SsTableSettings.CACHE_FRACTION.key(), fraction);
+    addDefaultSetting(StoreSystem.FROE, MemorySettings.CACHE_FRACTION.key(), fraction);
     addDefaultSetting(StoreSystem.HBASE, "hfile.block.cache.size", fraction);
   }
 

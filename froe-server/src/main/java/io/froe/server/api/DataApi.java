@@ -6,11 +6,12 @@ import io.froe.client.dispatch.Dispatcher;
 import io.froe.client.routing.RoutingTable;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
+import io.froe.runtime.memory.MemoryPool;
+import io.froe.runtime.memory.MemoryUse;
 import io.froe.server.api.bigtable.BigtableService;
 import io.froe.server.api.bigtable.CallDeadlines;
 import io.froe.server.api.bigtable.RowDropper;
 import io.froe.server.api.bigtable.UnsupportedCalls;
-import io.froe.server.api.direct.ApiSettings;
 import io.froe.server.api.direct.CoordinatorRoutes;
 import io.froe.server.api.direct.DirectService;
 import io.froe.server.api.direct.LocalOwner;
@@ -43,9 +44,8 @@ public final class DataApi {
       Transport transport,
       RoutingTable routingTable,
       RangeHost host) {
-    StalledScans stalledScans =
-        new StalledScans(
-            environment, ApiSettings.getBytes(settings, ApiSettings.SCAN_MEMORY_FRACTION));
+    MemoryPool memory = host.getRangeContext().getMemoryPool();
+    StalledScans stalledScans = new StalledScans(environment, memory);
     LocalOwner owner = new LocalOwner(environment, settings, host, stalledScans);
     CoordinatorRoutes routes = new CoordinatorRoutes(routingTable, host.getRangeContext());
     Dispatcher dispatcher =
@@ -53,8 +53,8 @@ public final class DataApi {
             environment,
             ClientSettings.createDispatchOptions(
                 settings,
-                ApiSettings.getBytes(settings, ApiSettings.FORWARD_MEMORY_FRACTION),
-                ApiSettings.getBytes(settings, ApiSettings.HOLD_MEMORY_FRACTION)),
+                memory.getPlan().getMaxBytes(MemoryUse.FORWARDED_REQUESTS),
+                memory.getPlan().getMaxBytes(MemoryUse.HELD_REQUESTS)),
             transport,
             routingTable,
             routes,

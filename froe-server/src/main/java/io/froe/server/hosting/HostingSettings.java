@@ -1,8 +1,6 @@
 package io.froe.server.hosting;
 
-import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Setting;
-import io.froe.runtime.Settings;
 import java.time.Duration;
 
 /** The settings of a server's link to the coordinator, its flushes and its back pressure. */
@@ -39,29 +37,8 @@ public final class HostingSettings {
           "log.throttle-factor",
           2.0,
           "Multiple of the `log.max-files` backlog at which writes are refused.");
-  public static final Setting<Double> LOG_BUFFER_FRACTION =
-      Setting.defineDouble(
-          "log.buffer-fraction",
-          0.02,
-          "Part of server.memory in unsynced edits at which writes are refused.");
   public static final Setting<Long> FLUSH_SIZE =
       Setting.defineSize("flush.size", "256MB", "Memtable size at which a range is flushed.");
-  public static final Setting<Double> FLUSH_MEMORY_FRACTION =
-      Setting.defineDouble(
-          "flush.memory-fraction",
-          0.55,
-          "Part of server.memory in memtables and replayed edits above which the largest are flushed.");
-  public static final Setting<Double> THROTTLE_MEMORY_FRACTION =
-      Setting.defineDouble(
-          "flush.throttle-memory-fraction",
-          0.65,
-          "Part of server.memory in memtables and replayed edits at which writes are refused.");
-  public static final Setting<Long> RESERVED_MEMORY =
-      Setting.defineSize(
-          "flush.reserved-memory",
-          "128MB",
-          "Heap for classes, connections and the buffers of flushes and compactions. Both flush memory"
-              + " fractions apply to server.memory without it, or to half if that is more.");
   public static final Setting<Integer> FLUSH_THREADS =
       Setting.defineInteger("flush.threads", 8, 1, "Most ranges that are flushed at once.");
   public static final Setting<Integer> RECOVERED_FLUSH_THREADS =
@@ -90,11 +67,4 @@ public final class HostingSettings {
           "Number of files in one range at which the server refuses writes.");
 
   private HostingSettings() {}
-
-  /** Returns the bytes that {@code fraction}, one of the two flush memory fractions, allows. */
-  static long getMemtableBytes(Settings settings, Setting<Double> fraction) {
-    long heapBytes = settings.get(RuntimeSettings.SERVER_MEMORY);
-    long usableBytes = Math.max(heapBytes / 2, heapBytes - settings.get(RESERVED_MEMORY));
-    return (long) (usableBytes * settings.get(fraction));
-  }
 }

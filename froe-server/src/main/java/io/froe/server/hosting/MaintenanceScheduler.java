@@ -32,7 +32,7 @@ final class MaintenanceScheduler {
   private final RangeTasks compactions;
   private final FlushPacer pacer;
   private final long flushSize;
-  private final long flushMemoryBytes;
+
   private final int recoveredFlushLimit;
   private final long recoveredFlushRate;
   private final long recoveredDeferralNanos;
@@ -71,15 +71,10 @@ final class MaintenanceScheduler {
             "compaction",
             settings.get(HostingSettings.COMPACTION_THREADS));
     flushSize = settings.get(HostingSettings.FLUSH_SIZE);
-    flushMemoryBytes =
-        HostingSettings.getMemtableBytes(settings, HostingSettings.FLUSH_MEMORY_FRACTION);
+
     recoveredFlushLimit = settings.get(HostingSettings.RECOVERED_FLUSH_THREADS);
     recoveredFlushRate = settings.get(HostingSettings.RECOVERED_FLUSH_RATE);
     recoveredDeferralNanos = settings.get(HostingSettings.RECOVERED_FLUSH_DEFERRAL).toNanos();
-  }
-
-  long getFlushMemoryBytes() {
-    return flushMemoryBytes;
   }
 
   int getLargestFileCount() {
@@ -91,6 +86,7 @@ final class MaintenanceScheduler {
     // Read before the ranges: an edit that their statistics miss has a later position.
     long oldestPosition = context.getLog().getDurablePosition() + 1;
     List<Candidate> candidates = new ArrayList<>();
+    long flushMemoryBytes = context.getMemoryPool().getFlushBytes();
     int fileCount = 0;
     for (HostedRange hosted : ranges.getRanges()) {
       RangeStatistics statistics = hosted.range.getStatistics();
@@ -125,7 +121,7 @@ final class MaintenanceScheduler {
   }
 
   private void flushLargestRanges(List<Candidate> candidates) {
-    long excessBytes = context.getMemoryBytes() - flushMemoryBytes;
+    long excessBytes = context.getMemoryBytes() - context.getMemoryPool().getFlushBytes();
     for (Candidate candidate : candidates) {
       excessBytes -= candidate.hosted.isFlushing ? candidate.statistics.memoryBytes() : 0;
     }

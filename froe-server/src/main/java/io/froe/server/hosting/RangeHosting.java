@@ -88,7 +88,7 @@ public final class RangeHosting implements RangeHost {
     session.start(
         Registration.newBuilder()
             .setAddress(address)
-            .setMemoryBudget(scheduler.getFlushMemoryBytes())
+            .setMemoryBudget(context.getMemoryPool().getPlan().getFlushBytes())
             .build(),
         message -> applyMessage(message, routingListener));
     repeatTask(settings.get(RuntimeSettings.HEARTBEAT_INTERVAL), heartbeats::sendHeartbeat);

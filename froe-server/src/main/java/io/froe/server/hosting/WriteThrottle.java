@@ -1,8 +1,9 @@
 package io.froe.server.hosting;
 
 import io.froe.runtime.Environment;
-import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
+import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemoryUse;
 import io.froe.storage.range.RangeContext;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +17,7 @@ final class WriteThrottle {
   private final RangeContext context;
   private final LogBacklog backlog;
   private final MaintenanceScheduler scheduler;
-  private final long maxMemoryBytes;
+  private final MemoryBudget memtableBudget;
   private final long maxBufferedBytes;
   private final int maxFileCount;
   private @Nullable CompletableFuture<Void> capacity;
@@ -31,18 +32,13 @@ final class WriteThrottle {
     this.context = context;
     this.backlog = backlog;
     this.scheduler = scheduler;
-    long heapBytes = settings.get(RuntimeSettings.SERVER_MEMORY);
-    // No limit is below the level at which the work that relieves it starts.
-    maxMemoryBytes =
-        Math.max(
-            scheduler.getFlushMemoryBytes(),
-            HostingSettings.getMemtableBytes(settings, HostingSettings.THROTTLE_MEMORY_FRACTION));
-    maxBufferedBytes = (long) (heapBytes * settings.get(HostingSettings.LOG_BUFFER_FRACTION));
+    memtableBudget = context.getMemoryPool().getBudget(MemoryUse.MEMTABLES);
+    maxBufferedBytes = context.getMemoryPool().getPlan().getMaxBytes(MemoryUse.LOG_BUFFER);
     maxFileCount = settings.get(HostingSettings.THROTTLE_FILE_COUNT);
   }
 
   boolean isOverloaded() {
-    return context.getMemoryBytes() > maxMemoryBytes
+    return memtableBudget.isExceeded()
         || context.getLog().getBufferedBytes() > maxBufferedBytes
         || backlog.getBacklogBytes() > backlog.getThrottleBytes()
         || scheduler.getLargestFileCount() >= maxFileCount;

@@ -64,7 +64,7 @@ public final class RangeReplayer implements Replayer {
     Settings settings = rangeContext.getSettings();
     int threadCount = settings.get(SplitSettings.REPLAY_THREADS);
     int remoteThreadCount = settings.get(SplitSettings.REMOTE_FETCH_THREADS);
-    ReplayMemory memory = new ReplayMemory(environment, settings, rangeContext::getMemoryBytes);
+    ReplayMemory memory = new ReplayMemory(environment, settings, rangeContext.getMemoryPool());
     context =
         new ReplayContext(
             environment,

@@ -14,9 +14,12 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
+import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemoryUse;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.logsplit.ReplayMemory;
 import io.froe.storage.logsplit.RunAssembler;
+import io.froe.storage.logsplit.SpillWriter;
 import io.froe.storage.logsplit.SplitSettings;
 import io.froe.storage.range.RangeContext;
 import io.froe.storage.wal.LogReader;
@@ -130,12 +133,15 @@ public final class RecoveryWarmUp {
   private void touchHeap() {
     long heapBytes =
         Math.min(settings.get(RuntimeSettings.SERVER_MEMORY), Runtime.getRuntime().maxMemory());
+    MemoryBudget budget = context.getMemoryPool().getBudget(MemoryUse.REPLAYS);
     List<byte[]> arrays = new ArrayList<>();
     // Held together, so that they take different pages.
     while (context.getMemoryBytes() + (arrays.size() + 1L) * TOUCHED_ARRAY_LENGTH
-        < TOUCHED_HEAP_FRACTION * heapBytes) {
+            < TOUCHED_HEAP_FRACTION * heapBytes
+        && budget.tryReserveBytes(TOUCHED_ARRAY_LENGTH)) {
       arrays.add(new byte[TOUCHED_ARRAY_LENGTH]);
     }
+    budget.releaseBytes((long) arrays.size() * TOUCHED_ARRAY_LENGTH);
   }
 
   private LogExtent findLargestClosedFile() throws IOException {
@@ -155,7 +161,7 @@ public final class RecoveryWarmUp {
 
   private void replayExtent(LogExtent extent, double usedFraction) throws IOException {
     long spanLength = Math.max(1, (long) (usedFraction * extent.getLength()) / TASK_COUNT);
-    ReplayMemory memory = new ReplayMemory(environment, settings, () -> 0);
+    ReplayMemory memory = new ReplayMemory(environment, settings, context.getMemoryPool());
     Map<Long, RunAssembler> runsByEpoch = new TreeMap<>();
     LogReader.read(
         fileStore,
@@ -197,9 +203,7 @@ public final class RecoveryWarmUp {
         environment,
         RangeDescriptor.newBuilder().addPendingLogs(createPendingLog(epoch)).build(),
         memory,
-        (entries, lastSequence) -> {
-          throw new IOException("a warm-up writes no file");
-        });
+        (entries, lastSequence) -> new SpillWriter.Spill(List.of(), () -> {}));
   }
 
   private static PendingLog createPendingLog(long epoch) {

@@ -13,11 +13,13 @@ import io.froe.protocol.SplitQueueServiceGrpc;
 import io.froe.protocol.SplitTask;
 import io.froe.protocol.TaskOutput;
 import io.froe.runtime.Environment;
-import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ScratchStore;
 import io.froe.runtime.filestore.ScratchStore.ScratchFile;
+import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemoryPool;
+import io.froe.runtime.memory.MemoryUse;
 import io.froe.server.hosting.CoordinatorLink;
 import io.froe.storage.logsplit.BlockCompressor;
 import io.froe.storage.logsplit.OutputStore;
@@ -70,6 +72,7 @@ public final class SplitWorker {
   public SplitWorker(
       Environment environment,
       Settings settings,
+      MemoryPool memory,
       FileStore fileStore,
       ScratchStore scratchStore,
       Transport transport,
@@ -78,12 +81,10 @@ public final class SplitWorker {
     this.link = link;
     threadCount =
         Math.min(settings.get(SplitSettings.WORKER_THREADS), environment.getProcessorCount());
-    long memoryBudget =
-        (long)
-            (settings.get(RuntimeSettings.SERVER_MEMORY)
-                * settings.get(SplitSettings.WORKER_MEMORY_FRACTION));
-    long bufferBytes = (long) (BUFFER_FRACTION * memoryBudget);
-    outputs = new OutputStore(scratchStore, memoryBudget - bufferBytes);
+    MemoryBudget budget = memory.getBudget(MemoryUse.SPLIT_TASKS);
+    long bufferBytes = (long) (BUFFER_FRACTION * budget.getMaxBytes());
+    budget.addUsedBytes(bufferBytes);
+    outputs = new OutputStore(scratchStore, budget);
     runner = new TaskRunner(environment, settings, fileStore, outputs, bufferBytes / threadCount);
     taskExecutor = environment.createBackgroundExecutor("split-task", threadCount);
     deleteExecutor = environment.createBackgroundExecutor("split-delete", 1);

@@ -77,7 +77,9 @@ final class ApiCluster implements AutoCloseable {
   private long nextIndex = 1;
 
   ApiCluster(Map<String, String> overrides) throws IOException {
-    settings = Settings.createFrom(Map.of("server.memory", "256MB")).withValues(overrides);
+    settings =
+        Settings.createFrom(Map.of("flush.reserved-memory", "0", "server.memory", "256MB"))
+            .withValues(overrides);
     RoutingUpdate.Builder snapshot =
         RoutingUpdate.newBuilder().setIsSnapshot(true).addTables(SCHEMA.getDescriptor());
     for (int index = 0; index < 3; index++) {

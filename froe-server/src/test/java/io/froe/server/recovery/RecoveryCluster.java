@@ -69,6 +69,8 @@ final class RecoveryCluster implements AutoCloseable {
     settings =
         Settings.createFrom(
                 Map.of(
+                    "flush.reserved-memory",
+                    "0",
                     "server.memory",
                     "64MB",
                     "log.file-size",
@@ -166,7 +168,14 @@ final class RecoveryCluster implements AutoCloseable {
           new RangeContext(
               process, settings, fileStore, log, new BlockCache(process, settings), this);
       SplitWorker worker =
-          new SplitWorker(process, settings, fileStore, scratchStore, transport, this);
+          new SplitWorker(
+              process,
+              settings,
+              rangeContext.getMemoryPool(),
+              fileStore,
+              scratchStore,
+              transport,
+              this);
       replayer = new RangeReplayer(rangeContext, transport, this, worker);
       String endpoint = process.getHost() + ":1";
 

@@ -3,6 +3,7 @@ package io.froe.storage.logsplit;
 import io.froe.protocol.SplitTask;
 import io.froe.runtime.filestore.ScratchStore;
 import io.froe.runtime.filestore.ScratchStore.ScratchFile;
+import io.froe.runtime.memory.MemoryBudget;
 import io.froe.storage.logsplit.SlabAllocator.Slice;
 import io.froe.storage.logsplit.SplitOutput.Block;
 import io.froe.storage.logsplit.SplitOutput.FileBlock;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OutputStore {
   private final ScratchStore scratchStore;
-  private final long memoryBudget;
+  private final MemoryBudget budget;
   private final Map<Long, LogOutputs> logs = new LinkedHashMap<>();
   private long memoryBytes;
 
@@ -37,14 +38,15 @@ public final class OutputStore {
     }
   }
 
-  public OutputStore(ScratchStore scratchStore, long memoryBudget) {
+  public OutputStore(ScratchStore scratchStore, MemoryBudget budget) {
     this.scratchStore = scratchStore;
-    this.memoryBudget = memoryBudget;
+    this.budget = budget;
   }
 
   public synchronized Writer createWriter(long outputId, SplitTask task) {
     LogOutputs log =
-        logs.computeIfAbsent(task.getSpan().getIncarnation(), key -> new LogOutputs(memoryBudget));
+        logs.computeIfAbsent(
+            task.getSpan().getIncarnation(), key -> new LogOutputs(budget.getMaxBytes()));
     return new Writer(log, outputId, task);
   }
 
@@ -79,6 +81,7 @@ public final class OutputStore {
     }
     log.isDeleted = true;
     memoryBytes -= log.allocator.getAllocatedBytes();
+    budget.releaseBytes(log.allocator.getAllocatedBytes());
     return log.files;
   }
 
@@ -87,7 +90,7 @@ public final class OutputStore {
       throws IOException {
     checkNotDeleted(log);
     int growth = log.allocator.getGrowth(length);
-    if (memoryBytes + growth > memoryBudget) {
+    if (growth > 0 && !budget.tryReserveBytes(growth)) {
       return null;
     }
     memoryBytes += growth;

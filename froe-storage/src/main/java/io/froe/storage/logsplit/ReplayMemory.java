@@ -1,14 +1,14 @@
 package io.froe.storage.logsplit;
 
 import io.froe.runtime.Environment;
-import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
+import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemoryPool;
+import io.froe.runtime.memory.MemoryUse;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 
 /**
  * The memory of all replays on one server, until their ranges take it over.
@@ -18,44 +18,33 @@ import java.util.function.LongSupplier;
  * any size. Thread-safe.
  */
 public final class ReplayMemory {
-  /** The part of the heap that memtables, finished runs and replays share. */
-  private static final double SHARED_FRACTION = 0.6;
-
-  /** The part of the heap that replays may use even when memtables fill the shared budget. */
-  private static final double MIN_FRACTION = 0.05;
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
   private final Environment environment;
-  private final LongSupplier rangeMemoryBytes;
+  private final MemoryBudget budget;
   private final Duration retryDelay;
-  private final long sharedBudget;
-  private final long maxBudget;
-  private final long minBudget;
+
   private final long maxSegmentBytes;
-  private final AtomicLong usedBytes = new AtomicLong();
+
   private final Set<RunAssembler> assemblers = new LinkedHashSet<>();
 
-  /** Creates a budget that shrinks as {@code rangeMemoryBytes}, the ranges' memory, grows. */
-  public ReplayMemory(Environment environment, Settings settings, LongSupplier rangeMemoryBytes) {
+  public ReplayMemory(Environment environment, Settings settings, MemoryPool memory) {
     this.environment = environment;
-    this.rangeMemoryBytes = rangeMemoryBytes;
+    budget = memory.getBudget(MemoryUse.REPLAYS);
     retryDelay = settings.get(SplitSettings.RETRY_DELAY);
-    long heapBytes = settings.get(RuntimeSettings.SERVER_MEMORY);
-    sharedBudget = (long) (SHARED_FRACTION * heapBytes);
-    maxBudget = (long) (settings.get(SplitSettings.REPLAY_MEMORY_FRACTION) * heapBytes);
-    minBudget = Math.min(maxBudget, (long) (MIN_FRACTION * heapBytes));
+
     // Small enough that several threads can write segments of a single range at once.
-    maxSegmentBytes = maxBudget / 16;
+    maxSegmentBytes = budget.getMaxBytes() / 16;
   }
 
   public long getUsedBytes() {
-    return usedBytes.get();
+    return budget.getUsedBytes();
   }
 
   /** Blocks until the replays are within their budget. */
   public void enforceBudget() {
-    while (usedBytes.get() > getBudget()) {
+    while (budget.isExceeded()) {
       RunAssembler largest = null;
       long largestBytes = 0;
       long spillableBytes = 0;
@@ -68,20 +57,25 @@ public final class ReplayMemory {
         }
       }
       // Otherwise other threads are about to free half, and what is left would make tiny files.
-      if (largest == null || spillableBytes <= getBudget() / 2) {
+      if (largest == null || spillableBytes <= budget.getLimitBytes() / 2) {
         environment.sleep(POLL_INTERVAL);
       } else if (!largest.spillLargestSegment()) {
-        environment.sleep(retryDelay);
+        awaitSpillRetry();
       }
     }
   }
 
-  private long getBudget() {
-    return Math.max(minBudget, Math.min(maxBudget, sharedBudget - rangeMemoryBytes.getAsLong()));
+  /** Finished runs would otherwise pass the replays' guarantee on to the ranges again and again. */
+  boolean canKeepFinishedRun() {
+    return budget.canBorrow();
+  }
+
+  void awaitSpillRetry() {
+    environment.sleep(retryDelay);
   }
 
   Segment createSegment() {
-    return new Segment(maxBudget / 4);
+    return new Segment(budget.getMaxBytes() / 4);
   }
 
   long getMaxSegmentBytes() {
@@ -89,7 +83,7 @@ public final class ReplayMemory {
   }
 
   void addUsedBytes(long byteCount) {
-    usedBytes.addAndGet(byteCount);
+    budget.addUsedBytes(byteCount);
   }
 
   synchronized void addAssembler(RunAssembler assembler) {

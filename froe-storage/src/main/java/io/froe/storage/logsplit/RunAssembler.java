@@ -138,6 +138,11 @@ public final class RunAssembler {
    */
   public @Nullable RecoveredRun finishRun(List<PendingLog> logsWithGaps) throws IOException {
     sortOpenSegments();
+    while (!memory.canKeepFinishedRun() && getLargestSegmentBytes() > 0) {
+      if (!spillLargestSegment()) {
+        memory.awaitSpillRetry();
+      }
+    }
     synchronized (this) {
       for (PendingLog log : range.getPendingLogsList()) {
         if (!logsWithGaps.contains(log)) {

@@ -30,18 +30,6 @@ public final class SplitSettings {
           "split.max-bytes-per-second",
           "0",
           "Limit on the uncompressed log bytes that one server splits per second. 0: no limit.");
-  public static final Setting<Double> WORKER_MEMORY_FRACTION =
-      Setting.defineDouble(
-          "split.worker-memory-fraction",
-          0.1,
-          "Part of server.memory for running split tasks and their outputs. Further outputs go to"
-              + " scratch files.");
-  public static final Setting<Double> REPLAY_MEMORY_FRACTION =
-      Setting.defineDouble(
-          "split.replay-memory-fraction",
-          0.5,
-          "Part of server.memory for replayed edits, within the budget that they share with"
-              + " memtables. Further edits go to SSTables before their range opens.");
 
   /** Which fetches are compressed. Within one host, compression costs more than it saves. */
   public enum Compression {

@@ -26,18 +26,18 @@ final class EarlyWrites {
 
   /** Returns whether the server's budget has room for a record of {@code length} bytes. */
   boolean hasCapacity(int length) {
-    return context.earlyWriteBytes.get() + length <= context.maxEarlyWriteBytes;
+    return context.earlyWriteBudget.getUsedBytes() + length <= context.maxEarlyWriteBytes;
   }
 
   void addRecord(byte[] buffer, int offset, int length) {
     records.add(Arrays.copyOfRange(buffer, offset, offset + length));
     recordBytes += length;
-    context.earlyWriteBytes.addAndGet(length);
+    context.earlyWriteBudget.addUsedBytes(length);
     context.environment.reachProbe("range.early-write");
   }
 
   void clear() {
-    context.earlyWriteBytes.addAndGet(-recordBytes);
+    context.earlyWriteBudget.releaseBytes(recordBytes);
     recordBytes = 0;
     records.clear();
   }

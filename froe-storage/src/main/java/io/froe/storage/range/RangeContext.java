@@ -3,16 +3,18 @@ package io.froe.storage.range;
 import com.google.common.collect.ImmutableSet;
 import io.froe.runtime.ClusterClock;
 import io.froe.runtime.Environment;
-import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemoryPlan;
+import io.froe.runtime.memory.MemoryPool;
+import io.froe.runtime.memory.MemoryUse;
 import io.froe.storage.sstable.BlockCache;
 import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.LogWriter;
 import java.util.Collection;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** The services, parsed settings and memory counters that a server's ranges share. Thread-safe. */
 public final class RangeContext {
@@ -30,8 +32,9 @@ public final class RangeContext {
   final TokenExpirer tokenExpirer;
   final long maxEarlyWriteBytes;
 
-  final AtomicLong memoryBytes = new AtomicLong();
-  final AtomicLong earlyWriteBytes = new AtomicLong();
+  final MemoryPool memory;
+  final MemoryBudget memtableBudget;
+  final MemoryBudget earlyWriteBudget;
 
   private volatile Set<String> suspendedTableNames = Set.of();
 
@@ -53,27 +56,35 @@ public final class RangeContext {
         environment.createExecutor("range-metadata", settings.get(RangeSettings.METADATA_THREADS));
     compactionPolicy = new CompactionPolicy(settings);
     tokenWindowMicros = settings.get(RangeSettings.TOKEN_WINDOW).toNanos() / 1000;
-    long heapBytes = settings.get(RuntimeSettings.SERVER_MEMORY);
-    tokenMemory =
-        new TokenMemory((long) (heapBytes * settings.get(RangeSettings.TOKEN_MEMORY_FRACTION)));
+    memory =
+        new MemoryPool(environment, MemoryPlan.createFrom(settings), blockCache::setCapacityBytes);
+    memtableBudget = memory.getBudget(MemoryUse.MEMTABLES);
+    earlyWriteBudget = memory.getBudget(MemoryUse.EARLY_WRITES);
+    tokenMemory = new TokenMemory(memory.getBudget(MemoryUse.TOKENS));
     tokenExpirer =
         new TokenExpirer(environment, tokenMemory, settings.get(RangeSettings.TOKEN_WINDOW));
     maxEarlyWriteBytes =
         settings.get(RangeSettings.EARLY_WRITES)
-            ? Math.min(
-                settings.get(LogSettings.FILE_SIZE),
-                (long) (heapBytes * settings.get(RangeSettings.EARLY_WRITE_MEMORY_FRACTION)))
+            ? Math.min(settings.get(LogSettings.FILE_SIZE), earlyWriteBudget.getMaxBytes())
             : 0;
-    environment.getMeterRegistry().gauge("froe.range.memory.bytes", memoryBytes);
+    environment
+        .getMeterRegistry()
+        .gauge("froe.range.memory.bytes", memtableBudget, MemoryBudget::getUsedBytes);
     environment
         .getMeterRegistry()
         .gauge("froe.token.memory.bytes", tokenMemory, TokenMemory::getUsedBytes);
-    environment.getMeterRegistry().gauge("froe.range.early.write.bytes", earlyWriteBytes);
+    environment
+        .getMeterRegistry()
+        .gauge("froe.range.early.write.bytes", earlyWriteBudget, MemoryBudget::getUsedBytes);
   }
 
   /** Returns the memory of all memtables and recovered runs. */
   public long getMemoryBytes() {
-    return memoryBytes.get();
+    return memtableBudget.getUsedBytes();
+  }
+
+  public MemoryPool getMemoryPool() {
+    return memory;
   }
 
   /** Returns the tables whose schema the coordinator may already have changed. */

@@ -39,7 +39,7 @@ final class RangeLayers {
   void addEdit(EditWorkspace workspace, EditEncoder edit) {
     long addedBytes = activeBuffer.addEdit(workspace, edit);
     if (addedBytes != 0) {
-      context.memoryBytes.addAndGet(addedBytes);
+      context.memtableBudget.addUsedBytes(addedBytes);
     }
   }
 
@@ -50,7 +50,7 @@ final class RangeLayers {
   void addRun(RecoveredRun recoveredRun) {
     run = recoveredRun;
     runFiles = openFiles(recoveredRun.files());
-    context.memoryBytes.addAndGet(recoveredRun.memoryBytes());
+    context.memtableBudget.addUsedBytes(recoveredRun.memoryBytes());
     publishView();
   }
 
@@ -83,7 +83,7 @@ final class RangeLayers {
   /** Frees all memory and files, except for what running reads still use. */
   void releaseAll() {
     releaseFrozenLayers();
-    context.memoryBytes.addAndGet(-activeBuffer.getMemoryBytes());
+    context.memtableBudget.releaseBytes(activeBuffer.getMemoryBytes());
     activeBuffer = new WriteBuffer(activeBuffer.getLastCounter());
     files.clear();
     core.publishView(null);
@@ -91,11 +91,11 @@ final class RangeLayers {
 
   private void releaseFrozenLayers() {
     if (frozenBuffer != null) {
-      context.memoryBytes.addAndGet(-frozenBuffer.getMemoryBytes());
+      context.memtableBudget.releaseBytes(frozenBuffer.getMemoryBytes());
       frozenBuffer = null;
     }
     if (run != null) {
-      context.memoryBytes.addAndGet(-run.memoryBytes());
+      context.memtableBudget.releaseBytes(run.memoryBytes());
       run.releaseAction().run();
       run = null;
       runFiles = List.of();

@@ -10,12 +10,6 @@ public final class RangeSettings {
           "range.early-writes",
           true,
           "Whether a recovering range acknowledges blind writes before its replay ends.");
-  public static final Setting<Double> EARLY_WRITE_MEMORY_FRACTION =
-      Setting.defineDouble(
-          "range.early-write-memory-fraction",
-          0.03,
-          "Part of server.memory for the log records of early writes; at most log.file-size is"
-              + " used. Further writes wait for the replay.");
   public static final Setting<Duration> WRITE_SUSPENSION_TIMEOUT =
       Setting.defineDuration(
           "range.write-suspension-timeout",
@@ -35,12 +29,6 @@ public final class RangeSettings {
           "15m",
           "Time for which an idempotency token is remembered. A token whose creation time is"
               + " further than this from the server's clock is rejected.");
-  public static final Setting<Double> TOKEN_MEMORY_FRACTION =
-      Setting.defineDouble(
-          "token.memory-fraction",
-          0.05,
-          "Part of server.memory for idempotency tokens. Above it, writes with new tokens are"
-              + " refused.");
   public static final Setting<Integer> COMPACTION_MIN_FILES =
       Setting.defineInteger(
           "compaction.min-files", 8, 2, "Number of files of similar size that are merged.");

@@ -1,5 +1,6 @@
 package io.froe.storage.range;
 
+import io.froe.runtime.memory.MemoryBudget;
 import io.froe.storage.token.WriteToken;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -10,12 +11,13 @@ final class TokenMemory {
 
   private final long maxBytes;
   private final long sharedBytes;
-  private final AtomicLong usedBytes = new AtomicLong();
+  private final MemoryBudget budget;
   private final AtomicLong watermarkedBytes = new AtomicLong();
   private volatile long reservedBytesPerRange;
 
-  TokenMemory(long maxBytes) {
-    this.maxBytes = maxBytes;
+  TokenMemory(MemoryBudget budget) {
+    this.budget = budget;
+    maxBytes = budget.getMaxBytes();
     sharedBytes = maxBytes - maxBytes / RESERVED_FRACTION_DIVISOR;
   }
 
@@ -24,7 +26,7 @@ final class TokenMemory {
   }
 
   long getUsedBytes() {
-    return usedBytes.get();
+    return budget.getUsedBytes();
   }
 
   void setRangeCount(int rangeCount) {
@@ -33,7 +35,7 @@ final class TokenMemory {
 
   /** Adds the growth of a range's table, and of its part for clients with a watermark. */
   void addBytes(long addedBytes, long addedWatermarkedBytes) {
-    usedBytes.addAndGet(addedBytes);
+    budget.addUsedBytes(addedBytes);
     watermarkedBytes.addAndGet(addedWatermarkedBytes);
   }
 
@@ -42,7 +44,9 @@ final class TokenMemory {
     if (rangeBytes < reservedBytesPerRange) {
       return true;
     }
-    return token.watermark() == 0 ? usedBytes.get() <= maxBytes / 4 * 3 : getClientUsage() <= 1;
+    return token.watermark() == 0
+        ? budget.getUsedBytes() <= maxBytes / 4 * 3
+        : getClientUsage() <= 1;
   }
 
   /**
@@ -52,7 +56,8 @@ final class TokenMemory {
    */
   double getClientUsage() {
     long clientBytes = watermarkedBytes.get();
-    long availableBytes = Math.max(maxBytes / 4, sharedBytes - (usedBytes.get() - clientBytes));
+    long availableBytes =
+        Math.max(maxBytes / 4, sharedBytes - (budget.getUsedBytes() - clientBytes));
     return (double) clientBytes / Math.max(1, availableBytes);
   }
 }

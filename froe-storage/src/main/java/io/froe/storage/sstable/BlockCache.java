@@ -4,8 +4,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.runtime.Environment;
-import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
+import io.froe.runtime.memory.MemoryPlan;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import org.jspecify.annotations.Nullable;
@@ -43,13 +43,11 @@ public final class BlockCache {
 
   public BlockCache(Environment environment, Settings settings) {
     this.environment = environment;
-    long capacityBytes =
-        (long)
-            (settings.get(RuntimeSettings.SERVER_MEMORY)
-                * settings.get(SsTableSettings.CACHE_FRACTION));
+    MemoryPlan plan = MemoryPlan.createFrom(settings);
+    long capacityBytes = plan.getMaxCacheBytes();
     maxBlockBytes = capacityBytes / MAX_BLOCK_FRACTION_INVERSE;
     readAheadBytes =
-        (int) Math.min(computeReadAheadBytes(settings), BlockFormat.MAX_CONTENT_LENGTH);
+        (int) Math.min(settings.get(SsTableSettings.READ_AHEAD), plan.getThreadBufferBytes());
     blocks =
         Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -65,6 +63,11 @@ public final class BlockCache {
 
   public long getMemoryBytes() {
     return blocks.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  }
+
+  /** Evicts the blocks above {@code capacityBytes}. */
+  public void setCapacityBytes(long capacityBytes) {
+    blocks.policy().eviction().orElseThrow().setMaximum(capacityBytes);
   }
 
   Environment getEnvironment() {
@@ -95,11 +98,5 @@ public final class BlockCache {
     if (block.getMemoryBytes() <= maxBlockBytes) {
       blocks.put(new Key(path, offset), block);
     }
-  }
-
-  /** Two compactions of 100 files each then take at most a tenth of the heap. */
-  private static long computeReadAheadBytes(Settings settings) {
-    long heapShareBytes = settings.get(RuntimeSettings.SERVER_MEMORY) / 2048;
-    return Math.min(settings.get(SsTableSettings.READ_AHEAD), Math.max(64 << 10, heapShareBytes));
   }
 }

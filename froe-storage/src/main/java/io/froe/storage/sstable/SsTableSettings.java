@@ -32,9 +32,6 @@ public final class SsTableSettings {
           "sstable.sync-size",
           "4MB",
           "Bytes of a new file that are synced together. Log syncs wait behind them at the disk.");
-  public static final Setting<Double> CACHE_FRACTION =
-      Setting.defineDouble(
-          "sstable.cache-fraction", 0.15, "Fraction of server.memory for the block cache.");
 
   private SsTableSettings() {}
 }

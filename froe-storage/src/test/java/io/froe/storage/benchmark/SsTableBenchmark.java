@@ -4,6 +4,7 @@ import io.froe.protocol.FamilyDescriptor;
 import io.froe.protocol.TableDescriptor;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.memory.MemorySettings;
 import io.froe.simulation.SimulatedHdfs;
 import io.froe.simulation.Simulation;
 import io.froe.storage.cell.CellSource;
@@ -77,7 +78,7 @@ public final class SsTableBenchmark {
         " %.1f B/entry, flush %d ns,",
         (double) Arrays.stream(fileLengths).sum() / ENTRY_COUNT, flushNanos);
     RowResolver uncached =
-        openRange(simulation, settings.withValue(SsTableSettings.CACHE_FRACTION, "0"));
+        openRange(simulation, settings.withValue(MemorySettings.CACHE_FRACTION, "0"));
     RowResolver cached = openRange(simulation, settings);
     printTime("full scan", 1, ENTRY_COUNT, () -> scanRows(uncached, UNBOUNDED, ENTRY_COUNT));
     printTime("uncached read", READ_COUNT / 20, 1, () -> readRandomRow(uncached));

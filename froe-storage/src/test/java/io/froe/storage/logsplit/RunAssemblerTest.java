@@ -7,6 +7,8 @@ import io.froe.protocol.RangeDescriptor;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
+import io.froe.runtime.memory.MemoryPlan;
+import io.froe.runtime.memory.MemoryPool;
 import io.froe.storage.cell.CellCursor;
 import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.Entry;
@@ -62,7 +64,10 @@ class RunAssemblerTest {
         RangeDescriptor.newBuilder()
             .addPendingLogs(PendingLog.newBuilder().setEpoch(EPOCH))
             .build(),
-        new ReplayMemory(environment, settings, () -> 0),
+        new ReplayMemory(
+            environment,
+            settings,
+            new MemoryPool(environment, MemoryPlan.createFrom(settings), cacheBytes -> {})),
         (entries, lastSequence) -> {
           throw new AssertionError("no thread enforces the budget");
         });

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.bigtable.v2.Mutation;
 import com.google.common.primitives.Longs;
+import io.froe.runtime.memory.MemorySettings;
 import io.froe.storage.range.RangeFixture.Server;
 import io.froe.storage.token.WriteToken;
 import java.time.Duration;
@@ -68,7 +69,7 @@ class EarlyWriteTest extends RangeTestBase {
 
   @Test
   void holdsWritesAboveMemoryBudgetUntilReplayEnds() throws Exception {
-    fixture.setSetting(RangeSettings.EARLY_WRITE_MEMORY_FRACTION, "0.00001");
+    fixture.setSetting(MemorySettings.EARLY_WRITE_FRACTION, "0.00001");
     Range range = createRecoveringRange();
     Mutation largeCell = setCell(0, "x".repeat(400));
     fixture.mutateRow(range, "c", largeCell);
@@ -76,7 +77,7 @@ class EarlyWriteTest extends RangeTestBase {
     assertThat(fixture.writeRow(range, "d", null, largeCell)).isEqualTo(WriteOutcome.NOT_READY);
     fixture.replayLogs(range);
     assertThat(fixture.writeRow(range, "d", null, largeCell)).isEqualTo(WriteOutcome.ACCEPTED);
-    assertThat(fixture.getOwner(range).context.earlyWriteBytes).hasValue(0);
+    assertThat(fixture.getOwner(range).context.earlyWriteBudget.getUsedBytes()).isZero();
   }
 
   private Range createRecoveringRange() throws Exception {

@@ -59,7 +59,8 @@ final class RangeFixture implements AutoCloseable {
   final FakeCatalog catalog = new FakeCatalog();
   private final List<Server> servers = new ArrayList<>();
   private final Map<Long, SealedLog> sealedLogsByIncarnation = new HashMap<>();
-  private Settings settings = Settings.createFrom(Map.of("server.memory", "64MB"));
+  private Settings settings =
+      Settings.createFrom(Map.of("flush.reserved-memory", "0", "server.memory", "64MB"));
   private TableDescriptor table = createTable();
 
   RangeFixture(long seed) {

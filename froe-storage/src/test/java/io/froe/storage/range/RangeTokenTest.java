@@ -13,6 +13,7 @@ import com.google.bigtable.v2.Mutation;
 import com.google.common.primitives.Longs;
 import com.google.rpc.Code;
 import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.memory.MemorySettings;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
 import io.froe.storage.cell.ReadMode;
@@ -192,7 +193,7 @@ class RangeTokenTest extends RangeTestBase {
 
   @Test
   void refusesNewTokensAboveMemoryBudget() throws Exception {
-    fixture.setSetting(RangeSettings.TOKEN_MEMORY_FRACTION, "0.000001");
+    fixture.setSetting(MemorySettings.TOKEN_FRACTION, "0.000001");
     Range range = fixture.createRange();
     fixture.writeRow(range, "a", fixture.createToken(1, 1), setCell(1000, "1"));
 
@@ -206,7 +207,7 @@ class RangeTokenTest extends RangeTestBase {
     for (int index = 0; index < 200; index++) {
       fixture.writeRow(range, "a", createApiToken(index), setCell(1000, "1"));
     }
-    fixture.setSetting(RangeSettings.TOKEN_MEMORY_FRACTION, "0.0000002");
+    fixture.setSetting(MemorySettings.TOKEN_FRACTION, "0.0000002");
     range = fixture.moveRange(range);
     assertRefusal(range, createApiToken(200), Code.RESOURCE_EXHAUSTED);
     RangeContext context = fixture.getOwner(range).context;
@@ -217,7 +218,7 @@ class RangeTokenTest extends RangeTestBase {
 
   @Test
   void forgetsIdleClientWhileTokenMemoryIsFull() throws Exception {
-    fixture.setSetting(RangeSettings.TOKEN_MEMORY_FRACTION, "0.000001");
+    fixture.setSetting(MemorySettings.TOKEN_FRACTION, "0.000001");
     Range range = fixture.createRange();
     WriteToken idleToken = fixture.createToken(1, 1);
     fixture.writeRow(range, "a", idleToken, setCell(1000, "1"));
@@ -255,7 +256,7 @@ class RangeTokenTest extends RangeTestBase {
 
   private List<Range> createRangesOnOneServer(int rangeCount) throws Exception {
     fixture.setSetting(RuntimeSettings.SERVER_MEMORY, "1GB");
-    fixture.setSetting(RangeSettings.TOKEN_MEMORY_FRACTION, "0.00007");
+    fixture.setSetting(MemorySettings.TOKEN_FRACTION, "0.00007");
     Range parent = fixture.createRange();
     parent.close();
     var server = fixture.startServer();

@@ -2,6 +2,7 @@ package io.froe.storage.sstable;
 
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.memory.MemorySettings;
 import io.froe.simulation.FileOperation;
 import io.froe.simulation.SimulatedHdfs;
 import io.froe.simulation.Simulation;
@@ -36,7 +37,7 @@ public final class TestTables implements AutoCloseable {
             .withValue(SsTableSettings.BLOCKS_PER_PARTITION, "" + (1 << random.nextInt(5)))
             .withValue(SsTableSettings.CODEC, List.of("none", "lz4", "zstd").get(random.nextInt(3)))
             .withValue(SsTableSettings.READ_AHEAD, (64 << random.nextInt(10)) + "B")
-            .withValue(SsTableSettings.CACHE_FRACTION, random.nextBoolean() ? "0" : "0.1"));
+            .withValue(MemorySettings.CACHE_FRACTION, random.nextBoolean() ? "0" : "0.1"));
   }
 
   private BlockCache createCache() {

@@ -1,35 +1,10 @@
 package io.froe.server.api.direct;
 
-import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Setting;
-import io.froe.runtime.Settings;
 import java.time.Duration;
 
 /** Settings of a table server's data API. */
 public final class ApiSettings {
-  public static final Setting<Double> FORWARD_MEMORY_FRACTION =
-      Setting.defineDouble(
-          "api.forward-memory-fraction",
-          0.03,
-          "Fraction of server.memory for Bigtable API requests that await a range owner's answer.");
-  public static final Setting<Double> HOLD_MEMORY_FRACTION =
-      Setting.defineDouble(
-          "api.hold-memory-fraction",
-          0.02,
-          "Fraction of server.memory for Bigtable API requests that wait for a range to recover.");
-  public static final Setting<Double> SCAN_MEMORY_FRACTION =
-      Setting.defineDouble(
-          "api.scan-memory-fraction",
-          0.02,
-          "Fraction of server.memory for rows that clients are slow to accept. Beyond it,"
-              + " streams that have stalled for a second end with UNAVAILABLE, and reads of rows"
-              + " over 8 MB wait.");
-  public static final Setting<Double> BACK_PRESSURE_MEMORY_FRACTION =
-      Setting.defineDouble(
-          "api.back-pressure-memory-fraction",
-          0.02,
-          "Fraction of server.memory for writes that wait while this server is overloaded,"
-              + " and separately for reads that wait for its read lease.");
   public static final Setting<Duration> BACK_PRESSURE_TIMEOUT =
       Setting.defineDuration(
           "api.back-pressure-timeout",
@@ -57,8 +32,4 @@ public final class ApiSettings {
           "Requests that may wait for each pool of read threads, beyond which they are rejected.");
 
   private ApiSettings() {}
-
-  public static long getBytes(Settings settings, Setting<Double> fraction) {
-    return (long) (settings.get(RuntimeSettings.SERVER_MEMORY) * settings.get(fraction));
-  }
 }

@@ -3,6 +3,8 @@ package io.froe.server.api.direct;
 import io.froe.protocol.Rejection;
 import io.froe.runtime.Cancellable;
 import io.froe.runtime.Environment;
+import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemoryUse;
 import io.froe.server.hosting.RangeHost;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,22 +29,22 @@ final class BackPressure {
   private final Environment environment;
   private final Executor executor;
   private final RangeHost host;
-  private final long limitBytes;
+  private final MemoryBudget budget;
   private final Duration timeout;
 
   // Guarded by this. Whoever removes a waiter completes it.
   private final Map<Long, Waiter> waitersById = new LinkedHashMap<>();
   private long nextWaiterId;
-  private long waitingBytes;
+
   private boolean isSubscribed;
 
   private record Waiter(CompletableFuture<Boolean> result, long bytes, Cancellable timer) {}
 
-  BackPressure(Environment environment, RangeHost host, long limitBytes, Duration timeout) {
+  BackPressure(Environment environment, RangeHost host, Duration timeout) {
     this.environment = environment;
     executor = environment.createExecutor("back-pressure", environment.getProcessorCount());
     this.host = host;
-    this.limitBytes = limitBytes;
+    budget = host.getRangeContext().getMemoryPool().getBudget(MemoryUse.WAITING_WRITES);
     this.timeout = timeout;
   }
 
@@ -52,11 +54,11 @@ final class BackPressure {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     long bytes = heapBytes + REQUEST_OVERHEAD_BYTES;
     synchronized (this) {
-      if (waitingBytes >= limitBytes && !waitersById.isEmpty()) {
+      if (budget.isExceeded() && !waitersById.isEmpty()) {
         return CompletableFuture.completedFuture(false);
       }
       long id = nextWaiterId++;
-      waitingBytes += bytes;
+      budget.addUsedBytes(bytes);
       waitersById.put(
           id, new Waiter(result, bytes, environment.schedule(timeout, () -> expireWaiter(id))));
       if (isSubscribed) {
@@ -92,9 +94,7 @@ final class BackPressure {
   }
 
   private void completeWaiter(Waiter waiter, boolean hasCapacity) {
-    synchronized (this) {
-      waitingBytes -= waiter.bytes;
-    }
+    budget.releaseBytes(waiter.bytes);
     if (!hasCapacity) {
       environment.reachProbe("api.back-pressure-timeout");
     }

@@ -22,6 +22,8 @@ import io.froe.protocol.WriteRowsResponse;
 import io.froe.protocol.keys.RowKeys;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
+import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemoryUse;
 import io.froe.server.api.stream.StalledScans;
 import io.froe.server.filter.CompiledFilter;
 import io.froe.server.hosting.RangeHost;
@@ -38,7 +40,6 @@ import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,8 +65,7 @@ public final class LocalOwner implements OwnerConnection {
   // Few threads, because each may hold a 256 MB row.
   private final ReadPool largeRowPool;
   private final BackPressure backPressure;
-  private final long maxLeaseWaitBytes;
-  private final AtomicLong leaseWaitBytes = new AtomicLong();
+  private final MemoryBudget leaseWaitBudget;
   private final Counter entryCounter;
   private final Counter pageCounter;
   private final Counter conditionalWriteCounter;
@@ -90,10 +90,9 @@ public final class LocalOwner implements OwnerConnection {
     scanPool = new ReadPool(environment, "scan", (threadCount + 1) / 2, maxQueuedCount);
     largeRowPool =
         new ReadPool(environment, "large-row-read", LARGE_ROW_THREADS, MAX_QUEUED_LARGE_ROWS);
-    maxLeaseWaitBytes = ApiSettings.getBytes(settings, ApiSettings.BACK_PRESSURE_MEMORY_FRACTION);
+    leaseWaitBudget = host.getRangeContext().getMemoryPool().getBudget(MemoryUse.WAITING_READS);
     backPressure =
-        new BackPressure(
-            environment, host, maxLeaseWaitBytes, settings.get(ApiSettings.BACK_PRESSURE_TIMEOUT));
+        new BackPressure(environment, host, settings.get(ApiSettings.BACK_PRESSURE_TIMEOUT));
     entryCounter = createCounter(environment, "write");
     pageCounter = createCounter(environment, "read");
     conditionalWriteCounter = createCounter(environment, "conditional-write");
@@ -300,15 +299,15 @@ public final class LocalOwner implements OwnerConnection {
       return completedFuture(response);
     }
     environment.reachProbe("api.await-read-lease");
-    if (leaseWaitBytes.get() > maxLeaseWaitBytes) {
+    if (leaseWaitBudget.isExceeded()) {
       return reject(Rejections.createUnavailable("too many reads wait for the server's log"));
     }
     long bytes = (long) response.getSerializedSize() + RESPONSE_OVERHEAD_BYTES;
-    leaseWaitBytes.addAndGet(bytes);
+    leaseWaitBudget.addUsedBytes(bytes);
     return log.awaitReadLease()
         .handle(
             (unused, failure) -> {
-              leaseWaitBytes.addAndGet(-bytes);
+              leaseWaitBudget.releaseBytes(bytes);
               return failure == null ? response : Rejections.createResponse(Rejections.WRONG_OWNER);
             });
   }

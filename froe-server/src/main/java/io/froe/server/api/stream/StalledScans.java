@@ -1,6 +1,9 @@
 package io.froe.server.api.stream;
 
 import io.froe.runtime.Environment;
+import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemoryPool;
+import io.froe.runtime.memory.MemoryUse;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,18 +25,20 @@ public final class StalledScans {
   private static final int HARD_LIMIT_FACTOR = 3;
 
   private final Environment environment;
+  private final MemoryBudget budget;
   private final long limitBytes;
 
   // Guarded by this.
   private final Map<PacedStream<?>, Stall> stallsByStream = new LinkedHashMap<>();
-  private long totalBytes;
+
   private boolean isCheckScheduled;
 
   private record Stall(long bytes, long startNanos) {}
 
-  public StalledScans(Environment environment, long limitBytes) {
+  public StalledScans(Environment environment, MemoryPool memory) {
     this.environment = environment;
-    this.limitBytes = limitBytes;
+    budget = memory.getBudget(MemoryUse.UNSENT_PAGES);
+    limitBytes = budget.getMaxBytes();
   }
 
   /**
@@ -53,18 +58,18 @@ public final class StalledScans {
     synchronized (this) {
       removeStream(stream);
       stallsByStream.put(stream, new Stall(bytes, environment.getMonotonicNanos()));
-      totalBytes += bytes;
+      budget.addUsedBytes(bytes);
     }
     evictStreams();
   }
 
   synchronized void removeStream(PacedStream<?> stream) {
     Stall stall = stallsByStream.remove(stream);
-    totalBytes -= stall == null ? 0 : stall.bytes;
+    budget.releaseBytes(stall == null ? 0 : stall.bytes);
   }
 
-  public synchronized long getTotalBytes() {
-    return totalBytes;
+  public long getTotalBytes() {
+    return budget.getUsedBytes();
   }
 
   private void evictStreams() {
@@ -81,15 +86,15 @@ public final class StalledScans {
   private synchronized List<PacedStream<?>> takeEvictedStreams() {
     List<PacedStream<?>> streams = new ArrayList<>(0);
     Iterator<Map.Entry<PacedStream<?>, Stall>> oldestFirst = stallsByStream.entrySet().iterator();
-    while (totalBytes > limitBytes && stallsByStream.size() > 1) {
+    while (getTotalBytes() > limitBytes && stallsByStream.size() > 1) {
       Map.Entry<PacedStream<?>, Stall> oldest = oldestFirst.next();
       long stallNanos = environment.getMonotonicNanos() - oldest.getValue().startNanos;
-      if (stallNanos < MIN_STALL.toNanos() && totalBytes <= HARD_LIMIT_FACTOR * limitBytes) {
+      if (stallNanos < MIN_STALL.toNanos() && getTotalBytes() <= HARD_LIMIT_FACTOR * limitBytes) {
         scheduleCheck();
         break;
       }
       streams.add(oldest.getKey());
-      totalBytes -= oldest.getValue().bytes;
+      budget.releaseBytes(oldest.getValue().bytes);
       oldestFirst.remove();
     }
     return streams;

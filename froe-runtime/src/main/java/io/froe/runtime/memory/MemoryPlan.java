@@ -1,0 +1,178 @@
+package io.froe.runtime.memory;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import java.util.EnumMap;
+import java.util.Map;
+
+/**
+ * Every memory size of a table server, derived from {@code server.memory}. Immutable.
+ *
+ * <p>The heap is a reserved part, slack for the collector, and the pool. Each {@link MemoryUse} has
+ * a guaranteed part of the pool, and may borrow from the rest up to its maximum. The guarantees
+ * together fit the pool; the maxima need not.
+ */
+public final class MemoryPlan {
+  private static final double SLACK_FRACTION = 0.15;
+
+  /** Work that can go to disk instead leaves this much for the writes of healthy ranges. */
+  private static final double SPILL_HEADROOM_FRACTION = 0.08;
+
+  private static final long MIN_HEAP_BYTES = 128 << 20;
+
+  /** The sizes of one budget. It stops borrowing when the pool has only {@code headroomBytes}. */
+  record Share(long guaranteedBytes, long maxBytes, long headroomBytes) {}
+
+  private final long heapBytes;
+  private final long plannedBytes;
+  private final long flushBytes;
+  private final long maxCacheBytes;
+  private final Map<MemoryUse, Share> sharesByUse = new EnumMap<>(MemoryUse.class);
+
+  private MemoryPlan(Settings settings) {
+    heapBytes = settings.get(RuntimeSettings.SERVER_MEMORY);
+    plannedBytes =
+        Math.max(heapBytes / 2, heapBytes - settings.get(MemorySettings.RESERVED_MEMORY));
+    flushBytes = toBytes(settings.get(MemorySettings.FLUSH_FRACTION));
+    maxCacheBytes = toBytes(settings.get(MemorySettings.CACHE_FRACTION));
+    for (MemoryUse use : MemoryUse.values()) {
+      sharesByUse.put(use, createShare(use, settings));
+    }
+  }
+
+  public static MemoryPlan createFrom(Settings settings) {
+    return new MemoryPlan(settings);
+  }
+
+  private Share createShare(MemoryUse use, Settings settings) {
+    return switch (use) {
+      // Writes are never refused below the level at which flushes start.
+      case MEMTABLES ->
+          createElasticShare(
+              0.05,
+              Math.max(
+                  settings.get(MemorySettings.MEMTABLE_FRACTION),
+                  settings.get(MemorySettings.FLUSH_FRACTION)));
+      case REPLAYS -> createSpillingShare(0.035, settings.get(MemorySettings.REPLAY_FRACTION));
+      case SPLIT_TASKS -> createSpillingShare(0.015, settings.get(MemorySettings.SPLIT_FRACTION));
+      case STANDBY -> createSpillingShare(0.01, 0.03);
+      case TOKENS -> createElasticShare(0, settings.get(MemorySettings.TOKEN_FRACTION));
+      case EARLY_WRITES -> createElasticShare(0, settings.get(MemorySettings.EARLY_WRITE_FRACTION));
+      case LOG_BUFFER -> createFixedShare(settings.get(MemorySettings.LOG_BUFFER_FRACTION));
+      case REQUESTS -> createElasticShare(0.015, 0.35);
+      case FORWARDED_REQUESTS -> createFixedShare(settings.get(MemorySettings.FORWARD_FRACTION));
+      case HELD_REQUESTS -> createFixedShare(settings.get(MemorySettings.HOLD_FRACTION));
+      case WAITING_WRITES ->
+          createElasticShare(0.015, settings.get(MemorySettings.BACK_PRESSURE_FRACTION));
+      case WAITING_READS ->
+          createElasticShare(0.002, settings.get(MemorySettings.BACK_PRESSURE_FRACTION));
+      case UNSENT_PAGES -> createElasticShare(0, settings.get(MemorySettings.SCAN_FRACTION));
+      case LARGE_ROWS -> createElasticShare(0.008, 0.35);
+      case THREAD_BUFFERS -> createFixedShare(0.03);
+    };
+  }
+
+  private Share createFixedShare(double fraction) {
+    return createElasticShare(fraction, fraction);
+  }
+
+  private Share createElasticShare(double guaranteedFraction, double maxFraction) {
+    return new Share(toBytes(Math.min(guaranteedFraction, maxFraction)), toBytes(maxFraction), 0);
+  }
+
+  private Share createSpillingShare(double guaranteedFraction, double maxFraction) {
+    Share share = createElasticShare(guaranteedFraction, maxFraction);
+    return new Share(share.guaranteedBytes, share.maxBytes, toBytes(SPILL_HEADROOM_FRACTION));
+  }
+
+  private long toBytes(double fraction) {
+    return (long) (fraction * plannedBytes);
+  }
+
+  /** Throws an {@link IllegalArgumentException} unless the plan fits {@code jvmHeapBytes}. */
+  public void validatePlan(long jvmHeapBytes) {
+    checkArgument(
+        heapBytes >= MIN_HEAP_BYTES,
+        "server.memory=%sMB is below the minimum of %sMB",
+        heapBytes >> 20,
+        MIN_HEAP_BYTES >> 20);
+    // Some collectors report the heap without a survivor space.
+    checkArgument(
+        jvmHeapBytes >= heapBytes / 8 * 7,
+        "server.memory=%sMB exceeds the JVM's heap of %sMB; remove -Xmx from jvm.options",
+        heapBytes >> 20,
+        jvmHeapBytes >> 20);
+    checkArgument(
+        maxCacheBytes <= getPoolBytes(),
+        "%s exceeds %s",
+        MemorySettings.CACHE_FRACTION.key(),
+        1 - SLACK_FRACTION);
+    sharesByUse.forEach(
+        (use, share) ->
+            checkArgument(
+                share.maxBytes <= plannedBytes, "the memory fraction of budget=%s exceeds 1", use));
+    long requiredBytes = getGuaranteedBytes() + getMaxBytes(MemoryUse.LARGE_ROWS);
+    checkArgument(
+        requiredBytes <= getPoolBytes(),
+        "the guaranteed budgets and one large row need %sMB, but server.memory=%sMB leaves %sMB;"
+            + " lower %s, %s or %s",
+        requiredBytes >> 20,
+        heapBytes >> 20,
+        getPoolBytes() >> 20,
+        MemorySettings.LOG_BUFFER_FRACTION.key(),
+        MemorySettings.FORWARD_FRACTION.key(),
+        MemorySettings.HOLD_FRACTION.key());
+  }
+
+  public long getHeapBytes() {
+    return heapBytes;
+  }
+
+  /** Returns the heap that all budgets and the block cache share. */
+  public long getPoolBytes() {
+    return toBytes(1 - SLACK_FRACTION);
+  }
+
+  public long getMaxBytes(MemoryUse use) {
+    return getShare(use).maxBytes;
+  }
+
+  /** Returns the memtable size at which flushes start while no other budget needs memory. */
+  public long getFlushBytes() {
+    return flushBytes;
+  }
+
+  public long getMaxCacheBytes() {
+    return maxCacheBytes;
+  }
+
+  /** Returns the size of the largest serialized request that a server of this size can parse. */
+  public long getMaxRequestBytes() {
+    return Math.max(plannedBytes, MIN_HEAP_BYTES / 2) / 14;
+  }
+
+  /**
+   * Returns the size of the largest write to one row that a server of this size can also read,
+   * flush, compact and replay. A write is in memory up to five times at once.
+   */
+  public long getMaxEditBytes() {
+    return Math.max(plannedBytes, MIN_HEAP_BYTES / 2) / 17;
+  }
+
+  /** Returns what one read or compaction may hold of each kind of buffer without a reservation. */
+  public int getThreadBufferBytes() {
+    return (int) Longs.constrainToRange(heapBytes / 2048, 64 << 10, 2 << 20);
+  }
+
+  Share getShare(MemoryUse use) {
+    return requireNonNull(sharesByUse.get(use));
+  }
+
+  long getGuaranteedBytes() {
+    return sharesByUse.values().stream().mapToLong(Share::guaranteedBytes).sum();
+  }
+}

@@ -1,0 +1,42 @@
+package io.froe.runtime.memory;
+
+import com.google.common.base.Ascii;
+
+/** A purpose for which a server holds heap. {@link MemoryPlan} gives each its share. */
+public enum MemoryUse {
+  /** Memtables, and the replayed edits of serving ranges. */
+  MEMTABLES,
+  /** The edits of running replays, until their ranges take them over. */
+  REPLAYS,
+  /** The buffers and outputs of split tasks. */
+  SPLIT_TASKS,
+  /** The edits that are on their way to standbys. */
+  STANDBY,
+  /** Idempotency tokens. */
+  TOKENS,
+  /** The log records of writes to ranges that are still replaying. */
+  EARLY_WRITES,
+  /** Edits that are not yet synced. */
+  LOG_BUFFER,
+  /** Large requests, from before they are parsed, with the copies that a write makes. */
+  REQUESTS,
+  /** Requests that await another server's answer. */
+  FORWARDED_REQUESTS,
+  /** Requests that wait for a range to recover. */
+  HELD_REQUESTS,
+  /** Writes that wait while the server is overloaded. */
+  WAITING_WRITES,
+  /** Responses that wait for the read lease. */
+  WAITING_READS,
+  /** Pages that wait for their clients. */
+  UNSENT_PAGES,
+  /** What running reads and compactions need beyond their threads' buffers. */
+  LARGE_ROWS,
+  /** The pages, blocks and read-ahead of the threads that read, flush and compact. */
+  THREAD_BUFFERS;
+
+  @Override
+  public String toString() {
+    return Ascii.toLowerCase(name()).replace('_', '-');
+  }
+}
