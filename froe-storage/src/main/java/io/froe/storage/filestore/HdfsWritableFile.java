@@ -2,7 +2,6 @@ package io.froe.storage.filestore;
 
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
-import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.WritableFile;
 import java.io.IOException;
 import java.util.Arrays;
@@ -17,16 +16,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An HDFS stream whose syncs prove three replicas. HDFS itself accepts a pipeline of one node, and
- * returns normally from some syncs on a closed stream, so the pipeline is checked after each.
+ * An HDFS stream whose syncs prove three replicas. {@link NameNodeProxyProvider} admits no shorter
+ * pipeline. HDFS returns normally from some syncs on a closed stream, so that is checked after
+ * each.
  *
  * <p>One task uses it at a time; {@link #getPipelineNodes} is thread-safe.
  */
 final class HdfsWritableFile implements WritableFile {
   private static final Logger logger = LoggerFactory.getLogger(HdfsWritableFile.class);
-
-  /** Far below a block, so that the pipeline of every block is seen between two slices. */
-  private static final int MAX_SLICE_LENGTH = 1 << 20;
 
   private final DFSClient client;
   private final String path;
@@ -63,10 +60,8 @@ final class HdfsWritableFile implements WritableFile {
       if (count > maxLength - length) {
         throw new IOException("file=" + path + " would exceed maxLength=" + maxLength);
       }
-      for (int written = 0; written < count; written += MAX_SLICE_LENGTH) {
-        stream.write(bytes, offset + written, Math.min(MAX_SLICE_LENGTH, count - written));
-        checkPipeline(/* isRequired= */ false);
-      }
+      stream.write(bytes, offset, count);
+      checkPipeline(/* isRequired= */ false);
       length += count;
     } catch (IOException e) {
       failure = e;
@@ -150,12 +145,8 @@ final class HdfsWritableFile implements WritableFile {
     DatanodeInfo[] nodes = stream.getPipeline();
     if (nodes != null) {
       pipeline = nodes;
-    }
-    if (nodes == null ? isRequired : nodes.length < FileStore.REPLICA_COUNT) {
-      throw new IOException(
-          String.format(
-              "file=%s has pipelineLength=%d, expected %d, so its data is not durable",
-              path, nodes == null ? 0 : nodes.length, FileStore.REPLICA_COUNT));
+    } else if (isRequired) {
+      throw new IOException("file=" + path + " has no pipeline, so its data is not durable");
     }
   }
 }

@@ -3,23 +3,35 @@ package io.froe.storage.filestore;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.MoreCollectors;
 import com.google.common.reflect.Reflection;
+import io.froe.runtime.filestore.FileStore;
+import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.reflect.Method;
 import java.net.URI;
 import java.util.Arrays;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider;
 import org.apache.hadoop.hdfs.server.namenode.ha.HAProxyFactory;
+import org.apache.hadoop.ipc.RemoteException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hadoop's failover between NameNodes, with a {@link ProbingCallHandler} for each, and without
- * pipeline recovery. A DataNode that announces its restart starts one whatever the client's
- * settings are, and the writer could then replace a fenced replica. Hadoop creates it by
- * reflection. Thread-safe.
+ * Hadoop's failover between NameNodes, with a {@link ProbingCallHandler} for each. Hadoop creates
+ * it by reflection. It also refuses two steps of a writer that no property turns off:
+ *
+ * <ul>
+ *   <li>pipeline recovery, which a DataNode starts by announcing its restart, and which could
+ *       replace a fenced replica;
+ *   <li>a block on fewer than three DataNodes, whose sealer would wait for replicas that never
+ *       existed.
+ * </ul>
+ *
+ * <p>Thread-safe.
  */
 public final class NameNodeProxyProvider<T> extends ConfiguredFailoverProxyProvider<T> {
+  private static final Method ADD_BLOCK_METHOD = findMethod("addBlock");
   private static final ImmutableSet<Method> PIPELINE_RECOVERY_METHODS =
       ImmutableSet.of(findMethod("updateBlockForPipeline"), findMethod("getAdditionalDatanode"));
 
@@ -37,7 +49,18 @@ public final class NameNodeProxyProvider<T> extends ConfiguredFailoverProxyProvi
         throw new InterruptedIOException(
             "pipeline recovery is disabled: method=" + method.getName());
       }
-      return super.invoke(proxy, method, arguments);
+      Object result = super.invoke(proxy, method, arguments);
+      if (method.equals(ADD_BLOCK_METHOD)
+          && result instanceof LocatedBlock block
+          && block.getLocations().length < FileStore.REPLICA_COUNT) {
+        // Hadoop retries any exception that does not come from the NameNode.
+        throw new RemoteException(
+            IOException.class.getName(),
+            String.format(
+                "block=%s has pipelineLength=%d, expected %d",
+                block.getBlock(), block.getLocations().length, FileStore.REPLICA_COUNT));
+      }
+      return result;
     }
   }
 

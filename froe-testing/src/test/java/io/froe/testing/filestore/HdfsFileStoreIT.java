@@ -240,9 +240,10 @@ class HdfsFileStoreIT extends FileStoreContract {
     List<Node> killedNodes = hdfs.findReplicaNodes(log.getCurrentPath()).subList(0, 2);
     WritableFile unwrittenFile = hdfs.store.createLogFile("/two-nodes/unwritten", 512, Set.of());
     hdfs.killNodes(killedNodes);
-    // HDFS builds a pipeline of the two remaining nodes, and reports its sync as successful.
+    // HDFS would build a pipeline of the two remaining nodes, and report its sync as successful.
     unwrittenFile.write(new byte[512], 0, 512);
     assertThatThrownBy(unwrittenFile::sync).hasMessageContaining("pipelineLength=2");
+    assertThat(hdfs.store.listLogReplicas("/two-nodes/unwritten")).isEmpty();
     CompletableFuture<Void> write = log.submitRecords(100);
     hdfs.environment.sleep(Duration.ofSeconds(2));
 
