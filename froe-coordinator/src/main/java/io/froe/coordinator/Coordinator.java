@@ -3,7 +3,6 @@ package io.froe.coordinator;
 import io.froe.coordinator.admin.AdminService;
 import io.froe.coordinator.recovery.LivenessSettings;
 import io.froe.coordinator.recovery.LockView;
-import io.froe.coordinator.recovery.RecoveryManager;
 import io.froe.coordinator.session.CoordinatorService;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.coordinator.store.CatalogSettings;
@@ -14,8 +13,8 @@ import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.lock.LockService;
+import io.froe.storage.wal.LogSealer;
 import io.froe.storage.wal.LogSettings;
-import io.froe.storage.wal.WriterState;
 import io.froe.transport.Transport;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -25,7 +24,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +42,6 @@ public final class Coordinator {
   private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final int REACHABLE_STORE_LIMIT_FACTOR = 3;
   private static final Duration YIELD_DELAY = Duration.ofSeconds(5);
-  private static final Duration PORT_CHECK_TIMEOUT = Duration.ofSeconds(1);
 
   private final ProcessResources process;
   private final Environment environment;
@@ -61,8 +58,6 @@ public final class Coordinator {
   private int yieldCount;
   private int unansweredCheckCount;
   private CompletableFuture<Void> storeCheck = CompletableFuture.completedFuture(null);
-  // The last other coordinator that was elected.
-  private volatile @Nullable String predecessorEndpoint;
   private volatile boolean isElected;
   // From the start of a takeover to the end of its term.
   private volatile boolean hasTerm;
@@ -121,12 +116,6 @@ public final class Coordinator {
             process.splitQueue().getService()));
     gauges.registerGauges(environment.getMeterRegistry());
     lockService.watchServerLocks(holders -> eventThread.execute(() -> updateLocks(holders)));
-    lockService.watchCoordinator(
-        elected -> {
-          if (!elected.equals(endpoint)) {
-            predecessorEndpoint = elected;
-          }
-        });
     lockService.joinElection(
         endpoint,
         hasLeadership ->
@@ -166,7 +155,7 @@ public final class Coordinator {
    */
   private Duration getTakeoverLimit() {
     Settings settings = process.settings();
-    return RecoveryManager.addClockMargin(settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY))
+    return LogSealer.addClockMargin(settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY))
         .plus(settings.get(LivenessSettings.UNRESPONSIVE_TIMEOUT))
         .multipliedBy((1L + yieldCount) * (isStoreAnswering() ? REACHABLE_STORE_LIMIT_FACTOR : 1));
   }
@@ -202,20 +191,8 @@ public final class Coordinator {
 
   private void takeOver(EventLoop loop) {
     long startNanos = environment.getMonotonicNanos();
-    String predecessor = predecessorEndpoint;
-    CompletableFuture<Boolean> hasExited =
-        predecessor == null
-            ? CompletableFuture.completedFuture(false)
-            : process
-                .transport()
-                .checkConnectionRefused(predecessor, PORT_CHECK_TIMEOUT)
-                .exceptionally(failure -> false);
     try {
-      CatalogLog log =
-          store.takeOver(
-              loop,
-              () -> hasExited.getNow(false) ? WriterState.EXITED : WriterState.POSSIBLY_ALIVE,
-              this::reportTakeoverFailure);
+      CatalogLog log = store.takeOver(loop, this::reportTakeoverFailure);
       loop.execute(() -> activateTerm(log, startNanos));
     } catch (IOException e) {
       environment.reachProbe("coordinator.takeover-failed");

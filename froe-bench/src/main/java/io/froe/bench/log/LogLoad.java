@@ -9,7 +9,6 @@ import io.froe.storage.wal.LogFileNames;
 import io.froe.storage.wal.LogReader;
 import io.froe.storage.wal.LogSealer;
 import io.froe.storage.wal.LogWriter;
-import io.froe.storage.wal.WriterState;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -85,12 +84,7 @@ final class LogLoad {
     writerEnvironment.close();
     try (SystemEnvironment environment = SystemEnvironment.createEmbedded()) {
       return new LogSealer(environment, store, settings)
-          .seal(
-              directory,
-              directory + "-sealed",
-              LogFileNames.FIRST_FILE_NUMBER,
-              WriterState.EXITED,
-              extent -> {});
+          .seal(directory, directory + "-sealed", LogFileNames.FIRST_FILE_NUMBER, extent -> {});
     }
   }
 

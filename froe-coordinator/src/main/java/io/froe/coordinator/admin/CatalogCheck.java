@@ -18,6 +18,7 @@ import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.StorePaths;
+import io.froe.storage.wal.PrefixCopy;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -128,7 +129,7 @@ final class CatalogCheck {
     for (LogExtent extent : server.getDeath().getLog().getExtentsList()) {
       report.setFileCount(report.getFileCount() + 1);
       String path = extent.getPath();
-      try (ReadableFile file = fileStore.openFile(path)) {
+      try (ReadableFile file = PrefixCopy.openExtentFile(fileStore, path)) {
         if (file.getLength() < extent.getLength()) {
           problems.add(
               new Problem(describeMismatch(path, file.getLength(), extent.getLength()), isPending));

@@ -21,7 +21,6 @@ import io.froe.protocol.FenceServerRequest;
 import io.froe.protocol.MoveRangeRequest;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.SplitRangeRequest;
-import io.froe.storage.wal.WriterState;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -88,7 +87,7 @@ public final class OperatorCommands {
 
   CompletableFuture<Void> fenceServer(FenceServerRequest request) {
     CatalogServer server = resolveServer(request.getServer());
-    recoveries.fenceServer(server, "an operator fenced it", WriterState.POSSIBLY_ALIVE);
+    recoveries.fenceServer(server, "an operator fenced it");
     return waitUntil(server::isDead, SERVER_TIMEOUT, "the log of " + server + " is not sealed");
   }
 

@@ -20,6 +20,7 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.storage.wal.LogSalvager;
 import io.froe.storage.wal.LogSalvager.Salvage;
+import io.froe.storage.wal.LogSealer;
 import io.froe.storage.wal.LogSettings;
 import io.grpc.Status;
 import java.io.IOException;
@@ -69,7 +70,7 @@ public final class StoreCommands {
     this.loads = loads;
     this.executor = executor;
     fenceDelay =
-        RecoveryManager.addClockMargin(
+        LogSealer.addClockMargin(
             settings
                 .get(LogSettings.DIRECTORY_CHECK_VALIDITY)
                 .plus(settings.get(LogSettings.READ_LEASE)));

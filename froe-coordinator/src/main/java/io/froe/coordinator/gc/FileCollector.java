@@ -147,7 +147,7 @@ public final class FileCollector implements CatalogListener {
   private void trimLog(long incarnation, long firstFileNumber) throws IOException {
     String directory = StorePaths.getLogDirectory(incarnation);
     for (FileEntry entry : fileStore.listDirectory(directory)) {
-      if (LogFileNames.parseFileNumber(entry.name()).orElse(Long.MAX_VALUE) < firstFileNumber) {
+      if (LogFileNames.isTrimmed(entry.name(), firstFileNumber)) {
         fileStore.delete(directory + "/" + entry.name());
         environment.reachProbe("gc.log-file-deleted");
       }

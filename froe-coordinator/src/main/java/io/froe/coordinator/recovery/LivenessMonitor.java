@@ -12,7 +12,6 @@ import io.froe.protocol.Heartbeat;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
-import io.froe.storage.wal.WriterState;
 import io.froe.transport.Transport;
 import java.time.Duration;
 import java.util.List;
@@ -203,7 +202,7 @@ public final class LivenessMonitor implements CatalogListener, SessionListener {
           selectServers(other -> other.server.getAddress().getEndpoint().equals(endpoint));
       for (Health rival : rivals.subList(0, rivals.size() - 1)) {
         environment.reachProbe("liveness.restarted");
-        recoveries.fenceServer(rival.server, "it restarted", WriterState.EXITED);
+        recoveries.fenceServer(rival.server, "it restarted");
       }
     }
   }
@@ -260,7 +259,7 @@ public final class LivenessMonitor implements CatalogListener, SessionListener {
 
   private void fenceServer(Health health, String probe, String reason) {
     environment.reachProbe(probe);
-    recoveries.fenceServer(health.server, reason, WriterState.POSSIBLY_ALIVE);
+    recoveries.fenceServer(health.server, reason);
   }
 
   private void startPortChecks(Health health) {
@@ -285,7 +284,7 @@ public final class LivenessMonitor implements CatalogListener, SessionListener {
   private void handlePortCheck(Health health, boolean isRefused, Duration retryDelay) {
     if (isRefused && isDisconnected(health)) {
       environment.reachProbe("liveness.port-refused");
-      recoveries.fenceServer(health.server, "its process exited", WriterState.EXITED);
+      recoveries.fenceServer(health.server, "its process exited");
     } else {
       Duration nextDelay =
           retryDelay.compareTo(heartbeatInterval) < 0 ? retryDelay.multipliedBy(2) : retryDelay;

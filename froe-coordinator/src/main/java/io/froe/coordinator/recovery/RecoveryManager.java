@@ -23,7 +23,6 @@ import io.froe.runtime.filestore.StorePaths;
 import io.froe.storage.wal.LogSealer;
 import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.SealListener;
-import io.froe.storage.wal.WriterState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -49,9 +48,6 @@ public final class RecoveryManager implements CatalogListener {
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(1600);
   private static final Duration SLOW_SEAL_DELAY = Duration.ofSeconds(45);
-
-  /** Allows for monotonic clocks whose rates differ by up to a tenth. */
-  private static final int CLOCK_MARGIN_DIVISOR = 10;
 
   private final Environment environment;
   private final CatalogLog log;
@@ -82,12 +78,7 @@ public final class RecoveryManager implements CatalogListener {
     this.timelines = timelines;
     catalog = log.getCatalog();
     loop = log.getLoop();
-    leaseWait = addClockMargin(settings.get(LogSettings.READ_LEASE));
-  }
-
-  /** Returns how long to wait until {@code duration} has passed on another process's clock. */
-  public static Duration addClockMargin(Duration duration) {
-    return duration.plus(duration.dividedBy(CLOCK_MARGIN_DIVISOR));
+    leaseWait = LogSealer.addClockMargin(settings.get(LogSettings.READ_LEASE));
   }
 
   /** Continues the recoveries that earlier coordinators began. */
@@ -103,15 +94,16 @@ public final class RecoveryManager implements CatalogListener {
         splitQueue.setSealedLog(
             server.getIncarnation(), server.getDeath().getLog(), collectFlushedCounters(server));
         assigner.reassignRanges(server);
+        copyOpenExtents(server);
       } else if (server.getState() == ServerState.FENCING) {
         environment.reachProbe("recovery.seal-resumed");
-        startSeal(server, WriterState.POSSIBLY_ALIVE, MIN_RETRY_DELAY);
+        startSeal(server, MIN_RETRY_DELAY);
       }
     }
   }
 
   /** Starts the recovery of {@code server}, unless it has started. */
-  public void fenceServer(CatalogServer server, String reason, WriterState writerState) {
+  public void fenceServer(CatalogServer server, String reason) {
     if (!server.isLive()) {
       return;
     }
@@ -125,7 +117,7 @@ public final class RecoveryManager implements CatalogListener {
     log.runWhenDurable(
         () -> {
           environment.reachProbe("recovery.fencing-durable");
-          startSeal(server, writerState, MIN_RETRY_DELAY);
+          startSeal(server, MIN_RETRY_DELAY);
           splitQueue.removeWorker(server.getIncarnation());
         });
   }
@@ -159,7 +151,7 @@ public final class RecoveryManager implements CatalogListener {
   }
 
   /** The server's commits are rejected by now, so its trim point and flushed counters are final. */
-  private void startSeal(CatalogServer server, WriterState writerState, Duration retryDelay) {
+  private void startSeal(CatalogServer server, Duration retryDelay) {
     if (server.isDead()) {
       return;
     }
@@ -187,8 +179,7 @@ public final class RecoveryManager implements CatalogListener {
         };
     sealExecutor.execute(
         () -> {
-          // The successor seals this log itself, and each sealer restarts the other's lease
-          // recovery.
+          // The successor seals this log itself.
           if (loop.isStopped()) {
             return;
           }
@@ -198,7 +189,6 @@ public final class RecoveryManager implements CatalogListener {
                     StorePaths.getLogDirectory(incarnation),
                     StorePaths.getSealedLogDirectory(incarnation),
                     firstFileNumber,
-                    writerState,
                     listener);
             long sealedAtMicros = environment.getWallMicros();
             environment.reachProbe("recovery.log-sealed");
@@ -206,19 +196,18 @@ public final class RecoveryManager implements CatalogListener {
             leaseExpiry.thenRun(
                 () -> loop.execute(() -> declareDead(server, sealedLog, sealedAtMicros)));
           } catch (IOException e) {
-            loop.execute(() -> retrySeal(server, writerState, retryDelay, e));
+            loop.execute(() -> retrySeal(server, retryDelay, e));
           }
         });
   }
 
-  private void retrySeal(
-      CatalogServer server, WriterState writerState, Duration delay, IOException failure) {
+  private void retrySeal(CatalogServer server, Duration delay, IOException failure) {
     environment.reachProbe("recovery.seal-failed");
     logger.warn(
         "Cannot seal the log of {}; its ranges stay closed: {}", server, failure.toString());
     timelines.setSealError(server, String.valueOf(failure.getMessage()));
     Duration nextDelay = delay.compareTo(MAX_RETRY_DELAY) < 0 ? delay.multipliedBy(2) : delay;
-    loop.schedule(delay, () -> startSeal(server, writerState, nextDelay));
+    loop.schedule(delay, () -> startSeal(server, nextDelay));
   }
 
   private void declareDead(CatalogServer server, SealedLog sealedLog, long sealedAtMicros) {
@@ -245,6 +234,13 @@ public final class RecoveryManager implements CatalogListener {
       Map<Long, Long> flushedCounters = collectFlushedCounters(server);
       log.runWhenDurable(
           () -> splitQueue.setSealedLog(server.getIncarnation(), sealedLog, flushedCounters));
+      log.runWhenDurable(() -> copyOpenExtents(server));
+    }
+  }
+
+  private void copyOpenExtents(CatalogServer server) {
+    for (LogExtent extent : server.getDeath().getLog().getExtentsList()) {
+      sealer.getPrefixCopier().scheduleCopy(extent.getPath(), loop::isStopped);
     }
   }
 

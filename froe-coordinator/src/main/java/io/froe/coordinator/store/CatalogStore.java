@@ -20,7 +20,6 @@ import io.froe.runtime.filestore.StorePaths;
 import io.froe.storage.wal.LogSealer;
 import io.froe.storage.wal.LogWriter;
 import io.froe.storage.wal.SealListener;
-import io.froe.storage.wal.WriterState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +28,6 @@ import java.util.NavigableSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,10 +87,7 @@ public final class CatalogStore {
    *
    * @param onUnreadableFile gets the cause while the takeover waits for a file
    */
-  public CatalogLog takeOver(
-      EventLoop loop,
-      Supplier<WriterState> predecessorState,
-      Consumer<IOException> onUnreadableFile)
+  public CatalogLog takeOver(EventLoop loop, Consumer<IOException> onUnreadableFile)
       throws IOException {
     formatIfMissing();
     CatalogDirectory previous = CatalogDirectory.findCurrent(fileStore);
@@ -120,8 +115,7 @@ public final class CatalogStore {
     LoadedSnapshot snapshot = loadSnapshot(directory, entries);
 
     long loadedIndex = snapshot.catalog.getIndex();
-    List<LogExtent> extents =
-        replayLogs(directory, entries, snapshot, predecessorState.get(), onUnreadableFile);
+    List<LogExtent> extents = replayLogs(directory, entries, snapshot, onUnreadableFile);
     logger.info(
         "Replayed recordCount={} from extentCount={} for term={}",
         snapshot.catalog.getIndex() - loadedIndex,
@@ -145,6 +139,11 @@ public final class CatalogStore {
             snapshot.catalog, writer, CatalogRecord.newBuilder().setTermStarted(start));
     environment.await(writer.awaitDurable(position));
     environment.reachProbe("catalog.takeover-adopted");
+    for (LogExtent extent : extents) {
+      sealer
+          .getPrefixCopier()
+          .scheduleCopy(directory.resolvePath(extent.getPath()), loop::isStopped);
+    }
     long inheritedBytes =
         extents.stream()
             .mapToLong(extent -> extent.getUncompressedLength() + SnapshotWriter.BYTES_PER_LOG_FILE)
@@ -263,7 +262,6 @@ public final class CatalogStore {
       CatalogDirectory directory,
       List<FileEntry> entries,
       LoadedSnapshot snapshot,
-      WriterState predecessorState,
       Consumer<IOException> onUnreadableFile)
       throws IOException {
     SealListener listener =
@@ -285,8 +283,7 @@ public final class CatalogStore {
     for (long term : terms.tailSet(snapshotTerm, true).descendingSet()) {
       long firstFileNumber = term == snapshotTerm ? snapshot.header.getFirstLogFileNumber() : 0;
       SealedLog log =
-          sealer.sealRenamed(
-              directory.getLogDirectory(term), firstFileNumber, predecessorState, listener);
+          sealer.sealRenamed(directory.getLogDirectory(term), firstFileNumber, listener);
       List<LogExtent> ownExtents =
           log.getExtentsList().stream()
               .map(

@@ -111,7 +111,7 @@ final class SnapshotWriter {
       }
     }
     for (FileEntry entry : fileStore.listDirectory(logDirectory)) {
-      if (LogFileNames.parseFileNumber(entry.name()).orElse(Long.MAX_VALUE) < firstLogFileNumber) {
+      if (LogFileNames.isTrimmed(entry.name(), firstLogFileNumber)) {
         fileStore.delete(logDirectory + "/" + entry.name());
       }
     }

@@ -8,8 +8,11 @@ import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileOperation;
 import io.froe.simulation.NetworkFault;
 import io.froe.simulation.SimulatedProcess;
+import io.froe.storage.wal.PrefixCopy;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -203,7 +206,15 @@ class SplitFaultTest extends RecoveryTestBase {
       log.writeEdits(id, 3, expectedRowsByRange.get(id));
     }
     log.getSealedLog();
-    long openCount = cluster.hdfs.getOperationCount(FileOperation.OPEN);
+    List<String> openedPaths = new ArrayList<>();
+    cluster.hdfs.addFaultInjector(
+        (process, operation, path) -> {
+          // A task of the open file first looks for its prefix copy, which does not exist here.
+          if (operation == FileOperation.OPEN && PrefixCopy.parsePath(path).isEmpty()) {
+            openedPaths.add(path);
+          }
+          return null;
+        });
 
     cluster.splitLog(log);
     for (long id : expectedRowsByRange.keySet()) {
@@ -212,7 +223,7 @@ class SplitFaultTest extends RecoveryTestBase {
     assertRecovered();
 
     long taskCount = getProgress().taskCount();
-    assertThat(cluster.hdfs.getOperationCount(FileOperation.OPEN) - openCount).isEqualTo(taskCount);
+    assertThat(openedPaths).hasSize((int) taskCount);
     assertThat(cluster.network.getCallCount("ReadResponse")).isLessThanOrEqualTo(taskCount);
     assertThat(cluster.network.getCallCount("WatchOutputs")).isLessThanOrEqualTo(taskCount + 1);
     assertThat(cluster.network.getCallCount("ClaimTasks")).isLessThanOrEqualTo(taskCount + 12);

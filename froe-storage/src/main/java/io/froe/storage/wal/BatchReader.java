@@ -17,6 +17,11 @@ import java.util.zip.CRC32C;
 final class BatchReader {
   private static final int MAX_WINDOW_LENGTH = 2 << 20;
 
+  interface ChunkConsumer {
+    /** Receives the chunk at {@code position} of the file, at {@code offset} of {@code bytes}. */
+    void acceptChunk(byte[] bytes, int offset, long position) throws IOException;
+  }
+
   private final ReadableFile file;
   private final String path;
   private final long length;
@@ -46,6 +51,15 @@ final class BatchReader {
   /** Announces that the bytes before {@code offset} will be read in order. */
   void setReadAheadEnd(long offset) {
     readAheadEnd = offset;
+  }
+
+  /** Passes every chunk to {@code consumer}, in order. */
+  void readChunks(ChunkConsumer consumer) throws IOException {
+    readAheadEnd = length;
+    for (long position = 0; position < length; position += Chunks.LENGTH) {
+      int start = loadChunk(position);
+      consumer.acceptChunk(window.array(), start, position);
+    }
   }
 
   /** Returns the start of the batch that contains the chunk at {@code offset}. */

@@ -17,7 +17,9 @@ final class FencedFile {
    * @param header null if there is none, or if the file is closed and has no link
    * @param link null if the file never became current, and so acknowledged nothing
    */
-  record Preamble(@Nullable FileHeader header, @Nullable FileLink link) {}
+  record Preamble(@Nullable FileHeader header, @Nullable FileLink link) {
+    static final Preamble EMPTY = new Preamble(null, null);
+  }
 
   /**
    * The content of the last file.
@@ -27,7 +29,7 @@ final class FencedFile {
    */
   record Tail(FilePrefix kept, Optional<LogExtent> copy) {}
 
-  private interface FileRead<T> {
+  interface FileRead<T> {
     T readFrom(BatchReader reader) throws IOException;
   }
 
@@ -37,9 +39,13 @@ final class FencedFile {
   private final long number;
 
   FencedFile(Environment environment, FileStore fileStore, String directory, long number) {
+    this(environment, fileStore, number, LogFileNames.getPath(directory, number));
+  }
+
+  private FencedFile(Environment environment, FileStore fileStore, long number, String path) {
     this.environment = environment;
     this.fileStore = fileStore;
-    this.path = LogFileNames.getPath(directory, number);
+    this.path = path;
     this.number = number;
   }
 
@@ -47,21 +53,29 @@ final class FencedFile {
     return path;
   }
 
-  /** A closed file without room for a link is not read: it may never have had three replicas. */
-  Preamble readPreamble(boolean isClosed) throws IOException {
-    long minLength = isClosed ? 2 * Chunks.LENGTH : Chunks.LENGTH;
-    return readFile(
-        reader -> reader.getLength() < minLength ? new Preamble(null, null) : readPreamble(reader));
+  FencedFile getPrefixCopy(long length) {
+    return new FencedFile(environment, fileStore, number, new PrefixCopy(path, length).getPath());
   }
 
-  private Preamble readPreamble(BatchReader reader) throws IOException {
-    reader.setReadAheadEnd(2 * Chunks.LENGTH);
+  /** A closed file without room for a link is not read: it may never have had three replicas. */
+  Preamble readClosedPreamble() throws IOException {
+    return readClosedFile(
+        reader -> reader.getLength() < 2 * Chunks.LENGTH ? Preamble.EMPTY : readPreamble(reader));
+  }
+
+  FileHeader readHeader(BatchReader reader) throws IOException {
     FileHeader header =
         FileHeader.decodePayload(
             reader.readControlPayload(0, BatchHeader.Type.FILE_HEADER, FileHeader.LENGTH));
     if (header.fileNumber() != number) {
       throw new CorruptLogException(path, 0, "the header has fileNumber=" + header.fileNumber());
     }
+    return header;
+  }
+
+  Preamble readPreamble(BatchReader reader) throws IOException {
+    reader.setReadAheadEnd(2 * Chunks.LENGTH);
+    FileHeader header = readHeader(reader);
     if (reader.getLength() == Chunks.LENGTH) {
       return new Preamble(header, null);
     }
@@ -75,15 +89,10 @@ final class FencedFile {
   }
 
   /**
-   * Copies the batches that the file does not itself record as synced, or all of them. Only an
-   * incomplete last batch is left out. The file is opened once, because the unacknowledged length
-   * of an open file differs between replicas.
+   * Copies the batches that the file does not itself record as synced. Only an incomplete last
+   * batch is left out.
    */
-  Tail copyTail(boolean isCopiedWhole) throws IOException {
-    return readFile(reader -> copyTail(reader, isCopiedWhole));
-  }
-
-  private Tail copyTail(BatchReader reader, boolean isCopiedWhole) throws IOException {
+  Tail copyTail(BatchReader reader) throws IOException {
     if (reader.getLength() == 0) {
       throw new CorruptLogException(path, 0, "its synced header has disappeared");
     }
@@ -94,20 +103,15 @@ final class FencedFile {
       environment.reachProbe("wal.seal-torn-tail");
       end = lastStart;
     }
-    FilePrefix kept = isCopiedWhole ? FilePrefix.EMPTY : last.acknowledged();
+    FilePrefix kept = last.acknowledged();
     return new Tail(kept, copyRecords(reader, kept.length(), end));
   }
 
-  /** Copies the first {@code length} bytes, which the writer has acknowledged. */
+  /** Copies the records in the first {@code length} bytes. */
   Optional<LogExtent> copyPrefix(long length) throws IOException {
-    try (ReadableFile file = fileStore.openFile(path)) {
+    try (ReadableFile file = fileStore.openFilePrefix(path, length)) {
       return copyRecords(new BatchReader(file, path, length), 0, length);
     }
-  }
-
-  /** Returns whether the file store knows of fewer than three replicas. */
-  boolean isUnderReplicated() throws IOException {
-    return fileStore.getReplicaHosts(path).size() < FileStore.REPLICA_COUNT;
   }
 
   /** Returns the extent of {@code prefix}, or empty if it holds no record. */
@@ -150,10 +154,10 @@ final class FencedFile {
   }
 
   /**
-   * Reads a file whose length no successor records. Lease recovery may keep unsynced bytes without
-   * syncing them. If every replica has lost them since, they were never acknowledged.
+   * Reads a closed file. Lease recovery, by release 0.1.0 or on a stock HDFS, may keep unsynced
+   * bytes without syncing them. If every replica has lost them since, they were never acknowledged.
    */
-  private <T> T readFile(FileRead<T> read) throws IOException {
+  <T> T readClosedFile(FileRead<T> read) throws IOException {
     try (ReadableFile file = fileStore.openFile(path)) {
       try {
         return read.readFrom(new BatchReader(file, path, file.getLength()));

@@ -16,6 +16,7 @@ final class LogFile {
   private final WritableFile output;
   private FilePrefix written = FilePrefix.EMPTY;
   private FilePrefix synced = FilePrefix.EMPTY;
+  private volatile long acknowledgedLength;
 
   LogFile(String path, long number, WritableFile output) {
     this.path = path;
@@ -33,6 +34,17 @@ final class LogFile {
 
   WritableFile getOutput() {
     return output;
+  }
+
+  /**
+   * Returns the length that a successor's link records. A sync that was abandoned does not count.
+   */
+  long getAcknowledgedLength() {
+    return acknowledgedLength;
+  }
+
+  void markAcknowledged() {
+    acknowledgedLength = synced.length();
   }
 
   FilePrefix getWrittenPrefix() {

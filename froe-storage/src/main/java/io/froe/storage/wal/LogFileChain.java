@@ -256,6 +256,7 @@ final class LogFileChain {
       abandonedSync = null;
       finishedSync = sync;
       syncedPosition = sync.endPosition();
+      sync.file().markAcknowledged();
       lastSynced = new FileLink(sync.file().getNumber(), sync.file().getWrittenPrefix());
     } else {
       environment.reachProbe("wal.switch-after-failed-sync");

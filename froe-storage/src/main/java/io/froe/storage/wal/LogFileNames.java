@@ -25,7 +25,13 @@ public final class LogFileNames {
         : OptionalLong.empty();
   }
 
-  /** Returns the path of one attempt by a sealer to copy a part of the file at {@code path}. */
+  /** Returns whether {@code name} is a file below {@code firstFileNumber}, or a copy of one. */
+  public static boolean isTrimmed(String name, long firstFileNumber) {
+    Matcher matcher = LOG_FILE_NAME.matcher(name);
+    return matcher.lookingAt() && Long.parseLong(matcher.group(1)) < firstFileNumber;
+  }
+
+  /** Returns the path of one attempt to copy a part of the file at {@code path}. */
   static String getCopyPath(String path, long attemptId) {
     return path + ".copy-" + Long.toHexString(attemptId);
   }

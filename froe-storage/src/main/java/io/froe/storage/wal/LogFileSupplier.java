@@ -1,6 +1,7 @@
 package io.froe.storage.wal;
 
 import com.google.common.collect.Comparators;
+import io.froe.runtime.Backoff;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
@@ -17,11 +18,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Creates a log's files, and closes those that the writer has left.
+ * Creates a log's files, and closes or copies those that the writer has left.
  *
  * <p>Invariants: file numbers have no gaps, because a number is left behind only once its file is
- * known to exist; a returned file has a synced header. Thread-safe, but one creation runs at a
- * time.
+ * known to exist; a returned file had a synced header before any rename of the directory, so a
+ * sealer finds its replicas. Thread-safe, but one creation runs at a time.
  */
 final class LogFileSupplier {
   private static final Logger logger = LoggerFactory.getLogger(LogFileSupplier.class);
@@ -32,7 +33,7 @@ final class LogFileSupplier {
   private static final int CLOSE_THREAD_COUNT = 4;
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
-  private static final Duration CLOSE_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration MAX_HEADER_SYNC_TIMEOUT = Duration.ofMinutes(2);
 
   private final Environment environment;
   private final FileStore fileStore;
@@ -42,6 +43,7 @@ final class LogFileSupplier {
   private final Duration headerSyncTimeout;
   private final Executor syncExecutor;
   private final Executor closeExecutor;
+  private final PrefixCopier prefixCopier;
   private final AtomicInteger abandonedSyncCount = new AtomicInteger();
 
   private long nextFileNumber = LogFileNames.FIRST_FILE_NUMBER;
@@ -61,6 +63,7 @@ final class LogFileSupplier {
     headerSyncTimeout = settings.get(LogSettings.SLOW_SYNC_TIMEOUT).multipliedBy(2);
     syncExecutor = environment.createExecutor("log-header", MAX_ABANDONED_SYNC_COUNT + 1);
     closeExecutor = environment.createExecutor("log-close", CLOSE_THREAD_COUNT);
+    prefixCopier = new PrefixCopier(environment, fileStore);
   }
 
   long getMaxFileLength() {
@@ -81,9 +84,8 @@ final class LogFileSupplier {
    * @throws FileNotFoundException if the directory is gone, or after {@link #stopRetries}
    */
   LogFile createFile(Set<String> avoidedNodes) throws FileNotFoundException {
-    Duration retryDelay = MIN_RETRY_DELAY;
     Duration syncTimeout = headerSyncTimeout;
-    while (!isStopped) {
+    for (int failureCount = 0; !isStopped; failureCount++) {
       String path = LogFileNames.getPath(directory, nextFileNumber);
       try {
         environment.reachProbe("wal.create-file");
@@ -92,24 +94,45 @@ final class LogFileSupplier {
                 path, nextFileNumber, fileStore.createLogFile(path, maxFileLength, avoidedNodes));
         nextFileNumber++;
         if (syncHeader(file, syncTimeout)) {
+          confirmDirectory(file);
           return file;
         }
         avoidedNodes = file.getOutput().getPipelineNodes();
-        syncTimeout = Comparators.min(syncTimeout.multipliedBy(2), CLOSE_TIMEOUT);
+        syncTimeout = Comparators.min(syncTimeout.multipliedBy(2), MAX_HEADER_SYNC_TIMEOUT);
       } catch (FileNotFoundException e) {
         throw e;
       } catch (FileAlreadyExistsException e) {
         environment.reachProbe("wal.skip-file-of-unknown-create");
         nextFileNumber++;
       } catch (IOException e) {
-        if (retryDelay.equals(MIN_RETRY_DELAY) || retryDelay.equals(MAX_RETRY_DELAY)) {
-          logger.warn("Cannot create logFile={}; retrying: {}", path, e.toString());
-        }
+        logger.warn("Cannot create logFile={}; retrying: {}", path, e.toString());
       }
-      environment.sleep(retryDelay);
-      retryDelay = Comparators.min(retryDelay.multipliedBy(2), MAX_RETRY_DELAY);
+      sleepBeforeRetry(failureCount);
     }
     throw new FileNotFoundException("the writer of logDirectory=" + directory + " has stopped");
+  }
+
+  /** A file that was created before a rename can get its replicas after the sealer has looked. */
+  private void confirmDirectory(LogFile file) throws FileNotFoundException {
+    for (int failureCount = 0; !isStopped; failureCount++) {
+      try {
+        if (fileStore.confirmExists(directory)) {
+          return;
+        }
+        break;
+      } catch (IOException e) {
+        logger.warn("Cannot confirm logDirectory={}; retrying: {}", directory, e.toString());
+        sleepBeforeRetry(failureCount);
+      }
+    }
+    retireFile(file, /* isIntact= */ true);
+    throw new FileNotFoundException(
+        "the writer of logDirectory=" + directory + " is fenced or closed");
+  }
+
+  private void sleepBeforeRetry(int failureCount) {
+    environment.sleep(
+        Backoff.computeDelay(environment, MIN_RETRY_DELAY, MAX_RETRY_DELAY, failureCount));
   }
 
   /** Returns whether an unused file still syncs on three replicas, or else retires it. Blocks. */
@@ -119,17 +142,28 @@ final class LogFileSupplier {
 
   /** Closes {@code file}, on which nothing is outstanding, in the background. */
   void retireFile(LogFile file, boolean isIntact) {
-    closeExecutor.execute(() -> closeFile(file, isIntact));
+    retireFile(file, CompletableFuture.completedFuture(isIntact));
+  }
+
+  /** HDFS restores the replicas of closed files only, so a file that does not close is copied. */
+  private void retireFile(LogFile file, CompletableFuture<Boolean> isIntact) {
+    CompletableFuture<Boolean> isClosed =
+        isIntact.thenApplyAsync(intact -> closeFile(file, intact), closeExecutor);
+    prefixCopier.scheduleCopy(
+        new PrefixCopy(file.getPath(), file.getAcknowledgedLength()),
+        () -> isStopped || isClosed.getNow(false));
   }
 
   /** Closes {@code file} in the background, once its outstanding {@code sync} has ended. */
   void retireFileAfterSync(LogFile file, CompletableFuture<?> sync) {
     abandonedSyncCount.incrementAndGet();
-    sync.whenComplete(
-        (unused, failure) -> {
-          abandonedSyncCount.decrementAndGet();
-          retireFile(file, failure == null);
-        });
+    retireFile(
+        file,
+        sync.handle(
+            (unused, failure) -> {
+              abandonedSyncCount.decrementAndGet();
+              return failure == null;
+            }));
   }
 
   /** Writes the header if it is missing, and syncs. A file that fails or is slow is retired. */
@@ -159,42 +193,16 @@ final class LogFileSupplier {
     return false;
   }
 
-  private void closeFile(LogFile file, boolean isIntact) {
+  private static boolean closeFile(LogFile file, boolean isIntact) {
     if (isIntact) {
       try {
         file.getOutput().close();
-        return;
+        return true;
       } catch (IOException e) {
         logger.warn("Cannot close logFile={}: {}", file.getPath(), e.toString());
       }
     }
     file.getOutput().abort();
-    // HDFS replaces a lost replica only once the file is closed. Until it calls the failed node
-    // stale or dead, it may choose that node for the copy, and then waits 10 to 20 s before it
-    // tries again.
-    LeaseRecovery recovery = new LeaseRecovery(environment, fileStore, settings, file.getPath());
-    long startNanos = environment.getMonotonicNanos();
-    environment.schedule(
-        settings.get(LogSettings.FAILED_FILE_CLOSE_DELAY),
-        () -> closeExecutor.execute(() -> pollRecovery(file, recovery, startNanos)));
-  }
-
-  private void pollRecovery(LogFile file, LeaseRecovery recovery, long startNanos) {
-    try {
-      if (isStopped || recovery.pollClosed()) {
-        return;
-      }
-    } catch (FileNotFoundException e) {
-      logger.debug("logFile={} was trimmed or sealed before it closed", file.getPath(), e);
-      return;
-    }
-    Duration elapsed = Duration.ofNanos(environment.getMonotonicNanos() - startNanos);
-    if (elapsed.compareTo(CLOSE_TIMEOUT) > 0) {
-      logger.warn("logFile={} is still open after {}; a sealer closes it", file.getPath(), elapsed);
-      return;
-    }
-    environment.schedule(
-        MAX_RETRY_DELAY,
-        () -> closeExecutor.execute(() -> pollRecovery(file, recovery, startNanos)));
+    return false;
   }
 }

@@ -48,7 +48,7 @@ public final class LogReader {
     if (extent.getLength() < 0 || extent.getLength() % Chunks.LENGTH != 0) {
       throw new CorruptLogException(path, extent.getLength(), "the extent ends inside a chunk");
     }
-    try (ReadableFile file = fileStore.openSelfCheckedFile(path)) {
+    try (ReadableFile file = PrefixCopy.openExtentFile(fileStore, path)) {
       new LogReader(path, new BatchReader(file, path, extent.getLength()), consumer)
           .readInterval(start, Math.min(end, extent.getLength()));
     }

@@ -6,11 +6,14 @@ import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.ReadableFile;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
@@ -61,13 +64,25 @@ public final class LogSalvager {
       throws IOException {
     long firstNumber = Math.max(firstFileNumber, LogFileNames.FIRST_FILE_NUMBER);
     NavigableSet<Long> numbers = new TreeSet<>(List.of(firstNumber));
+    Map<String, Long> copyLengthsByPath = new HashMap<>();
     for (FileEntry entry : listIfPresent(fileStore, directory)) {
+      PrefixCopy.parsePath(directory + "/" + entry.name())
+          .ifPresent(copy -> copyLengthsByPath.merge(copy.sourcePath(), copy.length(), Math::max));
       LogFileNames.parseFileNumber(entry.name()).ifPresent(numbers::add);
     }
     LogSalvager salvager = new LogSalvager(fileStore);
     for (long number = firstNumber; number <= numbers.last(); number++) {
       FencedFile file = new FencedFile(environment, fileStore, directory, number);
       long length = salvager.findReadableLength(file.getPath(), UNKNOWN_LENGTH);
+      long copyLength = copyLengthsByPath.getOrDefault(file.getPath(), 0L);
+      if (length < copyLength) {
+        FencedFile copy = file.getPrefixCopy(copyLength);
+        long readableLength = salvager.findReadableLength(copy.getPath(), copyLength);
+        if (readableLength > length) {
+          file = copy;
+          length = readableLength;
+        }
+      }
       if (shouldCopy && length > 0) {
         file.copyPrefix(length).ifPresent(salvager.log::addExtents);
       }
@@ -92,11 +107,34 @@ public final class LogSalvager {
     return new Salvage(log.build(), List.copyOf(lostFiles));
   }
 
+  private ReadableFile openLongestReplica(String path) throws IOException {
+    if (fileStore.isFileClosed(path)) {
+      return fileStore.openFile(path);
+    }
+    long length = 0;
+    IOException failure = new IOException("no replica of logFile=" + path + " is readable");
+    List<LogReplica> replicas = fileStore.listLogReplicas(path);
+    for (LogReplica replica : replicas) {
+      try {
+        length = Math.max(length, replica.fenceReplica().readableLength());
+      } catch (IOException e) {
+        failure.addSuppressed(e);
+      }
+    }
+    if (length == 0 && !replicas.isEmpty()) {
+      throw failure;
+    }
+    return fileStore.openFilePrefix(path, length);
+  }
+
   /** Returns the end of the valid batches, and notes a loss unless only a torn batch follows. */
   private long findReadableLength(String path, long recordedLength) {
     long expectedLength = Math.max(0, recordedLength);
     long offset = 0;
-    try (ReadableFile file = fileStore.openFile(path)) {
+    try (ReadableFile file =
+        recordedLength == UNKNOWN_LENGTH
+            ? openLongestReplica(path)
+            : PrefixCopy.openExtentFile(fileStore, path)) {
       expectedLength = recordedLength == UNKNOWN_LENGTH ? file.getLength() : recordedLength;
       BatchReader reader = new BatchReader(file, path, Math.min(expectedLength, file.getLength()));
       while (offset < Chunks.roundDownToChunk(expectedLength)) {

@@ -10,8 +10,6 @@ import io.froe.runtime.filestore.FileStore;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,44 +34,50 @@ public final class LogSealer {
    */
   private static final int COPY_THREAD_COUNT = 24;
 
-  private static final int MAX_EARLY_WHOLE_COPY_COUNT = 4;
+  /** Three replicas of two open files for each server of a rack, and some to spare. */
+  private static final int FENCE_THREAD_COUNT = 160;
+
   private static final int MAX_NOTED_DIRECTORY_COUNT = 10_000;
   private static final Duration RENAME_RETRY_DELAY = Duration.ofMillis(100);
 
   private final Environment environment;
   private final FileStore fileStore;
-  private final Settings settings;
-  private final Executor executor;
-  private final Executor copyExecutor;
-  private final Semaphore copyPermits = new Semaphore(MAX_EARLY_WHOLE_COPY_COUNT);
+  private final SealContext context;
   private final Cache<String, Long> renameNanosByDirectory =
       CacheBuilder.newBuilder().maximumSize(MAX_NOTED_DIRECTORY_COUNT).build();
 
   public LogSealer(Environment environment, FileStore fileStore, Settings settings) {
     this.environment = environment;
     this.fileStore = fileStore;
-    this.settings = settings;
-    executor = environment.createExecutor("log-seal", THREAD_COUNT);
-    copyExecutor = environment.createExecutor("log-copy", COPY_THREAD_COUNT);
+    context =
+        new SealContext(
+            environment,
+            fileStore,
+            settings,
+            environment.createExecutor("log-seal", THREAD_COUNT),
+            environment.createExecutor("log-fence", FENCE_THREAD_COUNT),
+            environment.createExecutor("log-copy", COPY_THREAD_COUNT),
+            new PrefixCopier(environment, fileStore));
   }
 
-  /** Seals the log of a writer that may be alive. */
-  public SealedLog seal(
-      String directory, String sealedDirectory, long firstFileNumber, SealListener listener)
-      throws IOException {
-    return seal(directory, sealedDirectory, firstFileNumber, WriterState.POSSIBLY_ALIVE, listener);
+  /**
+   * Returns how long to wait until {@code duration} has passed on a clock that is a tenth slower.
+   */
+  public static Duration addClockMargin(Duration duration) {
+    return duration.plus(duration.dividedBy(10));
+  }
+
+  /** Returns the copier for the extents of a result, once the caller has recorded it. */
+  public PrefixCopier getPrefixCopier() {
+    return context.prefixCopier();
   }
 
   /** Calls {@link #renameDirectory}, then {@link #sealRenamed}. */
   public SealedLog seal(
-      String directory,
-      String sealedDirectory,
-      long firstFileNumber,
-      WriterState writerState,
-      SealListener listener)
+      String directory, String sealedDirectory, long firstFileNumber, SealListener listener)
       throws IOException {
     renameDirectory(directory, sealedDirectory);
-    return sealRenamed(sealedDirectory, firstFileNumber, writerState, listener);
+    return sealRenamed(sealedDirectory, firstFileNumber, listener);
   }
 
   /**
@@ -91,8 +95,8 @@ public final class LogSealer {
 
   /**
    * Notes that a log directory has been durably renamed to {@code sealedDirectory}, so that the
-   * wait for a file that cannot be closed counts from now, not from a later attempt to seal it.
-   * Never blocks.
+   * wait for a file on stock DataNodes counts from now, not from a later attempt to seal it. Never
+   * blocks.
    *
    * @return the time since the first such note
    */
@@ -116,22 +120,12 @@ public final class LogSealer {
    * @param firstFileNumber lower files have been trimmed, and are left out
    * @throws CorruptLogException if a file is missing, truncated or corrupt
    */
-  public SealedLog sealRenamed(
-      String sealedDirectory, long firstFileNumber, WriterState writerState, SealListener listener)
+  public SealedLog sealRenamed(String sealedDirectory, long firstFileNumber, SealListener listener)
       throws IOException {
-    return new SealAttempt(
-            environment,
-            fileStore,
-            settings,
-            executor,
-            copyExecutor,
-            copyPermits,
-            sealedDirectory,
-            listener)
-        .sealFiles(
-            Math.max(firstFileNumber, LogFileNames.FIRST_FILE_NUMBER),
-            writerState,
-            noteRenamed(sealedDirectory));
+    Duration renameAge = noteRenamed(sealedDirectory);
+    long renameNanos = environment.getMonotonicNanos() - renameAge.toNanos();
+    return new SealAttempt(context, sealedDirectory, renameNanos, listener)
+        .sealFiles(Math.max(firstFileNumber, LogFileNames.FIRST_FILE_NUMBER));
   }
 
   private boolean tryRename(String source, String destination) throws FileNotFoundException {

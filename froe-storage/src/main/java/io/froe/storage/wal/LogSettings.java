@@ -62,20 +62,12 @@ public final class LogSettings {
           "log.directory-check-validity",
           "20s",
           "Time for which a writer keeps acknowledging without an answer from the NameNode. It is"
-              + " also the wait before a log file that HDFS cannot close is sealed by a copy.");
+              + " also the wait before a log on stock DataNodes, which cannot fence, is sealed.");
   public static final Setting<Duration> LEASE_RECOVERY_RETRY_DELAY =
       Setting.defineDuration(
           "log.lease-recovery-retry-delay",
           "1s",
-          "First delay before the lease recovery of a log file is restarted. It doubles each time."
-              + " The first restart is left out if the file's DataNodes all answer.");
-
-  public static final Setting<Duration> FAILED_FILE_CLOSE_DELAY =
-      Setting.defineDuration(
-          "log.failed-file-close-delay",
-          "4s",
-          "Delay before a writer closes a log file that has lost a DataNode. Keep it well above"
-              + " dfs.namenode.stale.datanode.interval, or HDFS may copy the file to that node.");
+          "First delay before a lease recovery is restarted. Only a stock HDFS needs one.");
 
   private LogSettings() {}
 }

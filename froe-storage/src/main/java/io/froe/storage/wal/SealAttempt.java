@@ -2,30 +2,31 @@ package io.froe.storage.wal;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.SealedLog;
+import io.froe.runtime.Backoff;
 import io.froe.runtime.Environment;
-import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
+import io.froe.storage.wal.FencedFile.Preamble;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,23 +34,17 @@ import org.slf4j.LoggerFactory;
  * One attempt to fix the content of a renamed log directory.
  *
  * <p>It walks down from the highest file to the first one with a link, which is the last file that
- * the writer used, and follows the links from there. A file is read only once it is fenced: closed,
- * or still open after the writer's last directory check has expired. Files that no link names are
- * never waited for.
+ * the writer used, and follows the links from there. An open file is read only through its {@link
+ * FileFence}, and stays open. Lower files that no link names are never waited for.
  *
- * <p>Confined to the calling task, except for the reads of closed files, which run on {@code
- * executor} and share only the announced prefixes.
+ * <p>Confined to the calling task, except for the reads of closed files, which run on the read
+ * executor and share only the announced prefixes.
  */
 final class SealAttempt {
   private static final Logger logger = LoggerFactory.getLogger(SealAttempt.class);
   private static final int MAX_STEP_ATTEMPT_COUNT = 4;
-  private static final Duration STEP_RETRY_DELAY = Duration.ofMillis(100);
-  private static final Duration MAX_COPY_WAIT = Duration.ofSeconds(10);
-  private static final Duration REPLICA_POLL_INTERVAL = Duration.ofMillis(200);
-  private static final Duration FALLBACK_RETRY_DELAY = Duration.ofSeconds(1);
-
-  /** Allows for monotonic clocks whose rates differ by up to a tenth. */
-  private static final int CLOCK_MARGIN_DIVISOR = 10;
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(400);
 
   private interface Step<T> {
     T runStep() throws IOException;
@@ -57,77 +52,60 @@ final class SealAttempt {
 
   private record LastFile(long number, FileLink link) {}
 
+  private final SealContext context;
   private final Environment environment;
   private final FileStore fileStore;
-  private final Settings settings;
-  private final Executor executor;
-  private final Executor copyExecutor;
-  private final Semaphore copyPermits;
   private final String directory;
+  private final long renameNanos;
   private final SealListener listener;
   private final long startNanos;
 
-  private final NavigableMap<Long, LeaseRecovery> recoveriesByFileNumber = new TreeMap<>();
-  private final NavigableMap<Long, CompletableFuture<FencedFile.Preamble>> closedFiles =
-      new TreeMap<>();
+  private final Set<PrefixCopy> prefixCopies = new HashSet<>();
+  private final Map<Long, FileFence> fencesByFileNumber = new TreeMap<>();
+  private final Map<Long, CompletableFuture<Preamble>> closedFiles = new TreeMap<>();
   private final Map<Long, Optional<LogExtent>> prefixExtentsByFileNumber =
       new ConcurrentHashMap<>();
-  private final Deque<LogExtent> extents = new ArrayDeque<>();
-  private Duration fallbackDelay;
-  private boolean hasCopyPermit;
 
-  /** The least time between the rename and the start of this attempt. */
-  private Duration renameAge = Duration.ZERO;
-
-  SealAttempt(
-      Environment environment,
-      FileStore fileStore,
-      Settings settings,
-      Executor executor,
-      Executor copyExecutor,
-      Semaphore copyPermits,
-      String directory,
-      SealListener listener) {
-    this.environment = environment;
-    this.fileStore = fileStore;
-    this.settings = settings;
-    this.executor = executor;
-    this.copyExecutor = copyExecutor;
-    this.copyPermits = copyPermits;
+  /** {@code renameNanos} is a time at or after the durable rename to {@code directory}. */
+  SealAttempt(SealContext context, String directory, long renameNanos, SealListener listener) {
+    this.context = context;
     this.directory = directory;
+    this.renameNanos = renameNanos;
     this.listener = listener;
+    environment = context.environment();
+    fileStore = context.fileStore();
     startNanos = environment.getMonotonicNanos();
-    fallbackDelay = addClockMargin(settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY));
   }
 
-  SealedLog sealFiles(long firstFileNumber, WriterState writerState, Duration timeSinceRename)
-      throws IOException {
-    renameAge = timeSinceRename;
-    NavigableSet<Long> numbers = listFileNumbers(firstFileNumber);
-    NavigableSet<Long> closedNumbers = findClosedFiles(numbers, writerState);
+  SealedLog sealFiles(long firstFileNumber) throws IOException {
+    NavigableSet<Long> numbers = listFiles(firstFileNumber);
+    NavigableSet<Long> closedNumbers = findClosedFiles(numbers);
+    for (long number : Sets.difference(numbers.descendingSet(), closedNumbers)) {
+      if (!hasPrefixCopy(number, 0)) {
+        fencesByFileNumber.put(
+            number,
+            new FileFence(context, getFile(number), renameNanos, listener::reportUnreadableFile));
+      }
+    }
     for (long number : closedNumbers) {
       closedFiles.put(
-          number, Environment.submitTask(executor, () -> readClosedFile(number, closedNumbers)));
+          number,
+          Environment.submitTask(
+              context.readExecutor(), () -> readClosedFile(number, closedNumbers)));
     }
     Duration listedTime = getElapsedTime();
     Duration fencedTime;
+    SealedLog.Builder log = SealedLog.newBuilder();
     try {
-      if (writerState == WriterState.POSSIBLY_ALIVE && !recoveriesByFileNumber.isEmpty()) {
-        Duration noticeTime = addClockMargin(settings.get(LogSettings.DIRECTORY_CHECK_INTERVAL));
-        environment.sleep(Comparators.max(noticeTime.minus(listedTime), Duration.ZERO));
-      }
       Optional<LastFile> lastFile = awaitFence(numbers);
       fencedTime = getElapsedTime();
       listener.markFenced();
       if (lastFile.isPresent()) {
-        addLastFile(lastFile.get().number());
-        addLinkedFiles(lastFile.get().link(), firstFileNumber);
+        log.addAllExtents(findLinkedExtents(lastFile.get().link(), firstFileNumber));
+        log.addAllExtents(sealLastFile(lastFile.get().number()));
       }
     } finally {
-      if (hasCopyPermit) {
-        copyPermits.release();
-      }
-      for (CompletableFuture<FencedFile.Preamble> closedFile : closedFiles.values()) {
+      for (CompletableFuture<Preamble> closedFile : closedFiles.values()) {
         environment.await(closedFile.handle((unused, failure) -> true));
       }
     }
@@ -139,13 +117,15 @@ final class SealAttempt {
         listedTime.toMillis(),
         fencedTime.toMillis(),
         getElapsedTime().toMillis());
-    return SealedLog.newBuilder().addAllExtents(extents).build();
+    return log.build();
   }
 
-  private NavigableSet<Long> listFileNumbers(long firstFileNumber) throws IOException {
+  /** Notes the prefix copies, and returns the numbers of the writer's files. */
+  private NavigableSet<Long> listFiles(long firstFileNumber) throws IOException {
     NavigableSet<Long> numbers = new TreeSet<>();
     for (FileEntry entry : retryStep(() -> fileStore.listDirectory(directory))) {
       LogFileNames.parseFileNumber(entry.name()).ifPresent(numbers::add);
+      PrefixCopy.parsePath(directory + "/" + entry.name()).ifPresent(prefixCopies::add);
     }
     numbers.headSet(firstFileNumber).clear();
     boolean mayBeEmpty = firstFileNumber == LogFileNames.FIRST_FILE_NUMBER;
@@ -160,30 +140,19 @@ final class SealAttempt {
     return numbers;
   }
 
-  /** Registers a lease recovery for each open file, and returns the numbers of the others. */
-  private NavigableSet<Long> findClosedFiles(NavigableSet<Long> numbers, WriterState writerState)
-      throws IOException {
+  private NavigableSet<Long> findClosedFiles(NavigableSet<Long> numbers) throws IOException {
     NavigableSet<Long> closedNumbers = new TreeSet<>();
     for (String name : retryStep(() -> fileStore.listClosedFiles(directory))) {
       LogFileNames.parseFileNumber(name).ifPresent(closedNumbers::add);
     }
     closedNumbers.retainAll(numbers);
-    for (long number : Sets.difference(numbers.descendingSet(), closedNumbers)) {
-      String path = getFile(number).getPath();
-      LeaseRecovery recovery = new LeaseRecovery(environment, fileStore, settings, path);
-      recoveriesByFileNumber.put(number, recovery);
-      if (writerState == WriterState.EXITED) {
-        recovery.pollClosed();
-      }
-    }
     return closedNumbers;
   }
 
-  /** Announces the predecessor's extent, so that its split can start during lease recovery. */
-  private FencedFile.Preamble readClosedFile(long number, NavigableSet<Long> closedNumbers)
+  /** Announces the predecessor's extent, so that its split can start before the seal ends. */
+  private Preamble readClosedFile(long number, NavigableSet<Long> closedNumbers)
       throws IOException {
-    FencedFile.Preamble preamble =
-        retryStep(() -> getFile(number).readPreamble(/* isClosed= */ true));
+    Preamble preamble = retryStep(getFile(number)::readClosedPreamble);
     FileLink link = preamble.link();
     if (link != null && closedNumbers.contains(link.fileNumber())) {
       announcePrefix(link.fileNumber(), link.acknowledged());
@@ -196,9 +165,11 @@ final class SealAttempt {
     Duration extraLease = Duration.ZERO;
     Optional<LastFile> lastFile = Optional.empty();
     for (long number : numbers.descendingSet()) {
-      FencedFile.Preamble preamble = awaitPreamble(number);
+      Preamble preamble =
+          hasPrefixCopy(number, 0) ? Preamble.EMPTY : awaitPreamble(number, OptionalLong.empty());
       if (preamble.header() != null) {
-        extraLease = preamble.header().readLease().minus(settings.get(LogSettings.READ_LEASE));
+        extraLease =
+            preamble.header().readLease().minus(context.settings().get(LogSettings.READ_LEASE));
       }
       if (preamble.link() != null) {
         lastFile = Optional.of(new LastFile(number, preamble.link()));
@@ -206,125 +177,77 @@ final class SealAttempt {
       }
     }
     if (extraLease.compareTo(Duration.ZERO) > 0) {
-      environment.sleep(addClockMargin(extraLease));
+      environment.sleep(LogSealer.addClockMargin(extraLease));
     }
     return lastFile;
   }
 
-  /** Waits until the file is fenced, then reads its first batches. */
-  private FencedFile.Preamble awaitPreamble(long number) throws IOException {
-    CompletableFuture<FencedFile.Preamble> closedFile = closedFiles.get(number);
-    return closedFile == null ? awaitOpenFile(number) : environment.await(closedFile);
-  }
-
-  private FencedFile.Preamble awaitOpenFile(long number) throws IOException {
-    Duration nextFallback = FALLBACK_RETRY_DELAY;
-    while (true) {
-      for (LeaseRecovery recovery : recoveriesByFileNumber.headMap(number, true).values()) {
-        recovery.pollClosed();
-      }
-      if (isClosed(number)) {
-        return retryStep(() -> getFile(number).readPreamble(/* isClosed= */ true));
-      }
-      Duration elapsed = getElapsedTime();
-      if (elapsed.compareTo(Comparators.max(fallbackDelay.minus(renameAge), nextFallback)) >= 0) {
-        FencedFile.Preamble preamble = tryReadOpenFile(number, elapsed.plus(renameAge));
-        if (preamble != null) {
-          return preamble;
-        }
-        nextFallback = elapsed.plus(FALLBACK_RETRY_DELAY);
-      }
-      environment.sleep(LeaseRecovery.getPollInterval(elapsed));
+  private Preamble awaitPreamble(long number, OptionalLong linkedLength) throws IOException {
+    CompletableFuture<Preamble> closedFile = closedFiles.get(number);
+    if (closedFile != null) {
+      return environment.await(closedFile);
     }
-  }
-
-  /** Returns null if the file is unreadable, or if its writer may still acknowledge a sync. */
-  private FencedFile.@Nullable Preamble tryReadOpenFile(long number, Duration elapsed)
-      throws IOException {
     FencedFile file = getFile(number);
-    try {
-      FencedFile.Preamble preamble = file.readPreamble(/* isClosed= */ false);
-      if (preamble.header() != null) {
-        Duration writerDelay = addClockMargin(preamble.header().directoryCheckValidity());
-        fallbackDelay = Comparators.max(fallbackDelay, writerDelay);
-      }
-      if (elapsed.compareTo(fallbackDelay) < 0) {
-        return null;
-      }
-      environment.reachProbe("wal.seal-timed-fallback");
-      logger.warn("Sealing logFile={}, still open after {}, by a copy", file.getPath(), elapsed);
-      return preamble;
-    } catch (FileNotFoundException | CorruptLogException e) {
-      throw e;
-    } catch (IOException e) {
-      logger.warn("logFile={} is neither closed nor readable: {}", file.getPath(), e.toString());
-      listener.reportUnreadableFile(e);
-      return null;
+    if (linkedLength.isPresent() && hasPrefixCopy(number, linkedLength.getAsLong())) {
+      environment.reachProbe("wal.seal-reads-prefix-copy");
+      return retryStep(file.getPrefixCopy(linkedLength.getAsLong())::readClosedPreamble);
     }
+    return readFile(number, linkedLength, file::readPreamble).orElse(Preamble.EMPTY);
   }
 
   /** Replaces the bytes that may not be on three disks by a copy. */
-  private void addLastFile(long number) throws IOException {
+  private List<LogExtent> sealLastFile(long number) throws IOException {
     FencedFile file = getFile(number);
-    boolean isCopiedWhole = needsWholeCopy(number);
-    FencedFile.Tail tail = runCopy(() -> file.copyTail(isCopiedWhole));
-    announcePrefix(number, tail.kept()).ifPresent(extents::addLast);
+    FencedFile.Tail tail =
+        readFile(
+                number,
+                OptionalLong.empty(),
+                reader ->
+                    environment.await(
+                        Environment.submitTask(
+                            context.copyExecutor(), () -> file.copyTail(reader))))
+            .orElseThrow(
+                () ->
+                    new CorruptLogException(
+                        file.getPath(), 0, "its synced header has disappeared"));
+    Optional<LogExtent> prefix = announcePrefix(number, tail.kept());
     tail.copy().ifPresent(listener::acceptExtent);
-    tail.copy().ifPresent(extents::addLast);
+    return Stream.concat(prefix.stream(), tail.copy().stream()).toList();
   }
 
-  private void addLinkedFiles(FileLink lastLink, long firstFileNumber) throws IOException {
+  private Deque<LogExtent> findLinkedExtents(FileLink lastLink, long firstFileNumber)
+      throws IOException {
+    Deque<LogExtent> extents = new ArrayDeque<>();
     FileLink link = lastLink;
     while (link.fileNumber() >= firstFileNumber) {
       long number = link.fileNumber();
-      FencedFile file = getFile(number);
       FilePrefix prefix = link.acknowledged();
-      link = awaitPreamble(number).link();
+      link = awaitPreamble(number, OptionalLong.of(prefix.length())).link();
       if (link == null) {
         throw new CorruptLogException(
-            file.getPath(), Chunks.LENGTH, "it ends before acknowledgedLength=" + prefix.length());
+            getFile(number).getPath(),
+            Chunks.LENGTH,
+            "it ends before acknowledgedLength=" + prefix.length());
       }
-      if (!closedFiles.containsKey(number) && needsWholeCopy(number)) {
-        Optional<LogExtent> copy = runCopy(() -> file.copyPrefix(prefix.length()));
-        copy.ifPresent(listener::acceptExtent);
-        copy.ifPresent(extents::addFirst);
-      } else {
-        announcePrefix(number, prefix).ifPresent(extents::addFirst);
-      }
+      announcePrefix(number, prefix).ifPresent(extents::addFirst);
     }
+    return extents;
   }
 
-  /**
-   * HDFS restores the replicas of no open file, and those of a closed one only after a delay. Every
-   * copy passes through this process, though, so when many logs need one, as in a cold start, most
-   * wait for HDFS, which copies between DataNodes.
-   */
-  private boolean needsWholeCopy(long number) throws IOException {
-    if (!isClosed(number)) {
-      return true;
+  /** Returns empty for an open file that acknowledged nothing. */
+  private <T> Optional<T> readFile(
+      long number, OptionalLong linkedLength, FencedFile.FileRead<T> read) throws IOException {
+    if (closedFiles.containsKey(number)) {
+      return Optional.of(retryStep(() -> getFile(number).readClosedFile(read)));
     }
-    long deadlineNanos = environment.getMonotonicNanos() + MAX_COPY_WAIT.toNanos();
-    while (retryStep(getFile(number)::isUnderReplicated)) {
-      hasCopyPermit = hasCopyPermit || copyPermits.tryAcquire();
-      if (hasCopyPermit || environment.getMonotonicNanos() - deadlineNanos >= 0) {
-        environment.reachProbe("wal.seal-restore-replicas");
-        return true;
-      }
-      environment.reachProbe("wal.seal-awaits-replicas");
-      environment.sleep(REPLICA_POLL_INTERVAL);
-    }
-    return false;
-  }
-
-  private boolean isClosed(long number) {
-    LeaseRecovery recovery = recoveriesByFileNumber.get(number);
-    return recovery == null || recovery.isClosed();
+    FileFence fence = fencesByFileNumber.get(number);
+    return fence == null ? Optional.empty() : retryStep(() -> fence.readFile(linkedLength, read));
   }
 
   /** Several links may name one file, always with the same prefix. It is announced once. */
   private Optional<LogExtent> announcePrefix(long number, FilePrefix prefix) throws IOException {
     if (!prefixExtentsByFileNumber.containsKey(number)) {
-      Optional<LogExtent> extent = retryStep(() -> getFile(number).createExtent(prefix));
+      Optional<LogExtent> extent = retryStep(() -> createExtent(number, prefix));
       if (prefixExtentsByFileNumber.putIfAbsent(number, extent) == null) {
         extent.ifPresent(listener::acceptExtent);
       }
@@ -332,12 +255,26 @@ final class SealAttempt {
     return requireNonNull(prefixExtentsByFileNumber.get(number));
   }
 
-  /** The executor bounds the memory of all seals' copies. */
-  private <T> T runCopy(Step<T> copy) throws IOException {
-    return retryStep(() -> environment.await(Environment.submitTask(copyExecutor, copy::runStep)));
+  /** The extent of an open file names its prefix copy. */
+  private Optional<LogExtent> createExtent(long number, FilePrefix prefix) throws IOException {
+    FencedFile file = getFile(number);
+    FileFence fence = fencesByFileNumber.get(number);
+    if (fence == null || fence.isClosed() || prefix.recordBytes() == 0) {
+      return file.createExtent(prefix);
+    }
+    PrefixCopy copy = new PrefixCopy(file.getPath(), prefix.length());
+    if (fence.hasStockReplica()) {
+      context.prefixCopier().writeCopy(copy);
+    }
+    return file.createExtent(prefix)
+        .map(extent -> extent.toBuilder().setPath(copy.getPath()).build());
   }
 
-  /** Retries a few times, because a new attempt would start its wait for the fallback again. */
+  private boolean hasPrefixCopy(long number, long length) {
+    return prefixCopies.contains(new PrefixCopy(getFile(number).getPath(), length));
+  }
+
+  /** Retries a few times, because a new attempt would repeat every earlier step. */
   private <T> T retryStep(Step<T> step) throws IOException {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
@@ -349,7 +286,8 @@ final class SealAttempt {
           throw e;
         }
         logger.warn("Retrying a step of sealing logDirectory={}: {}", directory, e.toString());
-        environment.sleep(STEP_RETRY_DELAY.multipliedBy(attemptCount));
+        environment.sleep(
+            Backoff.computeDelay(environment, MIN_RETRY_DELAY, MAX_RETRY_DELAY, attemptCount - 1));
       }
     }
   }
@@ -360,9 +298,5 @@ final class SealAttempt {
 
   private FencedFile getFile(long number) {
     return new FencedFile(environment, fileStore, directory, number);
-  }
-
-  private static Duration addClockMargin(Duration duration) {
-    return duration.plus(duration.dividedBy(CLOCK_MARGIN_DIVISOR));
   }
 }

@@ -15,6 +15,6 @@ public interface SealListener {
    */
   default void markFenced() {}
 
-  /** Reports, repeatedly, why the attempt waits for a file that is neither closed nor readable. */
+  /** Reports, repeatedly, why the attempt waits for the replicas of a file. */
   default void reportUnreadableFile(IOException failure) {}
 }

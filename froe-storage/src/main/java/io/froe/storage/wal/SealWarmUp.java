@@ -15,13 +15,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Seals small logs of its own, so that the first real recovery finds the code of this process, of
- * the NameNode and of some DataNodes loaded. It also reveals an HDFS that recovers leases slowly.
+ * the NameNode and of some DataNodes loaded.
  */
 public final class SealWarmUp {
   private static final Logger logger = LoggerFactory.getLogger(SealWarmUp.class);
   private static final int ROUND_COUNT = 6;
   private static final Duration START_DELAY = Duration.ofSeconds(10);
-  private static final Duration SLOW_SEAL_DURATION = Duration.ofSeconds(1);
 
   private final Environment environment;
   private final FileStore fileStore;
@@ -50,16 +49,8 @@ public final class SealWarmUp {
   void runRounds() {
     try {
       fileStore.delete(directory);
-      long totalNanos = 0;
       for (int round = 0; round < ROUND_COUNT; round++) {
-        totalNanos += measureSeal(directory + "/" + round);
-      }
-      Duration mean = Duration.ofNanos(totalNanos / ROUND_COUNT);
-      if (mean.compareTo(SLOW_SEAL_DURATION) > 0) {
-        logger.warn(
-            "Sealing a small log takes {} ms, which each recovery includes; check"
-                + " dfs.heartbeat.interval on the DataNodes",
-            mean.toMillis());
+        writeAndSealLog(directory + "/" + round);
       }
     } catch (IOException e) {
       logger.warn("Skipping the warm-up in directory={}: {}", directory, e.toString());
@@ -67,7 +58,7 @@ public final class SealWarmUp {
     TemporaryFiles.deleteDirectory(environment, fileStore, directory);
   }
 
-  private long measureSeal(String logDirectory) throws IOException {
+  private void writeAndSealLog(String logDirectory) throws IOException {
     fileStore.createDirectories(logDirectory);
     long number = LogFileNames.FIRST_FILE_NUMBER;
     String path = LogFileNames.getPath(logDirectory, number);
@@ -80,12 +71,8 @@ public final class SealWarmUp {
           List.of(new RecordBatch(new byte[1024], 0, 0, settings.get(LogSettings.CODEC))));
       file.syncBatches();
       lastNodes = file.getOutput().getPipelineNodes();
-      long startNanos = environment.getMonotonicNanos();
-      SealedLog log =
-          sealer.seal(
-              logDirectory, logDirectory + "-sealed", number, WriterState.EXITED, extent -> {});
+      SealedLog log = sealer.seal(logDirectory, logDirectory + "-sealed", number, extent -> {});
       LogReader.readAll(fileStore, log, (bytes, offset, length) -> {});
-      return environment.getMonotonicNanos() - startNanos;
     } finally {
       file.getOutput().abort();
     }

@@ -113,15 +113,12 @@ final class LogFixture implements AutoCloseable {
   }
 
   /** Seals in a new process, and checks that exactly the result's extents were announced. */
-  CompletableFuture<SealedLog> startSeal(long firstFileNumber, WriterState writerState) {
+  CompletableFuture<SealedLog> startSeal(long firstFileNumber) {
     SimulatedProcess process = simulation.createProcess("sealer");
     LogSealer sealer = new LogSealer(process, hdfs.connect(process), settings);
     List<LogExtent> announced = new ArrayList<>();
     return process
-        .startTask(
-            () ->
-                sealer.seal(
-                    DIRECTORY, SEALED_DIRECTORY, firstFileNumber, writerState, announced::add))
+        .startTask(() -> sealer.seal(DIRECTORY, SEALED_DIRECTORY, firstFileNumber, announced::add))
         .thenApply(
             log -> {
               assertThat(announced).containsExactlyInAnyOrderElementsOf(log.getExtentsList());
@@ -130,7 +127,7 @@ final class LogFixture implements AutoCloseable {
   }
 
   SealedLog sealLog() throws IOException {
-    return simulation.await(startSeal(1, WriterState.EXITED));
+    return simulation.await(startSeal(1));
   }
 
   SealedLog crashAndSeal() throws IOException {

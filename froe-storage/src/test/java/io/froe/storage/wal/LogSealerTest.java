@@ -8,6 +8,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
@@ -23,7 +24,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -49,49 +49,20 @@ class LogSealerTest {
   }
 
   @Test
-  void keepsWritesThatAreAcknowledgedDuringASlowLeaseRecovery() throws IOException {
+  void keepsWritesThatAreAcknowledgedBeforeADelayedFence() throws IOException {
     log.startWriter();
     log.hdfs.addBreakpoint(FileOperation.EXISTS, DIRECTORY);
-    log.hdfs.setLeaseRecoveryDelay(ofSeconds(3));
-    CompletableFuture<SealedLog> seal = log.startSeal(1, WriterState.EXITED);
+    log.hdfs.addFaultInjector(
+        (process, operation, path) ->
+            operation == FileOperation.FENCE_REPLICA
+                    && log.simulation.getNowNanos() < ofSeconds(3).toNanos()
+                ? FileFault.FAIL_BEFORE
+                : null);
+    CompletableFuture<SealedLog> seal = log.startSeal(1);
     writeUntilDone(seal);
 
     assertThat(log.acknowledgedCount).isGreaterThan(50);
     assertFenced(log.simulation.await(seal));
-  }
-
-  @Test
-  void closesAFileWhoseRecoveryOutlastsTheRetryDelayOfTwoSealers() throws IOException {
-    log.startWriter();
-    log.writeRecords(5, 100);
-    log.writerProcess.crash();
-    log.hdfs.setLeaseRecoveryDelay(ofSeconds(3));
-    CompletableFuture<SealedLog> first = log.startSeal(1, WriterState.EXITED);
-    log.simulation.runFor(ofMillis(1500));
-    CompletableFuture<SealedLog> second = log.startSeal(1, WriterState.EXITED);
-
-    log.assertRecovered(log.simulation.await(first));
-    log.assertRecovered(log.simulation.await(second));
-    assertThat(log.simulation.getProbeCount("hdfs.recovery-preempted")).isPositive();
-    assertThat(log.simulation.getProbeCount("wal.seal-timed-fallback")).isZero();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void restartsASlowLeaseRecoveryEarlyOnlyIfANodeHasFailed(boolean hasFailedNode)
-      throws IOException {
-    log.startWriter();
-    log.writeRecords(5, 100);
-    StorageNode node = log.getCurrentFileNodes().get(0);
-    log.writerProcess.crash();
-    log.hdfs.setLeaseRecoveryDelay(ofMillis(1500));
-    if (hasFailedNode) {
-      node.kill();
-    }
-
-    log.assertRecovered(log.simulation.await(log.startSeal(1, WriterState.EXITED)));
-    assertThat(log.simulation.getProbeCount("hdfs.recovery-preempted") > 0)
-        .isEqualTo(hasFailedNode);
   }
 
   @Test
@@ -100,28 +71,10 @@ class LogSealerTest {
     log.writeRecords(5, 100);
     log.getCurrentFileNodes().get(0).pause();
     log.writerProcess.pause();
-    CompletableFuture<SealedLog> seal = log.startSeal(1, WriterState.POSSIBLY_ALIVE);
+    CompletableFuture<SealedLog> seal = log.startSeal(1);
     log.simulation.runUntil(seal::isDone, ofSeconds(30));
 
     log.assertRecovered(log.simulation.await(seal));
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
-  void restoresThreeReplicasFromTheOnlyIntactOne(int intactIndex) throws IOException {
-    log.startWriter();
-    log.writeRecords(50, 100);
-    log.writeRecords(50, 100);
-    List<StorageNode> nodes = new ArrayList<>(log.getCurrentFileNodes());
-    log.writerProcess.crash();
-    nodes.remove(intactIndex);
-    nodes.forEach(StorageNode::destroyDisk);
-    SealedLog sealed = log.sealLog();
-
-    log.assertRecovered(sealed);
-    for (LogExtent extent : sealed.getExtentsList()) {
-      assertThat(log.hdfs.countIntactReplicas(extent.getPath(), Set.of())).isEqualTo(3);
-    }
   }
 
   @ParameterizedTest
@@ -150,21 +103,21 @@ class LogSealerTest {
   }
 
   @Test
-  void sealsAnUnclosableFileOnlyAfterTheWritersCheckHasExpired() throws IOException {
+  void sealsOnStockDataNodesOnlyAfterTheWritersCheckHasExpired() throws IOException {
+    log.hdfs.setStockDataNodes(true);
     log.startWriter();
     log.hdfs.addBreakpoint(FileOperation.EXISTS, DIRECTORY);
-    log.hdfs.addFaultInjector(
-        (process, operation, path) ->
-            operation == FileOperation.RECOVER_LEASE ? FileFault.FAIL_BEFORE : null);
     log.setValue(LogSettings.DIRECTORY_CHECK_VALIDITY, "2s");
-    CompletableFuture<SealedLog> seal = log.startSeal(1, WriterState.EXITED);
+    CompletableFuture<SealedLog> seal = log.startSeal(1);
     writeUntilDone(seal);
     SealedLog sealed = log.simulation.await(seal);
 
     assertThat(log.simulation.getNowNanos())
         .isBetween(ofSeconds(20).toNanos(), ofSeconds(25).toNanos());
     assertThat(log.directStore.isFileClosed(LogFixture.getSealedPath(1))).isFalse();
-    assertThat(sealed.getExtentsList()).singleElement().asString().contains(".copy-");
+    for (LogExtent extent : sealed.getExtentsList()) {
+      assertThat(log.directStore.isFileClosed(extent.getPath())).isTrue();
+    }
     assertFenced(sealed);
   }
 
@@ -175,7 +128,7 @@ class LogSealerTest {
     List<StorageNode> nodes = log.getCurrentFileNodes();
     log.writerProcess.crash();
     nodes.forEach(StorageNode::kill);
-    CompletableFuture<SealedLog> seal = log.startSeal(1, WriterState.EXITED);
+    CompletableFuture<SealedLog> seal = log.startSeal(1);
     log.simulation.runFor(ofSeconds(1000));
     assertThat(seal).isNotDone();
 
@@ -236,7 +189,7 @@ class LogSealerTest {
       log.directStore.delete(SEALED_DIRECTORY);
       log.directStore.createDirectories(SEALED_DIRECTORY);
       writeFile(LogFixture.getSealedPath(1), bytes, length);
-      SealedLog sealed = sealer.sealRenamed(SEALED_DIRECTORY, 1, WriterState.EXITED, extent -> {});
+      SealedLog sealed = sealer.sealRenamed(SEALED_DIRECTORY, 1, extent -> {});
 
       int expectedCount = length == bytes.length ? 3 : length >= firstEnd ? 2 : 0;
       assertThat(log.readRecords(sealed))
@@ -284,9 +237,11 @@ class LogSealerTest {
   }
 
   @Test
-  void announcesClosedFilesBeforeLeaseRecoveryEnds() throws IOException {
+  void announcesClosedFilesBeforeTheFenceEnds() throws IOException {
     writeThreeFiles();
-    log.hdfs.setLeaseRecoveryDelay(ofSeconds(5));
+    log.hdfs.addFaultInjector(
+        (process, operation, path) ->
+            operation == FileOperation.FENCE_REPLICA ? FileFault.FAIL_BEFORE : null);
     SimulatedProcess process = log.simulation.createProcess("sealer");
     LogSealer sealer = new LogSealer(process, log.hdfs.connect(process), log.settings);
     List<String> paths = new ArrayList<>();
@@ -314,8 +269,7 @@ class LogSealerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"wal.seal-renamed", "wal.seal-listed", "wal.recover-lease", "wal.seal-copy"})
+  @ValueSource(strings = {"wal.seal-renamed", "wal.seal-listed", "wal.fence-file", "wal.seal-copy"})
   void sealsEverythingAfterANameNodeOutageAtAStep(String probe) throws IOException {
     writeThreeFiles();
     log.simulation.triggerOnProbe(
@@ -324,49 +278,12 @@ class LogSealerTest {
           log.hdfs.setNameNodeAvailable(false);
           log.simulation.schedule(ofSeconds(90), () -> log.hdfs.setNameNodeAvailable(true));
         });
-    CompletableFuture<SealedLog> first = log.startSeal(1, WriterState.EXITED);
+    CompletableFuture<SealedLog> first = log.startSeal(1);
     log.simulation.runUntil(first::isDone, ofSeconds(150));
 
     log.assertRecovered(
         first.isCompletedExceptionally() ? log.sealLog() : log.simulation.await(first));
     assertThat(log.simulation.getNowNanos()).isGreaterThan(ofSeconds(90).toNanos());
-  }
-
-  @Test
-  void leavesMostCopiesOfManyUnderReplicatedLogsToTheFileStore() throws IOException {
-    int logCount = 12;
-    FileStore writerStore = log.hdfs.connect(log.writerProcess);
-    for (int index = 0; index < logCount; index++) {
-      log.directStore.createDirectories("/log-" + index);
-      LogWriter writer =
-          LogWriter.create(log.writerProcess, writerStore, log.settings, "/log-" + index, e -> {});
-      log.simulation.await(writer.awaitDurable(writer.append(new byte[100], 0, 100)));
-    }
-    log.writerProcess.crash();
-    for (StorageNode node : log.hdfs.getNodes()) {
-      if (node.getRackIndex() == 0) {
-        node.kill();
-      } else {
-        node.setDiskDelay(ofMillis(1200));
-      }
-    }
-    SimulatedProcess process = log.simulation.createProcess("sealer");
-    LogSealer sealer = new LogSealer(process, log.hdfs.connect(process), log.settings);
-
-    List<CompletableFuture<SealedLog>> seals = new ArrayList<>();
-    for (int index = 0; index < logCount; index++) {
-      String directory = "/log-" + index;
-      seals.add(
-          process.startTask(
-              () -> sealer.seal(directory, directory + "-sealed", 1, WriterState.EXITED, e -> {})));
-    }
-
-    for (CompletableFuture<SealedLog> seal : seals) {
-      SealedLog sealed = log.simulation.await(seal);
-      assertThat(log.readRecords(sealed)).hasSize(1);
-      assertThat(sealed.getExtentsList()).allMatch(extent -> extent.getReplicaHostsCount() == 3);
-    }
-    assertThat(log.simulation.getProbeCount("wal.seal-restore-replicas")).isEqualTo(4);
   }
 
   @Test
@@ -398,12 +315,21 @@ class LogSealerTest {
   void ignoresAListedRenameThatIsNotDurable() throws IOException {
     SimulatedProcess process = log.simulation.createProcess("coordinator");
     var store = log.hdfs.connect(process);
-    LogSealer sealer = new LogSealer(process, store, log.settings);
+    // Both directories are visible, but the NameNode has synced only one of them.
+    FileStore unsyncedStore =
+        Reflection.newProxy(
+            FileStore.class,
+            (proxy, method, arguments) ->
+                method.getName().equals("confirmDurable") && arguments[0].equals("/undone")
+                    ? false
+                    : method.invoke(store, arguments));
+    LogSealer sealer = new LogSealer(process, unsyncedStore, log.settings);
     log.simulation.await(
         Environment.submitTask(
             process.createExecutor("notes", 1),
             () -> {
               store.createDirectories("/durable");
+              store.createDirectories("/undone");
               sealer.noteListedRename("/durable");
               sealer.noteListedRename("/undone");
               return true;

@@ -87,7 +87,7 @@ class LogWriterTest {
     long firstFileNumber = fileNumbers.get(25);
     log.directStore.delete(LogFixture.getPath(1));
     log.writerProcess.crash();
-    SealedLog sealed = log.simulation.await(log.startSeal(firstFileNumber, WriterState.EXITED));
+    SealedLog sealed = log.simulation.await(log.startSeal(firstFileNumber));
 
     assertThat(firstFileNumber).isGreaterThan(3);
     assertThat(log.readRecords(sealed))
@@ -132,10 +132,11 @@ class LogWriterTest {
     log.hdfs.injectFault(FileOperation.SYNC, LogFixture.getPath(1), fault);
     log.hdfs.injectFault(FileOperation.SYNC, LogFixture.getPath(2), fault);
     log.writeRecords(30, 100);
-    log.simulation.runFor(log.settings.get(LogSettings.FAILED_FILE_CLOSE_DELAY).plusSeconds(4));
+    log.simulation.runFor(PrefixCopier.START_DELAY.plusSeconds(4));
 
     assertThat(log.writer.getCurrentFileNumber()).isEqualTo(3);
-    assertThat(log.directStore.isFileClosed(LogFixture.getPath(1))).isTrue();
+    assertThat(log.directStore.listClosedFiles(LogFixture.DIRECTORY))
+        .contains("0000000001.log.prefix-1536", "0000000002.log.prefix-0");
     log.assertRecovered(log.crashAndSeal());
   }
 
@@ -237,7 +238,8 @@ class LogWriterTest {
     log.getCurrentFileNodes().get(0).destroyDisk();
     log.simulation.runFor(ofSeconds(20));
 
-    assertThat(log.hdfs.getReplicaNodes(LogFixture.getPath(1))).hasSize(3);
+    assertThat(log.hdfs.getReplicaNodes(new PrefixCopy(LogFixture.getPath(1), 1536).getPath()))
+        .hasSize(3);
   }
 
   @Test
@@ -250,7 +252,7 @@ class LogWriterTest {
       log.simulation.runFor(ofSeconds(20));
     }
     log.writerProcess.crash();
-    CompletableFuture<SealedLog> seal = log.startSeal(1, WriterState.EXITED);
+    CompletableFuture<SealedLog> seal = log.startSeal(1);
     log.simulation.runUntil(seal::isDone, ofSeconds(5));
 
     log.assertRecovered(log.simulation.await(seal));

@@ -72,9 +72,8 @@ class RandomFaultLogTest {
   }
 
   private static SealedLog sealUnderFaults(LogFixture log) throws IOException {
-    WriterState[] states = WriterState.values();
     for (int attemptCount = 0; attemptCount < 20; attemptCount++) {
-      CompletableFuture<SealedLog> seal = log.startSeal(1, states[attemptCount % states.length]);
+      CompletableFuture<SealedLog> seal = log.startSeal(1);
       for (int step = 0; step < 10 && !seal.isDone(); step++) {
         runStep(log);
       }

@@ -122,7 +122,7 @@ final class TakeoverTest {
   @Test
   void waitsOnceForAllLogsThatCannotBeClosed() {
     cluster.writeLog(server, 1);
-    cluster.hdfs.setLeaseRecoveryDelay(Duration.ofHours(1));
+    cluster.hdfs.setStockDataNodes(true);
     var firstCrash = cluster.simulation.triggerOnProbe("wal.seal-listed", SimulatedProcess::crash);
     getProcess(server).crash();
     cluster.await(firstCrash);
@@ -181,7 +181,7 @@ final class TakeoverTest {
   void healsWithinAMinuteWhenMostServersGoSilentAndNoLogCloses() {
     cluster.writeLog(server, 1);
     cluster.runSeconds(11);
-    cluster.hdfs.setLeaseRecoveryDelay(Duration.ofHours(1));
+    cluster.hdfs.setStockDataNodes(true);
     double start = cluster.getNowSeconds();
 
     cluster.awaitActiveCoordinator().pause();

@@ -21,7 +21,6 @@ import io.froe.storage.wal.LogReader;
 import io.froe.storage.wal.LogSealer;
 import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.LogWriter;
-import io.froe.storage.wal.WriterState;
 import io.froe.testing.cluster.TestClusters;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -323,9 +322,7 @@ final class HdfsFixture implements AutoCloseable {
               () -> {
                 for (int attemptCount = 1; !result.isDone(); attemptCount++) {
                   try {
-                    result.complete(
-                        sealer.seal(
-                            directory, directory + "-sealed", 1, WriterState.EXITED, extent -> {}));
+                    result.complete(sealer.seal(directory, directory + "-sealed", 1, extent -> {}));
                   } catch (IOException e) {
                     if (attemptCount == 20) {
                       result.completeExceptionally(e);

@@ -26,7 +26,7 @@ class FailoverDuringRecoveryTest {
     return Stream.of(
         "recovery.fencing-durable",
         "wal.seal-renamed",
-        "wal.recover-lease",
+        "wal.fence-file",
         "wal.seal-copy",
         "recovery.log-sealed",
         "recovery.death-appended",

@@ -67,7 +67,7 @@ class HandoverAvailabilityTest {
 
   @Test
   void closedRangeReopensSoonAlthoughTheCatalogLogCannotBeClosed() throws IOException {
-    cluster.getHdfs().setStuckRecoveryProbability(1);
+    cluster.getHdfs().setStockDataNodes(true);
     SimulatedProcess coordinator = cluster.awaitActiveCoordinator();
     CompletableFuture<SimulatedProcess> close =
         simulation.triggerOnProbe("range.before-close-commit", unused -> coordinator.pause());

@@ -15,9 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class LostCatalogFileTest {
   @ParameterizedTest
-  @ValueSource(doubles = {0, 1})
-  void adminCallsNameTheFileWhileRangesKeepServing(double stuckRecoveryProbability)
-      throws IOException {
+  @ValueSource(booleans = {false, true})
+  void adminCallsNameTheFileWhileRangesKeepServing(boolean hasStockDataNodes) throws IOException {
     try (SimulatedCluster cluster = SimulatedCluster.createBuilder(42).startCluster()) {
       SimulatedTable table = cluster.createTable("m");
       table.putRows("row", 10);
@@ -26,7 +25,7 @@ class LostCatalogFileTest {
         cluster.getHdfs().corruptReplica(path, replicaIndex, 20, /* isSilent= */ false);
       }
 
-      cluster.getHdfs().setStuckRecoveryProbability(stuckRecoveryProbability);
+      cluster.getHdfs().setStockDataNodes(hasStockDataNodes);
       cluster.awaitActiveCoordinator().crash();
       cluster.getSimulation().runFor(Duration.ofSeconds(15));
 

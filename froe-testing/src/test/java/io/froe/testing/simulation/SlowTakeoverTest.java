@@ -33,7 +33,7 @@ class SlowTakeoverTest {
         SimulatedCluster.createBuilder(24).setCoordinatorCount(3).startCluster()) {
       SimulatedTable table = cluster.createTable();
       table.putRows("row", 10);
-      cluster.getHdfs().setStuckRecoveryProbability(1);
+      cluster.getHdfs().setStockDataNodes(true);
       cluster.getProcess(table.findOwner("row")).pause();
       cluster.awaitActiveCoordinator().pause();
       cluster.getSimulation().triggerOnProbe("catalog.takeover-adopted", SimulatedProcess::pause);

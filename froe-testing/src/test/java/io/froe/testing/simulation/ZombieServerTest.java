@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.froe.simulation.Breakpoint;
+import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
 import io.froe.simulation.SimulatedProcess;
 import java.io.IOException;
@@ -31,15 +32,24 @@ class ZombieServerTest {
     cluster.close();
   }
 
-  /** The writer never checks its directory in time, so only lease recovery stops its appends. */
+  /** The writer never checks its directory in time, so only the fence stops its appends. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void serverThatKeepsAppendingLosesNoAcknowledgedWrite(long seed) throws IOException {
     startCluster(SimulatedCluster.createBuilder(seed).putSetting("log.file-size", "10MB"));
-    cluster.getHdfs().setLeaseRecoveryDelay(Duration.ofMillis(600));
     cluster.getHdfs().addBreakpoint(FileOperation.EXISTS, "/logs/" + incarnation);
     cluster.setControlPlaneReachable(ZOMBIE, false);
     cluster.runUntilProbe("wal.seal-renamed");
+
+    long fenceNanos = cluster.getSimulation().getNowNanos() + Duration.ofMillis(600).toNanos();
+    cluster
+        .getHdfs()
+        .addFaultInjector(
+            (process, operation, path) ->
+                operation == FileOperation.FENCE_REPLICA
+                        && cluster.getSimulation().getNowNanos() < fenceNanos
+                    ? FileFault.FAIL_BEFORE
+                    : null);
 
     int acknowledgedCount = 0;
     while (cluster.getSimulation().getProbeCount("recovery.death-durable") == 0) {
@@ -62,11 +72,11 @@ class ZombieServerTest {
   @Test
   void serverWhoseLogCannotBeClosedStopsBeforeItsDeath() throws IOException {
     startCluster(SimulatedCluster.createBuilder(7).putSetting("log.file-size", "10MB"));
-    cluster.getHdfs().setLeaseRecoveryDelay(Duration.ofHours(1));
+    cluster.getHdfs().setStockDataNodes(true);
     cluster.getHdfs().setNameNodeReachable(ZOMBIE, false);
     cluster.setControlPlaneReachable(ZOMBIE, false);
-    cluster.runUntilProbe("wal.recover-lease");
-    viaZombie.putRow("row", "acknowledged during the lease recovery");
+    cluster.runUntilProbe("wal.fence-file");
+    viaZombie.putRow("row", "acknowledged during the seal");
 
     cluster.runUntilProbe("recovery.death-durable");
 

@@ -1,0 +1,38 @@
+package io.froe.storage.wal;
+
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.ReplicaReport;
+import java.util.Collection;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** The rule of model/replica_fence.pml that decides where an open log file may be cut. */
+final class SealedLength {
+  private SealedLength() {}
+
+  /**
+   * Returns a length that includes every acknowledged byte, or empty if {@code reports} prove none.
+   *
+   * <p>An acknowledgment needs all three nodes, so any fenced node's noted length is such a bound.
+   * A reboot loses the note, and that replica could be an old image of its disk. Then the longest
+   * replica counts, provided that one of those compared is intact.
+   *
+   * @param acceptsTwoReplicas whether the third replica has had enough time to respond
+   */
+  static OptionalLong findUpperBound(
+      Collection<ReplicaReport> reports, boolean acceptsTwoReplicas) {
+    List<ReplicaReport> fenced = reports.stream().filter(ReplicaReport::isFenced).toList();
+    OptionalLong notedBound =
+        fenced.stream().flatMapToLong(report -> report.notedLength().stream()).min();
+    long rebootedCount = fenced.stream().filter(report -> report.notedLength().isEmpty()).count();
+    boolean hasIntactReplica =
+        fenced.size() >= FileStore.REPLICA_COUNT
+            ? rebootedCount > 0
+            : rebootedCount == 2 && acceptsTwoReplicas;
+    if (!hasIntactReplica) {
+      return notedBound;
+    }
+    long longest = fenced.stream().mapToLong(ReplicaReport::readableLength).max().orElseThrow();
+    return OptionalLong.of(Math.min(longest, notedBound.orElse(longest)));
+  }
+}
