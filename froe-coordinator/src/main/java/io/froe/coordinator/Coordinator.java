@@ -52,7 +52,7 @@ public final class Coordinator {
   // The only thread that uses `store`.
   private final Executor storeThread;
   private final Executor storeCheckThread;
-  private LockView lockView = LockView.UNREACHABLE;
+  private volatile LockView lockView = LockView.UNREACHABLE;
   private int failedCheckCount;
   // Since the last activation.
   private int yieldCount;
@@ -69,7 +69,12 @@ public final class Coordinator {
     this.lockService = lockService;
     environment = process.environment();
     store =
-        new CatalogStore(environment, process.settings(), process.fileStore(), process.sealer());
+        new CatalogStore(
+            environment,
+            process.settings(),
+            process.fileStore(),
+            process.sealer(),
+            () -> !lockView.holders().equals(Optional.of(Set.of())));
     eventThread = environment.createExecutor("coordinator", 1);
     storeCheckThread = environment.createExecutor("store-check", 1);
     storeThread = environment.createExecutor("catalog-load", 1);

@@ -1,7 +1,7 @@
 package io.froe.server;
 
 import io.froe.client.routing.RoutingTable;
-import io.froe.protocol.AllocateIncarnationRequest;
+import io.froe.protocol.AllocateIncarnationResponse;
 import io.froe.protocol.CoordinatorServiceGrpc;
 import io.froe.protocol.ServerAddress;
 import io.froe.runtime.Environment;
@@ -26,6 +26,7 @@ import io.froe.server.recovery.SplitWorker;
 import io.froe.storage.range.RangeContext;
 import io.froe.storage.sstable.BlockCache;
 import io.froe.storage.wal.LogWriter;
+import io.froe.transport.ProtocolVersion;
 import io.froe.transport.Transport;
 import io.grpc.ServerServiceDefinition;
 import java.io.IOException;
@@ -104,13 +105,17 @@ public final class TableServer {
   private Incarnation createIncarnation() throws IOException {
     while (true) {
       logger.info("Asking the coordinator for an incarnation");
-      long id =
-          environment
-              .await(
-                  locator.callUntilAnswered(
-                      CoordinatorServiceGrpc.getAllocateIncarnationMethod(),
-                      AllocateIncarnationRequest.getDefaultInstance()))
-              .getIncarnation();
+      AllocateIncarnationResponse allocation =
+          environment.await(
+              locator.callUntilAnswered(
+                  CoordinatorServiceGrpc.getAllocateIncarnationMethod(),
+                  ProtocolVersion.INCARNATION_REQUEST));
+      if (allocation.getProtocolVersion() != ProtocolVersion.CURRENT) {
+        throw new IOException(
+            ProtocolVersion.describeMismatch(
+                "the active coordinator", allocation.getProtocolVersion()));
+      }
+      long id = allocation.getIncarnation();
       try {
         String logDirectory = StorePaths.getLogDirectory(id);
         fileStore.createDirectories(StorePaths.getDataDirectory(id));

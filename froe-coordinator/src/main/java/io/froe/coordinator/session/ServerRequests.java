@@ -11,6 +11,7 @@ import io.froe.protocol.CommitResponse;
 import io.froe.protocol.CoordinatorMessage;
 import io.froe.protocol.ServerMessage;
 import io.froe.runtime.Environment;
+import io.froe.transport.ProtocolVersion;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -43,7 +44,10 @@ public final class ServerRequests {
           long incarnation = catalog.getNextIncarnation();
           log.appendRecord(CatalogRecord.newBuilder().setIncarnationAllocated(incarnation));
           scheduleExpiry(incarnation);
-          return AllocateIncarnationResponse.newBuilder().setIncarnation(incarnation).build();
+          return AllocateIncarnationResponse.newBuilder()
+              .setIncarnation(incarnation)
+              .setProtocolVersion(ProtocolVersion.CURRENT)
+              .build();
         });
   }
 

@@ -14,6 +14,7 @@ import io.froe.protocol.ServerAddress;
 import io.froe.protocol.ServerMessage;
 import io.froe.protocol.WatermarkAdvanced;
 import io.froe.runtime.Environment;
+import io.froe.transport.ProtocolVersion;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
@@ -111,6 +112,14 @@ public final class SessionManager implements CatalogListener {
   private @Nullable ServerSession registerServer(Registration registration, SessionStream stream) {
     ServerAddress address = registration.getAddress();
     long incarnation = address.getIncarnation();
+    if (registration.getProtocolVersion() != ProtocolVersion.CURRENT) {
+      logger.warn(
+          "Refused a registration: {}",
+          ProtocolVersion.describeMismatch(
+              "server=" + address.getName(), registration.getProtocolVersion()));
+      sendFence(stream);
+      return null;
+    }
     CatalogVersion version = registration.getVersion();
     if (version.getTerm() > catalog.getVersion().getTerm()
         || version.getIndex() > catalog.getIndex()

@@ -21,10 +21,16 @@ record CatalogDirectory(long term, String path) {
 
   static final String LOG_PREFIX = "log-";
   static final String SNAPSHOT_PREFIX = "snapshot-";
-  private static final Pattern NAME = Pattern.compile("term-([0-9]{1,18})-[0-9a-f]+");
+
+  /** In the name, so that a coordinator of another format fails before it fences anything. */
+  private static final String FORMAT_SUFFIX = ".format-2";
+
+  /** Format 1, of release 0.1.0, has no suffix. */
+  private static final Pattern NAME =
+      Pattern.compile("term-([0-9]{1,18})-[0-9a-f]+(?:" + Pattern.quote(FORMAT_SUFFIX) + ")?");
 
   static String createName(long term, long attemptId) {
-    return "term-" + term + "-" + Long.toHexString(attemptId);
+    return "term-" + term + "-" + Long.toHexString(attemptId) + FORMAT_SUFFIX;
   }
 
   /** Returns the directory under its current name. Blocks. */
@@ -33,7 +39,13 @@ record CatalogDirectory(long term, String path) {
     Matcher matcher = NAME.matcher(names.size() == 1 ? names.get(0) : "");
     if (!matcher.matches()) {
       throw new IOException(
-          "directory=" + ROOT + " has entries=" + names + ", expected one named term-N-ID");
+          "directory="
+              + ROOT
+              + " has entries="
+              + names
+              + ", expected one named term-N-ID"
+              + FORMAT_SUFFIX
+              + "; a higher format needs a newer release");
     }
     return new CatalogDirectory(Long.parseLong(matcher.group(1)), ROOT + "/" + names.get(0));
   }
@@ -47,6 +59,10 @@ record CatalogDirectory(long term, String path) {
       }
     }
     return numbers;
+  }
+
+  boolean hasCurrentFormat() {
+    return path.endsWith(FORMAT_SUFFIX);
   }
 
   String resolvePath(String relativePath) {

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,12 +57,18 @@ public final class CatalogStore {
   private final LogSealer sealer;
   private final LogSealer serverLogSealer;
   private final Executor executor;
+  private final BooleanSupplier mayServersRun;
   private final IndexMark mark;
   private @Nullable StandbyCatalog standby;
   private boolean hasLoadFailed;
 
   public CatalogStore(
-      Environment environment, Settings settings, FileStore fileStore, LogSealer serverLogSealer) {
+      Environment environment,
+      Settings settings,
+      FileStore fileStore,
+      LogSealer serverLogSealer,
+      BooleanSupplier mayServersRun) {
+    this.mayServersRun = mayServersRun;
     this.environment = environment;
     this.settings = CatalogSettings.createLogSettings(settings);
     this.fileStore = fileStore;
@@ -91,6 +98,11 @@ public final class CatalogStore {
       throws IOException {
     formatIfMissing();
     CatalogDirectory previous = CatalogDirectory.findCurrent(fileStore);
+    if (!previous.hasCurrentFormat() && mayServersRun.getAsBoolean()) {
+      throw new IOException(
+          "Froe 0.1.0 wrote the catalog, and its table servers may still run: ZooKeeper has their"
+              + " locks. The releases cannot run together; follow the upgrade steps in CHANGELOG.md");
+    }
     long term = previous.term() + 1;
     CatalogDirectory directory =
         new CatalogDirectory(

@@ -63,7 +63,7 @@ public final class CoordinatorLocator {
     return call;
   }
 
-  /** Repeats an idempotent call until a coordinator answers it. The future never fails. */
+  /** Repeats an idempotent call until a coordinator answers it, or refuses this release. */
   public <Q, R> CompletableFuture<R> callUntilAnswered(MethodDescriptor<Q, R> method, Q request) {
     CompletableFuture<R> answer = new CompletableFuture<>();
     sendAttempt(method, request, answer);
@@ -88,6 +88,12 @@ public final class CoordinatorLocator {
             (response, failure) -> {
               if (failure == null) {
                 answer.complete(response);
+              } else if (Status.fromThrowable(failure).getCode()
+                  == Status.Code.FAILED_PRECONDITION) {
+                environment.halt(
+                    "the coordinator refused this server: "
+                        + Status.fromThrowable(failure).getDescription(),
+                    null);
               } else {
                 environment.reachProbe("hosting.coordinator-call-repeated");
                 environment.schedule(

@@ -8,6 +8,7 @@ import io.froe.protocol.Heartbeat;
 import io.froe.protocol.Registration;
 import io.froe.protocol.ServerMessage;
 import io.froe.runtime.Environment;
+import io.froe.transport.ProtocolVersion;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -93,7 +94,10 @@ public final class CoordinatorSession implements CoordinatorLink {
     call.request(1);
     call.sendMessage(
         ServerMessage.newBuilder()
-            .setRegistration(registration.toBuilder().setVersion(version))
+            .setRegistration(
+                registration.toBuilder()
+                    .setVersion(version)
+                    .setProtocolVersion(ProtocolVersion.CURRENT))
             .build());
   }
 

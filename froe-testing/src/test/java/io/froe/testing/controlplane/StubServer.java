@@ -1,7 +1,6 @@
 package io.froe.testing.controlplane;
 
 import com.google.protobuf.ByteString;
-import io.froe.protocol.AllocateIncarnationRequest;
 import io.froe.protocol.CommitRequest;
 import io.froe.protocol.CommitResponse;
 import io.froe.protocol.CoordinatorMessage;
@@ -25,6 +24,7 @@ import io.froe.runtime.filestore.StorePaths;
 import io.froe.runtime.lock.LockService;
 import io.froe.server.hosting.CoordinatorLocator;
 import io.froe.storage.wal.LogWriter;
+import io.froe.transport.ProtocolVersion;
 import io.froe.transport.Transport;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -118,7 +118,7 @@ final class StubServer {
             .await(
                 locator.callUntilAnswered(
                     CoordinatorServiceGrpc.getAllocateIncarnationMethod(),
-                    AllocateIncarnationRequest.getDefaultInstance()))
+                    ProtocolVersion.INCARNATION_REQUEST))
             .getIncarnation();
     fileStore.createDirectories(StorePaths.getLogDirectory(incarnation));
     fileStore.createDirectories(StorePaths.getDataDirectory(incarnation));

@@ -16,6 +16,7 @@ import io.froe.protocol.ServerAddress;
 import io.froe.protocol.ServerMessage;
 import io.froe.runtime.Environment;
 import io.froe.server.hosting.CoordinatorLocator;
+import io.froe.transport.ProtocolVersion;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -97,7 +98,11 @@ final class StubSession {
     call.request(1);
     call.sendMessage(
         ServerMessage.newBuilder()
-            .setRegistration(Registration.newBuilder().setAddress(address).setVersion(version))
+            .setRegistration(
+                Registration.newBuilder()
+                    .setAddress(address)
+                    .setVersion(version)
+                    .setProtocolVersion(ProtocolVersion.CURRENT))
             .build());
   }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.bigtable.admin.v2.DeleteTableRequest;
 import io.froe.protocol.AdminServiceGrpc;
-import io.froe.protocol.AllocateIncarnationRequest;
 import io.froe.protocol.CommitRequest;
 import io.froe.protocol.CommitResponse;
 import io.froe.protocol.CoordinatorServiceGrpc;
@@ -18,6 +17,7 @@ import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.StorageNode;
+import io.froe.transport.ProtocolVersion;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -109,7 +109,7 @@ final class TakeoverTest {
           plane
               .callAdmin(
                   CoordinatorServiceGrpc.getAllocateIncarnationMethod(),
-                  AllocateIncarnationRequest.getDefaultInstance())
+                  ProtocolVersion.INCARNATION_REQUEST)
               .getIncarnation();
       CommitRequest request = CommitRequest.newBuilder().setIncarnation(incarnation).build();
 
@@ -212,7 +212,7 @@ final class TakeoverTest {
             cluster.startCall(
                 old,
                 CoordinatorServiceGrpc.getAllocateIncarnationMethod(),
-                AllocateIncarnationRequest.getDefaultInstance()));
+                ProtocolVersion.INCARNATION_REQUEST));
     old.resume();
 
     for (CompletableFuture<?> call : calls) {
