@@ -1,0 +1,34 @@
+# Sealing without lease recovery
+
+## Problem
+
+Release 0.1.0 fenced a log with HDFS's lease recovery. That gives the replicas which take part a new generation stamp, and commits with as few as one. Each guard that kept a doubtful replica out therefore also destroyed a copy. Five reproductions ended with acknowledged writes on one disk: a rolling DataNode restart, two stalled disks, two paused DataNodes, two crashes of everything, and a power loss after a recovery.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More guards in the DataNode | A prototype made two of the five rare, and ended none |
+| Lease recovery that requires all three replicas | Blocks on one dead node, and can still restamp only some |
+| A fence flag on each DataNode; the file stays open | Chosen. `model/replica_fence.pml` checks it in 17 to 24 million states for each case |
+
+## Getting three replicas back
+
+HDFS never re-replicates an open file, so its content has to reach a closed one.
+
+| Option | Why not, or why |
+|---|---|
+| A live writer flushes its ranges and trims the file | One lost DataNode of eight would make three servers in eight flush up to 6 GB each, during the heal. A copy is at most 200 MB |
+| Rename a copy over the open file | No reader changes, but it reuses a name (I4), and a writer would delete blocks (I9) |
+| A catalog record that replaces the extent | Changes the identity of split tasks that are running, and needs other mechanisms for live logs and for the catalog's own log |
+| A name that determines the content, `N.log.prefix-LENGTH` | Chosen. A link or an extent already has both parts, any process may write the copy any number of times, and one class serves all three kinds of log. A reader of an open extent pays one more NameNode call |
+
+## What the simulation found
+
+- **A file whose header sync ran on a short pipeline stalled a seal for good** (3 of 60 seeds of `RandomFaultLogTest`). HDFS had recorded a length before Froe's three-replica check failed the sync. The one replica then rebooted, and the sealer waited for a second that never existed. The client now refuses such a block before its first sync.
+- **Abandoned standby files have the same problem, slowly.** They stay open above the current file, so a sealer must fence them, and their disks get replaced one by one. The empty prefix copy marks them as unused.
+- A power loss followed by the loss of two disks now needs `datanode.trust-unverified-replicas` in the simulation too. The real DataNode always did; the old simulated HDFS knew which replica was right.
+
+## Removed
+
+`WriterState` and the wait that let a live writer notice the rename first; the coordinator's port check of its predecessor; whole-file copies inside a seal, with their permits; the writer's lease recovery of failed files.
