@@ -159,6 +159,13 @@
         <groupId>com.google.cloud</groupId>
         <artifactId>google-cloud-bigtable</artifactId>
         <version>2.83.0</version>
+        <exclusions>
+          <!-- It exports to Cloud Monitoring, and imports the BOM of every Google Cloud product. -->
+          <exclusion>
+            <groupId>com.google.cloud.opentelemetry</groupId>
+            <artifactId>exporter-metrics</artifactId>
+          </exclusion>
+        </exclusions>
       </dependency>
       <dependency>
         <groupId>org.apache.hadoop</groupId>
