@@ -10,6 +10,11 @@
   <packaging>pom</packaging>
   <description>The jars that bin/froe runs, and the tarball.</description>
 
+  <properties>
+    <!-- Benchmarks, the simulation and chaos, with the libraries that only they use. "core" is YCSB. -->
+    <tool.artifacts>froe-bench,froe-simulation,froe-testing,core,commons-rng-client-api,commons-rng-sampling</tool.artifacts>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.froe</groupId>
@@ -65,7 +70,20 @@
             </goals>
             <configuration>
               <includeScope>runtime</includeScope>
+              <excludeArtifactIds>${tool.artifacts}</excludeArtifactIds>
               <outputDirectory>${project.build.directory}/froe/lib</outputDirectory>
+            </configuration>
+          </execution>
+          <execution>
+            <id>copy-tool-jars</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <includeArtifactIds>${tool.artifacts}</includeArtifactIds>
+              <outputDirectory>${project.build.directory}/froe/lib/tools</outputDirectory>
             </configuration>
           </execution>
           <execution>

@@ -18,6 +18,7 @@ public final class JavaCommand {
   private static final int FIRST_JDK_WITH_REGION_PINNING = 22;
   private static final int FIRST_JDK_WITH_UNSAFE_OPTION = 23;
   private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
+  private static final Path TOOL_DIRECTORY = Path.of("lib", "tools");
 
   private JavaCommand() {}
 
@@ -80,12 +81,14 @@ public final class JavaCommand {
     return command;
   }
 
-  /** Returns the class path of this JVM, with absolute paths. */
+  /** Returns the class path of this JVM, with absolute paths and without the test tools. */
   public static String getClassPath() {
     return Splitter.on(File.pathSeparator)
         .omitEmptyStrings()
         .splitToStream(System.getProperty("java.class.path"))
-        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .map(entry -> Path.of(entry).toAbsolutePath())
+        .filter(path -> !path.resolveSibling("").endsWith(TOOL_DIRECTORY))
+        .map(Path::toString)
         .collect(Collectors.joining(File.pathSeparator));
   }
 
