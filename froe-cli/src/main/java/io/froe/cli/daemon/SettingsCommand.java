@@ -1,10 +1,16 @@
 package io.froe.cli.daemon;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Multimaps;
 import io.froe.daemon.config.DaemonSettings;
 import io.froe.daemon.config.Role;
 import io.froe.daemon.config.SettingsCatalog;
 import io.froe.runtime.Setting;
 import io.froe.storage.filestore.HdfsSettings;
+import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -39,6 +45,25 @@ public final class SettingsCommand implements Runnable {
       |---|---|---|
       """;
 
+  private static final ImmutableMap<String, String> COMMON_KEYS_BY_TOPIC =
+      ImmutableMap.of(
+          "This node",
+              "node.name node.host node.port node.rack node.directory logging.file logging.level",
+          "The cluster",
+              "zookeeper.endpoints zookeeper.root store.namenodes store.root"
+                  + " store.hadoop-conf-directory namenode.journal-endpoints namenode.racks",
+          "Memory",
+              "server.memory coordinator.memory namenode.memory datanode.memory journalnode.memory"
+                  + " zookeeper.memory jvm.options",
+          "Security",
+              "security.ca-file security.certificate-file security.key-file security.token-file"
+                  + " security.accepted-tokens-file security.insecure store.kerberos-principal"
+                  + " store.kerberos-keytab",
+          "Storage and recovery",
+              "log.file-size log.max-files flush.size compaction.threads range.split-size"
+                  + " balancer.enabled lock.session-timeout datanode.trust-unverified-replicas",
+          "Clients", "client.timeout client.buffer-size token.window");
+
   @Override
   public void run() {
     System.out.print(formatReference());
@@ -52,18 +77,29 @@ public final class SettingsCommand implements Runnable {
     for (Role role : Role.values()) {
       text.append("| %s | %d | %d |\n".formatted(role, role.getDefaultPort(), role.getPortCount()));
     }
-    Map<String, String> rowsByPrefix =
-        SettingsCatalog.getSettingsByKey().values().stream()
-            .collect(
-                Collectors.groupingBy(
-                    setting -> setting.key().replaceFirst("\\..*", ""),
-                    TreeMap::new,
-                    Collectors.mapping(SettingsCommand::formatRow, Collectors.joining())));
-    rowsByPrefix.forEach(
-        (prefix, rows) ->
-            text.append("\n## " + prefix + "\n\n| key | default | meaning |\n|---|---|---|\n")
-                .append(rows));
+    Map<String, Setting<?>> advancedSettings = new TreeMap<>(SettingsCatalog.getSettingsByKey());
+    COMMON_KEYS_BY_TOPIC.forEach(
+        (topic, keys) ->
+            text.append(
+                formatTable(
+                    "## " + topic,
+                    Splitter.on(' ')
+                        .splitToStream(keys)
+                        .<Setting<?>>map(key -> requireNonNull(advancedSettings.remove(key), key))
+                        .toList())));
+    text.append(
+        "\n## Advanced\n\nThe defaults suit production. Tests change these to run at a small scale.\n");
+    Multimaps.index(advancedSettings.values(), setting -> setting.key().replaceFirst("\\..*", ""))
+        .asMap()
+        .forEach((prefix, settings) -> text.append(formatTable("### " + prefix, settings)));
     return text.toString();
+  }
+
+  private static String formatTable(String heading, Collection<Setting<?>> settings) {
+    return "\n"
+        + heading
+        + "\n\n| key | default | meaning |\n|---|---|---|\n"
+        + settings.stream().map(SettingsCommand::formatRow).collect(Collectors.joining());
   }
 
   private static String formatRow(Setting<?> setting) {
