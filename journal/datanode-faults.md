@@ -12,7 +12,7 @@ With tuned settings, HDFS blocks a sync or a new file for 7 to 17 s on a paused 
 | Read | HDFS's hedged reads | Rejected: measured earlier at 60-70% less read throughput, and its pool is global to the JVM |
 | Read | Choose the replica ourselves, with a 150 ms socket timeout and a shared list of suspects | Chosen at first, and [since replaced](healthy-range-pauses.md#hedged-reads). The normal read stays on the calling thread. The first read from a paused node takes about 300 ms: one timeout on a pooled connection, one on a new one |
 
-The measured stalls are in `docs/log.md`.
+The measured stalls are in `docs/internals/log.md`.
 
 ## A lost write: the disk counter was not enough
 

@@ -16,7 +16,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Writes and reads a snapshot as checksummed frames. See docs/formats/catalog.md. Blocks. */
+/**
+ * Writes and reads a snapshot as checksummed frames. See docs/internals/formats/catalog.md. Blocks.
+ */
 final class SnapshotFile {
   private static final int MAGIC = 0x46434154;
   private static final int FORMAT_VERSION = 1;

@@ -1,5 +1,5 @@
 /**
- * Immutable sorted files and their block cache; {@code docs/formats/sstable.md} has the format.
- * Depends on {@code cell} and the file store interface.
+ * Immutable sorted files and their block cache; {@code docs/internals/formats/sstable.md} has the
+ * format. Depends on {@code cell} and the file store interface.
  */
 package io.froe.storage.sstable;
