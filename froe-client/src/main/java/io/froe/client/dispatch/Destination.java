@@ -112,12 +112,13 @@ final class Destination {
     if (tokenSession != null && request.acceptsToken()) {
       WriteRowsEncoder.assignTokens(operations, tokenSession);
     }
-    RangeRequest message = request.createMessage();
+    RangeRequest message = request.createMessage(environment.getMonotonicNanos());
     int doublingCount = Math.min(request.readTimeoutCount, MAX_TIMEOUT_DOUBLINGS);
     trackRpc(
-            doublingCount == 0
-                ? connection.executeRequest(message)
-                : connection.executeSlowRead(message),
+            request.setActiveRpc(
+                doublingCount == 0
+                    ? connection.executeRequest(message)
+                    : connection.executeSlowRead(message)),
             attemptTimeoutNanos << doublingCount)
         .whenComplete(
             (response, failure) -> {

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ final class HoldQueue {
   private static final Duration MIN_BACKOFF = Duration.ofMillis(4);
   private static final Duration MAX_BACKOFF = Duration.ofMillis(250);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(3);
+  private static final int RETRY_THREADS = 4;
 
   /** What a group waits for, besides a change of its route. */
   enum Trigger {
@@ -48,6 +50,11 @@ final class HoldQueue {
   private final Environment environment;
   private final long limitBytes;
 
+  /**
+   * In a server a dispatch can execute the request, which the timer and heartbeat threads must not.
+   */
+  private final Executor retryExecutor;
+
   // Guarded by this.
   private final Map<GroupKey, Group> groupsByKey = new LinkedHashMap<>();
   private long heldBytes;
@@ -56,6 +63,7 @@ final class HoldQueue {
     this.dispatcher = dispatcher;
     this.environment = environment;
     this.limitBytes = limitBytes;
+    retryExecutor = environment.createExecutor("retry", RETRY_THREADS);
   }
 
   synchronized long getHeldBytes() {
@@ -147,6 +155,8 @@ final class HoldQueue {
         }
       }
     }
-    operationsByTable.forEach(dispatcher::dispatchOperations);
+    operationsByTable.forEach(
+        (tableName, operations) ->
+            retryExecutor.execute(() -> dispatcher.dispatchOperations(tableName, operations)));
   }
 }

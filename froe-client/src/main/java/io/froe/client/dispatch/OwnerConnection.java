@@ -10,7 +10,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The calls of {@code DirectService}, to another process or within a server. No method blocks or
- * throws. The caller abandons a call by failing its future.
+ * throws. The caller abandons a call by failing its future, which also ends a shared stream that
+ * carries it. Cancelling the future of a request stops the owner's work, and ends no other request.
  */
 public interface OwnerConnection {
   CompletableFuture<WriteRowsResponse> writeRows(WriteRowsRequest request);

@@ -15,6 +15,7 @@ final class RangeCall extends Call {
   final Request operation;
 
   private final DeadlineTracker deadlineTracker;
+  private volatile @Nullable CompletableFuture<RangeResponse> activeRpc;
 
   RangeCall(DeadlineTracker deadlineTracker, RangeRequest request, long deadlineNanos) {
     super(request.getTableName(), deadlineNanos);
@@ -25,6 +26,10 @@ final class RangeCall extends Call {
   @Override
   void abortOperations(String cause) {
     operation.abort(cause);
+    CompletableFuture<RangeResponse> rpc = activeRpc;
+    if (rpc != null && result.isCancelled()) {
+      rpc.cancel(false);
+    }
   }
 
   /** The only operation of the call. */
@@ -44,15 +49,26 @@ final class RangeCall extends Call {
     }
 
     /** Returns the message of the current attempt. */
-    RangeRequest createMessage() {
+    RangeRequest createMessage(long nowNanos) {
+      RangeRequest.Builder attempt =
+          message.toBuilder()
+              .setTimeoutMillis(1 + Math.max(0, deadlineNanos - nowNanos) / 1_000_000);
       if (tokenBlock != null) {
-        return message.toBuilder()
-            .setToken(tokenBlock.startRun(tokenIndex).addEpochs(tokenEpoch))
-            .build();
+        attempt.setToken(tokenBlock.startRun(tokenIndex).addEpochs(tokenEpoch));
       }
-      return message.getScan().getIsReversed()
-          ? message.toBuilder().setRangeKey(route.getStartKey()).build()
-          : message;
+      if (message.getScan().getIsReversed()) {
+        attempt.setRangeKey(route.getStartKey());
+      }
+      return attempt.build();
+    }
+
+    /** Records the RPC of the current attempt, which is cancelled with the call. */
+    CompletableFuture<RangeResponse> setActiveRpc(CompletableFuture<RangeResponse> rpc) {
+      activeRpc = rpc;
+      if (result.isCancelled()) {
+        rpc.cancel(false);
+      }
+      return rpc;
     }
 
     @Override

@@ -176,6 +176,17 @@ final class ReadConnections {
       }
     }
 
+    /** A page on the shared stream is not stopped, because the owner keeps those short. */
+    @Override
+    public boolean cancel(boolean mayInterruptIfRunning) {
+      boolean isCancelled = super.cancel(mayInterruptIfRunning);
+      CompletableFuture<?> currentCall = pageCall;
+      if (currentCall != null) {
+        currentCall.cancel(mayInterruptIfRunning);
+      }
+      return isCancelled;
+    }
+
     @Override
     public boolean completeExceptionally(Throwable failure) {
       boolean isAbandoned = super.completeExceptionally(failure);

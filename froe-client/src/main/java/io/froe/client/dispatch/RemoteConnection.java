@@ -19,6 +19,7 @@ import io.grpc.Status;
 import java.net.ConnectException;
 import java.net.NoRouteToHostException;
 import java.net.UnknownHostException;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -134,6 +135,11 @@ public final class RemoteConnection implements OwnerConnection {
         call.cancel(failure.getMessage(), failure);
       }
       return isAbandoned;
+    }
+
+    @Override
+    public boolean cancel(boolean mayInterruptIfRunning) {
+      return completeExceptionally(new CancellationException("the caller cancelled the request"));
     }
 
     ClientCall.Listener<R> createListener(Function<R, @Nullable R> assembler) {

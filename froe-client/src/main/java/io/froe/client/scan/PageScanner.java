@@ -21,7 +21,9 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,9 @@ public final class PageScanner {
 
   private final int maxSegmentCount;
   private long remainingRowCount;
+
+  private final Queue<CompletableFuture<?>> pendingResponses = new ConcurrentLinkedQueue<>();
+  private volatile boolean isCancelled;
 
   private record Segment(List<KeyInterval> intervals, CompletableFuture<RangeResponse> response) {}
 
@@ -107,6 +112,12 @@ public final class PageScanner {
     CompletableFuture<Void> result = new CompletableFuture<>();
     continueConsuming(consumer, result);
     return result;
+  }
+
+  /** Cancels the pages that are requested and unanswered. Any thread may call this. */
+  public void cancelPages() {
+    isCancelled = true;
+    pendingResponses.forEach(response -> response.cancel(false));
   }
 
   // A loop for the pages that are ready, since a callback for each could overflow the stack.
@@ -220,6 +231,15 @@ public final class PageScanner {
     }
     RangeRequest message =
         RangeRequest.newBuilder().setTableName(request.getTableName()).setScan(scan).build();
-    return new Segment(intervals, dispatcher.executeRequest(message, deadlineSupplier.getAsLong()));
+    CompletableFuture<RangeResponse> response =
+        dispatcher.executeRequest(message, deadlineSupplier.getAsLong());
+    if (!response.isDone()) {
+      pendingResponses.removeIf(CompletableFuture::isDone);
+      pendingResponses.add(response);
+      if (isCancelled) {
+        response.cancel(false);
+      }
+    }
+    return new Segment(intervals, response);
   }
 }

@@ -41,6 +41,11 @@ final class ForwardingConnection implements OwnerConnection {
   }
 
   @Override
+  public CompletableFuture<RangeResponse> executeSlowRead(RangeRequest request) {
+    return owner.executeSlowRead(request);
+  }
+
+  @Override
   public CompletableFuture<AwaitRangeResponse> awaitRange(AwaitRangeRequest request) {
     return owner.awaitRange(request);
   }

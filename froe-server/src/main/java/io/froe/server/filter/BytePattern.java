@@ -15,6 +15,15 @@ final class BytePattern {
   private static final int MAX_EXPANDED_SIZE = 100_000;
   private static final int MAX_GROUP_DEPTH = 200;
 
+  private static final int INSTRUCTIONS_PER_STEP = 8;
+  private static final int COPIED_BYTES_PER_STEP = 128;
+  private static final int COMPILE_STEPS_PER_ELEMENT = 4;
+
+  /** A class such as {@code \pL} has hundreds of intervals, which case folding expands. */
+  private static final int UNICODE_CLASS_STEPS = 1 << 15;
+
+  private static final int MAX_UNINTERRUPTED_STEPS = 1 << 14;
+
   /** Quoted text, an escape, a character class, flags, a counted repetition, or one character. */
   private static final Pattern TOKEN =
       Pattern.compile(
@@ -30,16 +39,20 @@ final class BytePattern {
 
   private final String field;
   private final Pattern pattern;
+  private final FilterMeter meter;
+  private final int stepsPerByte;
 
-  private BytePattern(String field, Pattern pattern) {
+  private BytePattern(String field, Pattern pattern, FilterMeter meter) {
     this.field = field;
     this.pattern = pattern;
+    this.meter = meter;
+    stepsPerByte = 1 + pattern.programSize() / INSTRUCTIONS_PER_STEP;
   }
 
-  static BytePattern compile(String field, ByteString regex) {
+  static BytePattern compile(String field, ByteString regex, FilterMeter meter) {
     try {
       return new BytePattern(
-          field, Pattern.compile(translateRegex(field, regex.toString(ISO_8859_1))));
+          field, Pattern.compile(translateRegex(field, regex.toString(ISO_8859_1), meter)), meter);
     } catch (PatternSyntaxException e) {
       throw FilterCompiler.createError(field + " is not an RE2 expression: " + e.getMessage());
     } catch (StackOverflowError e) {
@@ -49,7 +62,14 @@ final class BytePattern {
 
   boolean matches(ByteString input) {
     try {
-      return pattern.matches(input.toString(ISO_8859_1));
+      String text = input.toString(ISO_8859_1);
+      long maxStepCount = (1L + text.length()) * stepsPerByte;
+      if (maxStepCount > MAX_UNINTERRUPTED_STEPS) {
+        meter.consumeSteps(text.length() / COPIED_BYTES_PER_STEP + (long) stepsPerByte);
+        return pattern.matcher(new MeteredText(text, meter, stepsPerByte)).matches();
+      }
+      meter.consumeSteps(maxStepCount);
+      return pattern.matches(text);
     } catch (StackOverflowError e) {
       throw createComplexityError(field);
     }
@@ -62,16 +82,20 @@ final class BytePattern {
   }
 
   /** Rewrites {@code \C}, which RE2/J lacks, and rejects an expression that expands too far. */
-  private static String translateRegex(String field, String regex) {
+  private static String translateRegex(String field, String regex, FilterMeter meter) {
     StringBuilder output = new StringBuilder();
     Deque<Long> outerSizes = new ArrayDeque<>();
     long size = 0;
     long lastAtomSize = 0;
-    for (Matcher tokens = TOKEN.matcher(regex); tokens.find(); ) {
+    for (Matcher tokens = TOKEN.matcher(new MeteredText(regex, meter, COMPILE_STEPS_PER_ELEMENT));
+        tokens.find(); ) {
       String token = tokens.group();
       if (token.contains("\\x{") && !token.startsWith("\\Q") && WIDE_ESCAPE.matches(token)) {
         throw FilterCompiler.createError(
             field + " has an escape that is not a byte in token=" + token);
+      }
+      if (token.contains("\\p") || token.contains("\\P")) {
+        meter.consumeSteps(UNICODE_CLASS_STEPS);
       }
       output.append(token.equals("\\C") ? "(?s:.)" : token);
       if (tokens.group(1) != null) {
@@ -96,6 +120,7 @@ final class BytePattern {
           MAX_EXPANDED_SIZE,
           MAX_GROUP_DEPTH);
     }
+    meter.consumeSteps(size * COMPILE_STEPS_PER_ELEMENT);
     return output.toString();
   }
 }

@@ -23,19 +23,24 @@ final class FilterCompiler {
   private static final int MAX_DEPTH = 20;
   // Chained interleaves multiply cells exponentially.
   private static final int MAX_EXTRA_CELLS = 1_000_000;
+  private static final int COMPILE_STEPS_PER_NODE = 4;
+  private static final int CELLS_PER_STEP = 2;
+  private static final int COMPARED_BYTES_PER_STEP = 32;
   private static final FilterStep PASS_ALL = (row, cells, sink) -> cells;
   private static final FilterStep BLOCK_ALL = (row, cells, sink) -> List.of();
 
   final Comparator<Cell> cellOrder;
   private final TableSchema schema;
   private final LongSupplier random;
+  private final FilterMeter meter;
 
-  FilterCompiler(TableSchema schema, LongSupplier random) {
+  FilterCompiler(TableSchema schema, LongSupplier random, FilterMeter meter) {
     this.schema = schema;
     this.random = random;
+    this.meter = meter;
     cellOrder =
         Comparator.comparingInt(this::getFamilyId)
-            .thenComparing(Cell::qualifier, ByteString.unsignedLexicographicalComparator())
+            .thenComparing(Cell::qualifier, this::compareQualifiers)
             .thenComparing(Comparator.comparingLong(Cell::timestampMicros).reversed());
   }
 
@@ -54,8 +59,8 @@ final class FilterCompiler {
   }
 
   /** Returns the families whose names match {@code regex}. */
-  static List<Family> matchFamilies(ByteString regex, TableSchema schema) {
-    BytePattern pattern = BytePattern.compile("family_name_regex_filter", regex);
+  List<Family> matchFamilies(ByteString regex) {
+    BytePattern pattern = BytePattern.compile("family_name_regex_filter", regex, meter);
     return schema.getFamilies().stream()
         .filter(family -> pattern.matches(ByteString.copyFromUtf8(family.name())))
         .toList();
@@ -63,6 +68,15 @@ final class FilterCompiler {
 
   private FilterStep compileStep(RowFilter filter, int depth, boolean isInCondition) {
     checkFilter(depth <= MAX_DEPTH, "it is nested deeper than the limit of %s", MAX_DEPTH);
+    meter.consumeSteps(COMPILE_STEPS_PER_NODE);
+    FilterStep step = compileNode(filter, depth, isInCondition);
+    return (row, cells, sink) -> {
+      meter.consumeSteps(1 + cells.size() / CELLS_PER_STEP);
+      return step.applyStep(row, cells, sink);
+    };
+  }
+
+  private FilterStep compileNode(RowFilter filter, int depth, boolean isInCondition) {
     return switch (filter.getFilterCase()) {
       case FILTER_NOT_SET -> PASS_ALL;
       case CHAIN -> compileChain(filter.getChain().getFiltersList(), depth, isInCondition);
@@ -86,7 +100,7 @@ final class FilterCompiler {
           requireTrue("block_all_filter", filter.getBlockAllFilter(), BLOCK_ALL);
       case ROW_KEY_REGEX_FILTER -> {
         BytePattern pattern =
-            BytePattern.compile("row_key_regex_filter", filter.getRowKeyRegexFilter());
+            BytePattern.compile("row_key_regex_filter", filter.getRowKeyRegexFilter(), meter);
         yield (row, cells, sink) -> pattern.matches(row.key()) ? cells : List.of();
       }
       case ROW_SAMPLE_FILTER -> {
@@ -100,7 +114,7 @@ final class FilterCompiler {
       }
       case FAMILY_NAME_REGEX_FILTER -> {
         Set<String> names =
-            matchFamilies(filter.getFamilyNameRegexFilterBytes(), schema).stream()
+            matchFamilies(filter.getFamilyNameRegexFilterBytes()).stream()
                 .map(Family::name)
                 .collect(Collectors.toSet());
         yield selectCells(cell -> names.contains(cell.family()));
@@ -108,14 +122,14 @@ final class FilterCompiler {
       case COLUMN_QUALIFIER_REGEX_FILTER -> {
         BytePattern pattern =
             BytePattern.compile(
-                "column_qualifier_regex_filter", filter.getColumnQualifierRegexFilter());
+                "column_qualifier_regex_filter", filter.getColumnQualifierRegexFilter(), meter);
         yield selectCells(cell -> pattern.matches(cell.qualifier()));
       }
       case COLUMN_RANGE_FILTER -> {
         String family = filter.getColumnRangeFilter().getFamilyName();
         ByteInterval qualifiers = ByteInterval.fromColumnRange(filter.getColumnRangeFilter());
-        yield selectCells(
-            cell -> cell.family().equals(family) && qualifiers.contains(cell.qualifier()));
+        yield compareCells(
+            filter, cell -> cell.family().equals(family) && qualifiers.contains(cell.qualifier()));
       }
       case TIMESTAMP_RANGE_FILTER -> {
         Range<Long> timestamps = convertTimestampRange(filter.getTimestampRangeFilter());
@@ -123,16 +137,16 @@ final class FilterCompiler {
       }
       case VALUE_REGEX_FILTER -> {
         BytePattern pattern =
-            BytePattern.compile("value_regex_filter", filter.getValueRegexFilter());
+            BytePattern.compile("value_regex_filter", filter.getValueRegexFilter(), meter);
         yield selectCells(cell -> pattern.matches(cell.value()));
       }
       case VALUE_RANGE_FILTER -> {
         ByteInterval values = ByteInterval.fromValueRange(filter.getValueRangeFilter());
-        yield selectCells(cell -> values.contains(cell.value()));
+        yield compareCells(filter, cell -> values.contains(cell.value()));
       }
       case VALUE_BITMASK_FILTER -> {
         ByteString mask = filter.getValueBitmaskFilter().getMask();
-        yield selectCells(cell -> hasAllBits(cell.value(), mask));
+        yield compareCells(filter, cell -> hasAllBits(cell.value(), mask));
       }
       case CELLS_PER_ROW_OFFSET_FILTER -> {
         int offset =
@@ -252,6 +266,21 @@ final class FilterCompiler {
   private static int requireMinimum(String field, int value, int minimum) {
     checkFilter(value >= minimum, "%s=%s is less than %s", field, value, minimum);
     return value;
+  }
+
+  /** Selects cells by comparing each with the bytes in {@code filter}. */
+  private FilterStep compareCells(RowFilter filter, Predicate<Cell> isSelected) {
+    int stepsPerCell = filter.getSerializedSize() / COMPARED_BYTES_PER_STEP;
+    return selectCells(
+        cell -> {
+          meter.consumeSteps(stepsPerCell);
+          return isSelected.test(cell);
+        });
+  }
+
+  private int compareQualifiers(ByteString left, ByteString right) {
+    meter.consumeSteps(1 + left.size() / COMPARED_BYTES_PER_STEP);
+    return ByteString.unsignedLexicographicalComparator().compare(left, right);
   }
 
   private static FilterStep selectCells(Predicate<Cell> isSelected) {

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  */
 final class HintDeriver {
   private final TableSchema schema;
+  private final FilterCompiler compiler;
   private ReadHints hints = ReadHints.ALL;
   // Whether the hints select exactly the columns that the members so far select.
   private boolean isExact = true;
@@ -27,12 +28,13 @@ final class HintDeriver {
   /** Hints, and whether they leave nothing for the filter to do. */
   record Derivation(ReadHints hints, boolean replacesFilter) {}
 
-  private HintDeriver(TableSchema schema) {
+  private HintDeriver(TableSchema schema, FilterCompiler compiler) {
     this.schema = schema;
+    this.compiler = compiler;
   }
 
-  static Derivation deriveHints(RowFilter filter, TableSchema schema) {
-    HintDeriver deriver = new HintDeriver(schema);
+  static Derivation deriveHints(RowFilter filter, TableSchema schema, FilterCompiler compiler) {
+    HintDeriver deriver = new HintDeriver(schema, compiler);
     boolean isPushedDown = deriver.pushDown(filter);
     return new Derivation(deriver.hints, isPushedDown && deriver.isExact && deriver.isComplete);
   }
@@ -44,9 +46,7 @@ final class HintDeriver {
         return filter.getChain().getFiltersList().stream().allMatch(this::pushDown);
       }
       case FAMILY_NAME_REGEX_FILTER ->
-          restrictFamilies(
-              FilterCompiler.matchFamilies(filter.getFamilyNameRegexFilterBytes(), schema)
-                  .stream());
+          restrictFamilies(compiler.matchFamilies(filter.getFamilyNameRegexFilterBytes()).stream());
       case COLUMN_RANGE_FILTER -> {
         restrictFamilies(
             Stream.ofNullable(schema.findFamily(filter.getColumnRangeFilter().getFamilyName())));

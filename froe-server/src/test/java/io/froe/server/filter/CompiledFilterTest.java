@@ -8,15 +8,22 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import io.froe.protocol.FamilyDescriptor;
 import io.froe.protocol.TableDescriptor;
+import io.froe.storage.cell.ReadMode;
+import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.row.Cell;
+import io.froe.storage.row.ReadAbandonedException;
+import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.Row;
 import io.froe.storage.row.TableSchema;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,7 +78,7 @@ class CompiledFilterTest {
           """)
   void returnsExpectedCells(String filter, String expectedValues) throws Exception {
     StringBuilder values = new StringBuilder();
-    for (Cell cell : compileFilter(filter).apply(ROW)) {
+    for (Cell cell : compileFilter(filter).apply(ROW, createBudget())) {
       values.append(cell.value().toStringUtf8()).append(String.join("", cell.labels()));
     }
     assertThat(values.toString()).isEqualTo(expectedValues);
@@ -111,12 +118,15 @@ class CompiledFilterTest {
         .hasMessageContaining("limit is 20480");
     CompiledFilter doubling =
         compileFilter("chain {" + "filters {interleave {filters {} filters {}}}".repeat(60) + "}");
-    assertThatThrownBy(() -> doubling.apply(ROW)).hasMessageContaining("duplicate cells");
+    assertThatThrownBy(() -> doubling.apply(ROW, createBudget()))
+        .hasMessageContaining("duplicate cells");
   }
 
   @Test
   void rejectsRegexThatOverflowsTheStack() {
-    assertThatThrownBy(() -> compileFilter("value_regex_filter: '((a?){1000}){45}'").apply(ROW))
+    assertThatThrownBy(
+            () ->
+                compileFilter("value_regex_filter: '((a?){1000}){45}'").apply(ROW, createBudget()))
         .hasMessageContainingAll("INVALID_ARGUMENT", "value_regex_filter is too complex");
   }
 
@@ -125,6 +135,49 @@ class CompiledFilterTest {
   void rejectsRegexWhoseCaseFoldingNeverEnds() {
     assertThatThrownBy(() -> compileFilter("value_regex_filter: '(?i)\\\\x{1c80}'"))
         .hasMessageContainingAll("INVALID_ARGUMENT", "is not a byte");
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void stopsWithinOneMatchAtEachLimit() {
+    for (ReadMode mode : List.of(ReadMode.CACHED_ONLY, ReadMode.BLOCKING_SMALL_ROWS)) {
+      assertThatThrownBy(() -> applySlowRegex(new ReadBudget(mode)))
+          .isInstanceOf(WouldBlockException.class);
+    }
+    assertThatThrownBy(() -> applySlowRegex(new ReadBudget(ReadMode.BLOCKING, () -> true)))
+        .isInstanceOf(ReadAbandonedException.class);
+    assertThatThrownBy(() -> applySlowRegex(createBudget()))
+        .hasMessageContainingAll("INVALID_ARGUMENT", "maxMillis=5032", "rowBytes=131081");
+  }
+
+  @Test
+  void doesNotChargeAPauseOfTheProcess() throws Exception {
+    AtomicLong readCount = new AtomicLong();
+    LongSupplier clock = () -> readCount.incrementAndGet() < 5 ? 0 : 60_000_000_000L;
+    CompiledFilter filter = compileFilter("value_regex_filter: '.*a'", clock, createBudget());
+
+    assertThat(filter.apply(createRowWithValue("a".repeat(100_000)), createBudget())).hasSize(1);
+    assertThat(readCount).hasValueGreaterThan(5);
+  }
+
+  @Test
+  void runsOnlyCheapFiltersOnANetworkThread() throws Exception {
+    ReadBudget cheapBudget = new ReadBudget(ReadMode.CACHED_ONLY);
+    assertThat(
+            compileFilter("value_regex_filter: '[0-9]+|none'", () -> 0, cheapBudget)
+                .apply(ROW, cheapBudget))
+        .isEqualTo(ROW.cells());
+    for (String text :
+        List.of(
+            "value_regex_filter: '(a{1000}){20}'",
+            "value_regex_filter: '" + "[".repeat(1000) + "'",
+            "value_regex_filter: '\\\\pL'",
+            "chain {" + "filters {interleave {filters {} filters {}}}".repeat(15) + "}")) {
+      ReadBudget budget = new ReadBudget(ReadMode.CACHED_ONLY);
+      assertThatThrownBy(() -> compileFilter(text, () -> 0, budget).apply(ROW, budget))
+          .as("%s", text)
+          .isInstanceOf(WouldBlockException.class);
+    }
   }
 
   @Test
@@ -152,13 +205,13 @@ class CompiledFilterTest {
           .ints(3, 0, members.size())
           .forEach(i -> text.append("filters {" + members.get(i) + "}"));
       CompiledFilter filter = compileFilter(text + "}");
-      assertThat(filter.apply(applyHints(filter.getHints())))
+      assertThat(filter.apply(applyHints(filter.getHints()), createBudget()))
           .as("%s", text)
-          .isEqualTo(filter.apply(ROW));
+          .isEqualTo(filter.apply(ROW, createBudget()));
       if (filter.isAppliedByHints()) {
         assertThat(applyHints(filter.getHints()).cells())
             .as("%s", text)
-            .isEqualTo(filter.apply(ROW));
+            .isEqualTo(filter.apply(ROW, createBudget()));
         replacedCount++;
       }
     }
@@ -184,8 +237,32 @@ class CompiledFilterTest {
     return new Row(ROW.key(), cells);
   }
 
-  private static CompiledFilter compileFilter(String text) throws TextFormat.ParseException {
-    return CompiledFilter.compile(TextFormat.parse(text, RowFilter.class), SCHEMA, () -> 0);
+  private static CompiledFilter compileFilter(String text) throws IOException {
+    return compileFilter(text, () -> 0, createBudget());
+  }
+
+  private static CompiledFilter compileFilter(String text, LongSupplier clock, ReadBudget budget)
+      throws IOException {
+    return CompiledFilter.compile(
+        TextFormat.parse(text, RowFilter.class), SCHEMA, () -> 0, clock, budget);
+  }
+
+  private static ReadBudget createBudget() {
+    return new ReadBudget(ReadMode.BLOCKING);
+  }
+
+  /** Applies an expression that needs minutes for its row, under a clock that runs fast. */
+  private static void applySlowRegex(ReadBudget budget) throws IOException {
+    AtomicLong nanos = new AtomicLong();
+    compileFilter(
+            "value_regex_filter: '((.*a){1000}){20}b'",
+            () -> nanos.addAndGet(10_000_000),
+            createBudget())
+        .apply(createRowWithValue("a".repeat(128 << 10)), budget);
+  }
+
+  private static Row createRowWithValue(String value) {
+    return new Row(ROW.key(), List.of(createCell("f", "a", 1, value)));
   }
 
   private static Cell createCell(String family, String qualifier, long timestamp, String value) {

@@ -24,6 +24,7 @@ import io.froe.storage.range.Range;
 import io.froe.storage.range.RangeCatalog;
 import io.froe.storage.range.RangeContext;
 import io.froe.storage.range.RangeUnavailableException;
+import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.Row;
 import io.froe.storage.row.RowCursor;
@@ -119,7 +120,11 @@ final class RecoveryCluster implements AutoCloseable {
     SortedMap<String, String> rows = new TreeMap<>();
     try (RowCursor cursor =
         range.scanRows(
-            ByteString.EMPTY, ByteString.EMPTY, false, ReadHints.ALL, ReadMode.BLOCKING)) {
+            ByteString.EMPTY,
+            ByteString.EMPTY,
+            false,
+            ReadHints.ALL,
+            new ReadBudget(ReadMode.BLOCKING))) {
       for (Row row = cursor.nextRow(); row != null; row = cursor.nextRow()) {
         String key = row.key().toStringUtf8();
         row.cells().forEach(cell -> rows.merge(key, cell.value().toStringUtf8(), String::concat));

@@ -6,7 +6,7 @@ public enum ReadMode {
   CACHED_ONLY,
   /** Reads missing blocks and caches them. A long scan reads ahead and stops caching. */
   BLOCKING,
-  /** Like {@link #BLOCKING}, but throws {@link WouldBlockException} at a row of many megabytes. */
+  /** Like {@link #BLOCKING}, but throws {@link WouldBlockException} at a large or costly row. */
   BLOCKING_SMALL_ROWS,
   /** Reads in large sequential requests that bypass the block cache; for compactions. */
   SEQUENTIAL

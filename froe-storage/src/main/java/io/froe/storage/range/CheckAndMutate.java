@@ -2,18 +2,17 @@ package io.froe.storage.range;
 
 import com.google.bigtable.v2.Mutation;
 import com.google.protobuf.ByteString;
-import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.ApiLimits;
 import io.froe.storage.edit.EditEncoder;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.edit.MutationTranslator;
+import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.Row;
 import io.froe.storage.row.RowResolver;
 import io.froe.storage.token.WriteToken;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Applies one of two lists of mutations, and replies whether a predicate matched the row. */
@@ -23,7 +22,7 @@ final class CheckAndMutate implements ConditionalOperation<Boolean> {
 
   private final ByteString rowKey;
   private final ReadHints hints;
-  private final Predicate<Row> predicate;
+  private final RowPredicate predicate;
   private final Decision trueDecision;
   private final Decision falseDecision;
   private boolean isMatched;
@@ -33,7 +32,7 @@ final class CheckAndMutate implements ConditionalOperation<Boolean> {
       MutationTranslator translator,
       ByteString rowKey,
       ReadHints hints,
-      Predicate<Row> predicate,
+      RowPredicate predicate,
       List<Mutation> trueMutations,
       List<Mutation> falseMutations,
       @Nullable WriteToken token)
@@ -50,9 +49,9 @@ final class CheckAndMutate implements ConditionalOperation<Boolean> {
   }
 
   @Override
-  public void readRow(RowResolver resolver, ReadMode readMode) throws IOException {
-    Row row = resolver.readRow(rowKey.toByteArray(), hints, readMode);
-    isMatched = row != null && predicate.test(row);
+  public void readRow(RowResolver resolver, ReadBudget budget) throws IOException {
+    Row row = resolver.readRow(rowKey.toByteArray(), hints, budget);
+    isMatched = row != null && predicate.matchesRow(row);
   }
 
   @Override

@@ -1,9 +1,9 @@
 package io.froe.storage.range;
 
 import com.google.protobuf.ByteString;
-import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.EditEncoder;
 import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.RowResolver;
 import java.io.IOException;
 
@@ -29,7 +29,7 @@ interface ConditionalOperation<R> {
   record Decision(EditEncoder edit, ByteString result) {}
 
   /** Reads what {@link #decide} needs. A later call replaces what an earlier one read. */
-  void readRow(RowResolver resolver, ReadMode readMode) throws IOException;
+  void readRow(RowResolver resolver, ReadBudget budget) throws IOException;
 
   /** Returns the edit for the row as it was last read. */
   Decision decide(long serverTimestamp);

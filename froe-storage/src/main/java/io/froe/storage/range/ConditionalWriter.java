@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.row.ReadBudget;
 import io.froe.storage.token.WriteToken;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -36,21 +37,22 @@ final class ConditionalWriter {
       ByteString rowKey,
       ConditionalOperation<R> operation,
       @Nullable WriteToken token,
-      ReadMode readMode)
+      ReadBudget budget)
       throws InvalidRequestException, RangeUnavailableException, IOException {
     core.checkContainsRow(rowKey.toByteArray());
     if (token != null) {
       RangeTokens.validateToken(core.context, token, core.context.environment.getWallMicros());
     }
     EditWorkspace workspace = new EditWorkspace();
-    boolean mayBlock = readMode != ReadMode.CACHED_ONLY;
+    boolean mayBlock = budget.getMode() != ReadMode.CACHED_ONLY;
     for (int attempt = 0; mayBlock || attempt < MAX_OPTIMISTIC_ATTEMPTS; attempt++) {
+      budget.checkNotAbandoned();
       TransactionStart start =
           stateMachine.beginTransaction(workspace, rowKey, token, /* reservesRow= */ mayBlock);
       if (start instanceof TransactionStart.Duplicate duplicate) {
         return createReply(workspace, operation, duplicate.result());
       } else if (start instanceof RowTransaction transaction) {
-        ByteString result = runTransaction(workspace, transaction, operation, readMode);
+        ByteString result = runTransaction(workspace, transaction, operation, budget);
         if (result != null) {
           return createReply(workspace, operation, result);
         }
@@ -68,7 +70,7 @@ final class ConditionalWriter {
       EditWorkspace workspace,
       RowTransaction transaction,
       ConditionalOperation<?> operation,
-      ReadMode readMode)
+      ReadBudget budget)
       throws InvalidRequestException, RangeUnavailableException, IOException {
     try (transaction) {
       ConditionalOperation.Decision decision;
@@ -76,7 +78,8 @@ final class ConditionalWriter {
         if (transaction.reservation != null) {
           core.context.environment.reachProbe("range.row-reserved");
         }
-        operation.readRow(core.createResolver(transaction.view, transaction.counter), readMode);
+        operation.readRow(core.createResolver(transaction.view, transaction.counter), budget);
+        budget.checkNotAbandoned();
         decision = operation.decide(transaction.serverTimestamp);
       } catch (RangeUnavailableException | IOException | RuntimeException e) {
         stateMachine.abortTransaction(transaction);

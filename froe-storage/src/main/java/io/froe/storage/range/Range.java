@@ -16,6 +16,7 @@ import io.froe.protocol.SequenceNumber;
 import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.Row;
 import io.froe.storage.row.RowCursor;
@@ -28,7 +29,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -139,9 +139,9 @@ public final class Range {
   }
 
   /** Returns the selected cells of a row, or null if there are none. */
-  public @Nullable Row readRow(ByteString rowKey, ReadHints hints, ReadMode readMode)
+  public @Nullable Row readRow(ByteString rowKey, ReadHints hints, ReadBudget budget)
       throws RangeUnavailableException, IOException {
-    return reader.readRow(rowKey, hints, readMode);
+    return reader.readRow(rowKey, hints, budget);
   }
 
   /**
@@ -153,9 +153,9 @@ public final class Range {
       ByteString endKey,
       boolean isReversed,
       ReadHints hints,
-      ReadMode readMode)
+      ReadBudget budget)
       throws RangeUnavailableException, IOException {
-    return reader.scanRows(new KeyBounds(startKey, endKey), isReversed, hints, readMode);
+    return reader.scanRows(new KeyBounds(startKey, endKey), isReversed, hints, budget);
   }
 
   /**
@@ -169,18 +169,18 @@ public final class Range {
   public CompletableFuture<Boolean> checkAndMutate(
       ByteString rowKey,
       ReadHints hints,
-      Predicate<Row> predicate,
+      RowPredicate predicate,
       List<Mutation> trueMutations,
       List<Mutation> falseMutations,
       @Nullable WriteToken token,
-      ReadMode readMode)
+      ReadBudget budget)
       throws InvalidRequestException, RangeUnavailableException, IOException {
     // Before the mutations are encoded, because a time-range delete records the time.
     core.checkTime();
     CheckAndMutate operation =
         new CheckAndMutate(
             core.getTranslator(), rowKey, hints, predicate, trueMutations, falseMutations, token);
-    return conditionalWriter.executeOperation(rowKey, operation, token, readMode);
+    return conditionalWriter.executeOperation(rowKey, operation, token, budget);
   }
 
   /** Applies {@code rules} in order. Failures mean the same as for {@link #checkAndMutate}. */
@@ -188,10 +188,10 @@ public final class Range {
       ByteString rowKey,
       List<ReadModifyWriteRule> rules,
       @Nullable WriteToken token,
-      ReadMode readMode)
+      ReadBudget budget)
       throws InvalidRequestException, RangeUnavailableException, IOException {
     ReadModifyWrite operation = new ReadModifyWrite(core.getTranslator(), rowKey, rules, token);
-    return conditionalWriter.executeOperation(rowKey, operation, token, readMode);
+    return conditionalWriter.executeOperation(rowKey, operation, token, budget);
   }
 
   /**

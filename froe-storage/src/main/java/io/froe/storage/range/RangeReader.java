@@ -1,8 +1,8 @@
 package io.froe.storage.range;
 
 import com.google.protobuf.ByteString;
-import io.froe.storage.cell.ReadMode;
 import io.froe.storage.row.CellSink;
+import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.Row;
 import io.froe.storage.row.RowCursor;
@@ -30,19 +30,19 @@ final class RangeReader {
     return readCount.get();
   }
 
-  @Nullable Row readRow(ByteString rowKey, ReadHints hints, ReadMode readMode)
+  @Nullable Row readRow(ByteString rowKey, ReadHints hints, ReadBudget budget)
       throws RangeUnavailableException, IOException {
     byte[] key = rowKey.toByteArray();
     core.checkContainsRow(key);
     core.checkServing();
     try (RangeView view = core.acquireView()) {
-      Row row = createResolver(view).readRow(key, hints, readMode);
+      Row row = createResolver(view).readRow(key, hints, budget);
       countRead(key);
       return row;
     }
   }
 
-  RowCursor scanRows(KeyBounds interval, boolean isReversed, ReadHints hints, ReadMode readMode)
+  RowCursor scanRows(KeyBounds interval, boolean isReversed, ReadHints hints, ReadBudget budget)
       throws RangeUnavailableException, IOException {
     KeyBounds bounds = core.bounds.intersectWith(interval);
     core.checkServing();
@@ -51,7 +51,7 @@ final class RangeReader {
     try {
       rows =
           createResolver(view)
-              .scanRows(bounds.getStartKey(), bounds.getEndKey(), isReversed, hints, readMode);
+              .scanRows(bounds.getStartKey(), bounds.getEndKey(), isReversed, hints, budget);
       countRead(bounds.getStartKey());
       return new ViewCursor(view, rows);
     } finally {

@@ -8,13 +8,13 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.froe.storage.cell.EntryType;
-import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.ApiLimits;
 import io.froe.storage.edit.EditEncoder;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.edit.MutationTranslator;
 import io.froe.storage.row.Cell;
 import io.froe.storage.row.Family;
+import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.Row;
 import io.froe.storage.row.RowResolver;
@@ -68,7 +68,7 @@ final class ReadModifyWrite implements ConditionalOperation<ReadModifyWriteRowRe
   }
 
   @Override
-  public void readRow(RowResolver resolver, ReadMode readMode) throws IOException {
+  public void readRow(RowResolver resolver, ReadBudget budget) throws IOException {
     byte[] key = rowKey.toByteArray();
     for (var entry : updatesByColumn.entrySet()) {
       ReadHints hints =
@@ -76,7 +76,7 @@ final class ReadModifyWrite implements ConditionalOperation<ReadModifyWriteRowRe
               .withFamilyIds(List.of(entry.getKey().family().id()))
               .withQualifier(entry.getKey().qualifier())
               .withMaxVersions(1);
-      Row row = resolver.readRow(key, hints, readMode);
+      Row row = resolver.readRow(key, hints, budget);
       entry.getValue().newestCell = row == null ? null : findNewestCell(row, entry.getKey());
     }
   }

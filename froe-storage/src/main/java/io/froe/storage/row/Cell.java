@@ -14,4 +14,14 @@ public record Cell(
   public Cell(String family, ByteString qualifier, long timestampMicros, ByteString value) {
     this(family, qualifier, timestampMicros, value, List.of());
   }
+
+  /** Returns the size of the qualifiers, timestamps and values of {@code cells}. */
+  public static long sumBytes(List<Cell> cells) {
+    long byteCount = 0;
+    for (int index = 0; index < cells.size(); index++) {
+      Cell cell = cells.get(index);
+      byteCount += cell.qualifier().size() + cell.value().size() + Long.BYTES;
+    }
+    return byteCount;
+  }
 }

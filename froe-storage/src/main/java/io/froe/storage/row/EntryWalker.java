@@ -2,33 +2,25 @@ package io.froe.storage.row;
 
 import io.froe.storage.cell.CellCursor;
 import io.froe.storage.cell.Entry;
-import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.SeekKeys;
-import io.froe.storage.cell.WouldBlockException;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A cursor with its current entry. In {@link ReadMode#CACHED_ONLY} it limits the steps per returned
- * row, so that a large or mostly deleted row cannot occupy a network thread. Not thread-safe.
- */
+/** A cursor with its current entry, which charges its moves to a budget. Not thread-safe. */
 final class EntryWalker {
-  private static final int MAX_CACHED_ONLY_STEPS = 8192;
-
   /** A step costs a fraction of a seek, and most skips pass one or two entries. */
   private static final int STEPS_BEFORE_SEEK = 3;
 
   private static final int STEPS_PER_SEEK = 16;
 
   private final CellCursor cursor;
-  private final long maxSteps;
-  private long stepCount;
+  private final ReadBudget budget;
   private boolean wasLastSkipLong;
   private @Nullable Entry current;
 
-  EntryWalker(CellCursor cursor, ReadMode readMode) {
+  EntryWalker(CellCursor cursor, ReadBudget budget) {
     this.cursor = cursor;
-    maxSteps = readMode == ReadMode.CACHED_ONLY ? MAX_CACHED_ONLY_STEPS : Long.MAX_VALUE;
+    this.budget = budget;
   }
 
   /** Returns null at the end. The view is valid until the next move. */
@@ -36,17 +28,13 @@ final class EntryWalker {
     return current;
   }
 
-  void resetStepCount() {
-    stepCount = 0;
-  }
-
   void seek(Entry target) throws IOException {
-    countSteps(STEPS_PER_SEEK);
+    budget.consumeSteps(STEPS_PER_SEEK);
     current = cursor.seek(target);
   }
 
   void advance() throws IOException {
-    countSteps(1);
+    budget.consumeSteps(1);
     current = cursor.next();
   }
 
@@ -61,7 +49,7 @@ final class EntryWalker {
       }
     }
     wasLastSkipLong = true;
-    countSteps(STEPS_PER_SEEK);
+    budget.consumeSteps(STEPS_PER_SEEK);
     current = cursor.seekForward(target);
   }
 
@@ -76,25 +64,18 @@ final class EntryWalker {
         return;
       }
     }
-    countSteps(STEPS_PER_SEEK);
+    budget.consumeSteps(STEPS_PER_SEEK);
     current = cursor.seekForward(SeekKeys.afterColumn(column));
   }
 
   /** See {@link CellCursor#findLastBefore}. */
   @Nullable Entry findLastBefore(@Nullable Entry target) throws IOException {
-    countSteps(STEPS_PER_SEEK);
+    budget.consumeSteps(STEPS_PER_SEEK);
     current = null;
     return cursor.findLastBefore(target);
   }
 
   void close() {
     cursor.close();
-  }
-
-  private void countSteps(int count) throws WouldBlockException {
-    stepCount += count;
-    if (stepCount > maxSteps) {
-      throw new WouldBlockException();
-    }
   }
 }

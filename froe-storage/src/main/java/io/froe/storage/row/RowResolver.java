@@ -49,10 +49,10 @@ public final class RowResolver {
   }
 
   /** Returns the row, or null if it has no visible cell that the hints select. */
-  public @Nullable Row readRow(byte[] key, ReadHints hints, ReadMode readMode) throws IOException {
+  public @Nullable Row readRow(byte[] key, ReadHints hints, ReadBudget budget) throws IOException {
     List<CellSource> candidates = new ArrayList<>(sources.size());
     for (CellSource source : sources) {
-      if (key.length > 0 && source.mayContainRow(key, readMode)) {
+      if (key.length > 0 && source.mayContainRow(key, budget.getMode())) {
         candidates.add(source);
       }
     }
@@ -60,23 +60,23 @@ public final class RowResolver {
       return null;
     }
     byte[] endKey = Arrays.copyOf(key, key.length + 1);
-    try (RowCursor rows = openScanner(candidates, key, endKey, false, hints, readMode)) {
+    try (RowCursor rows = openScanner(candidates, key, endKey, false, hints, budget)) {
       return rows.nextRow();
     }
   }
 
   /** Opens a scan of {@code [startKey, endKey)}; an empty {@code endKey} is unbounded. */
   public RowCursor scanRows(
-      byte[] startKey, byte[] endKey, boolean reversed, ReadHints hints, ReadMode readMode)
+      byte[] startKey, byte[] endKey, boolean reversed, ReadHints hints, ReadBudget budget)
       throws IOException {
     byte[] firstKey = startKey.length == 0 ? LOWEST_ROW : startKey;
     List<CellSource> candidates = new ArrayList<>(sources.size());
     for (CellSource source : sources) {
-      if (source.mayContainRows(firstKey, endKey, readMode)) {
+      if (source.mayContainRows(firstKey, endKey, budget.getMode())) {
         candidates.add(source);
       }
     }
-    return openScanner(candidates, firstKey, endKey, reversed, hints, readMode);
+    return openScanner(candidates, firstKey, endKey, reversed, hints, budget);
   }
 
   /**
@@ -84,7 +84,7 @@ public final class RowResolver {
    * is a flush or a partial compaction. Entries after the read point are kept and mask nothing.
    */
   public EntryStream openPartialCompaction() throws IOException {
-    RangeEditIndex rangeEdits = indexRangeEdits(ReadMode.SEQUENTIAL);
+    RangeEditIndex rangeEdits = indexRangeEdits(new ReadBudget(ReadMode.SEQUENTIAL));
     return new PartialCompactionStream(
         MergingCursor.open(sources, ReadMode.SEQUENTIAL), rangeEdits, readPoint);
   }
@@ -97,9 +97,9 @@ public final class RowResolver {
    * version that an intersection rule would otherwise remove once it is old.
    */
   public EntryStream openFullCompaction() throws IOException {
-    RangeEditIndex rangeEdits = indexRangeEdits(ReadMode.SEQUENTIAL);
-    EntryWalker walker =
-        new EntryWalker(MergingCursor.open(sources, ReadMode.SEQUENTIAL), ReadMode.SEQUENTIAL);
+    ReadBudget budget = new ReadBudget(ReadMode.SEQUENTIAL);
+    RangeEditIndex rangeEdits = indexRangeEdits(budget);
+    EntryWalker walker = new EntryWalker(MergingCursor.open(sources, ReadMode.SEQUENTIAL), budget);
     return new FullCompactionStream(
         walker,
         new CellResolver(walker, rangeEdits, schema, ReadHints.ALL, readPoint, nowMicros, true));
@@ -111,21 +111,22 @@ public final class RowResolver {
       byte[] endKey,
       boolean reversed,
       ReadHints hints,
-      ReadMode readMode)
+      ReadBudget budget)
       throws IOException {
-    RangeEditIndex rangeEdits = indexRangeEdits(readMode);
-    CellCursor cursor = MergingCursor.open(candidates, readMode);
+    RangeEditIndex rangeEdits = indexRangeEdits(budget);
+    CellCursor cursor = MergingCursor.open(candidates, budget.getMode());
     cursor.setEndHint(endKey);
-    EntryWalker walker = new EntryWalker(cursor, readMode);
+    EntryWalker walker = new EntryWalker(cursor, budget);
     CellResolver resolver =
         new CellResolver(walker, rangeEdits, schema, hints, readPoint, nowMicros, false);
-    return new RowScanner(walker, resolver, startKey, endKey, reversed, hints.maxCells(), readMode);
+    return new RowScanner(walker, resolver, startKey, endKey, reversed, hints.maxCells(), budget);
   }
 
-  private RangeEditIndex indexRangeEdits(ReadMode readMode) throws IOException {
+  private RangeEditIndex indexRangeEdits(ReadBudget budget) throws IOException {
     List<RangeEdit> visibleEdits = new ArrayList<>();
     for (CellSource source : sources) {
-      List<RangeEdit> edits = source.getRangeEdits(readMode);
+      List<RangeEdit> edits = source.getRangeEdits(budget.getMode());
+      budget.consumeSteps(1L + edits.size());
       for (int i = 0; i < edits.size(); i++) {
         if (edits.get(i).getSequence().compareTo(readPoint) <= 0) {
           visibleEdits.add(edits.get(i));

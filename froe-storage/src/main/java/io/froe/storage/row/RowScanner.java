@@ -21,13 +21,16 @@ final class RowScanner implements RowCursor {
 
   private static final long MAX_SMALL_ROW_BYTES = 8 << 20;
 
+  /** After this much work on rows without a visible cell, the caller is told of the progress. */
+  private static final long MAX_SKIP_STEPS = 2048;
+
   private final EntryWalker walker;
   private final CellResolver resolver;
   private final byte[] startKey;
   private final byte[] endKey;
   private final boolean isReversed;
   private final int maxCells;
-  private final ReadMode readMode;
+  private final ReadBudget budget;
   private boolean hasStarted;
   private boolean hasEnded;
 
@@ -39,19 +42,19 @@ final class RowScanner implements RowCursor {
       byte[] endKey,
       boolean isReversed,
       int maxCells,
-      ReadMode readMode) {
+      ReadBudget budget) {
     this.walker = walker;
     this.resolver = resolver;
     this.startKey = startKey;
     this.endKey = endKey;
     this.isReversed = isReversed;
     this.maxCells = maxCells;
-    this.readMode = readMode;
+    this.budget = budget;
   }
 
   @Override
   public @Nullable ByteString visitNextRow(CellSink sink) throws IOException {
-    walker.resetStepCount();
+    long startStepCount = budget.getStepCount();
     while (!hasEnded) {
       Entry first = isReversed ? moveToPreviousRow() : moveToNextRow();
       hasStarted = true;
@@ -59,7 +62,7 @@ final class RowScanner implements RowCursor {
         hasEnded = true;
       } else {
         resolver.startRow(first);
-        if (visitCells(sink)) {
+        if (visitCells(sink) || budget.getStepCount() - startStepCount > MAX_SKIP_STEPS) {
           return resolver.getRow().getRow();
         }
       }
@@ -100,14 +103,15 @@ final class RowScanner implements RowCursor {
       if (rowBytes > MAX_ROW_BYTES) {
         throw new RowTooLargeException(cell.copyRow(), MAX_ROW_BYTES);
       }
+      budget.consumeBytes(valueLength);
       sink.addCell(resolver.getFamily(), cell, resolver.isFirstOfColumn());
     }
     return cellCount > 0;
   }
 
   private boolean exceedsModeLimit(long rowBytes) {
-    return readMode == ReadMode.CACHED_ONLY
-        || (readMode == ReadMode.BLOCKING_SMALL_ROWS && rowBytes > MAX_SMALL_ROW_BYTES);
+    return budget.getMode() == ReadMode.CACHED_ONLY
+        || (budget.getMode() == ReadMode.BLOCKING_SMALL_ROWS && rowBytes > MAX_SMALL_ROW_BYTES);
   }
 
   @Override

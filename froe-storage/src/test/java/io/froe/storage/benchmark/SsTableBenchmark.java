@@ -11,6 +11,7 @@ import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.Sequence;
 import io.froe.storage.memtable.Memtable;
+import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.RowCursor;
 import io.froe.storage.row.RowResolver;
@@ -121,13 +122,15 @@ public final class SsTableBenchmark {
   }
 
   private void readRandomRow(RowResolver resolver) throws IOException {
-    Objects.requireNonNull(resolver.readRow(chooseRow(), ReadHints.ALL, ReadMode.BLOCKING));
+    Objects.requireNonNull(
+        resolver.readRow(chooseRow(), ReadHints.ALL, new ReadBudget(ReadMode.BLOCKING)));
   }
 
   private static void scanRows(RowResolver resolver, byte[] startKey, int rowCount)
       throws IOException {
     try (RowCursor rows =
-        resolver.scanRows(startKey, UNBOUNDED, false, ReadHints.ALL, ReadMode.BLOCKING)) {
+        resolver.scanRows(
+            startKey, UNBOUNDED, false, ReadHints.ALL, new ReadBudget(ReadMode.BLOCKING))) {
       for (int i = 0; i < rowCount; i++) {
         Objects.requireNonNull(rows.nextRow());
       }

@@ -20,15 +20,14 @@ import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.row.Cell;
+import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
-import io.froe.storage.row.Row;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class ConditionalWriteTest extends RangeTestBase {
@@ -87,7 +86,8 @@ class ConditionalWriteTest extends RangeTestBase {
     long futureMicros = simulation.getWallMicros() / 1000 * 1000 + 3_600_000_000L;
     fixture.mutateRow(range, "a", setCell(futureMicros, "x"));
     List<ReadModifyWriteRule> rules = List.of(createAppend("y"), createAppend("z"));
-    simulation.await(range.readModifyWrite(toBytes("a"), rules, null, ReadMode.CACHED_ONLY));
+    simulation.await(
+        range.readModifyWrite(toBytes("a"), rules, null, new ReadBudget(ReadMode.CACHED_ONLY)));
 
     assertThat(readCells(range, "a"))
         .containsExactly(new Cell("data", ByteString.EMPTY, futureMicros, toBytes("xyz")));
@@ -110,7 +110,10 @@ class ConditionalWriteTest extends RangeTestBase {
     assertThatThrownBy(
             () ->
                 range.readModifyWrite(
-                    toBytes("a"), List.of(createAppend("x")), null, ReadMode.CACHED_ONLY))
+                    toBytes("a"),
+                    List.of(createAppend("x")),
+                    null,
+                    new ReadBudget(ReadMode.CACHED_ONLY)))
         .isInstanceOf(WouldBlockException.class);
     Breakpoint fileRead = fixture.hdfs.addBreakpoint(FileOperation.READ, "/data/");
     CompletableFuture<Long> first = startBlockingIncrement(range);
@@ -143,7 +146,7 @@ class ConditionalWriteTest extends RangeTestBase {
   void evaluatesCachedPredicateWithoutTheRangeLock() throws Exception {
     Range range = fixture.createRange();
     fixture.putRow(range, "a", "1");
-    Predicate<Row> canOtherThreadTakeLock =
+    RowPredicate canOtherThreadTakeLock =
         row ->
             CompletableFuture.supplyAsync(() -> range.awaitReady().isDone())
                 .completeOnTimeout(false, 20, TimeUnit.SECONDS)
@@ -157,7 +160,7 @@ class ConditionalWriteTest extends RangeTestBase {
     Range range = fixture.createRange();
     fixture.putRow(range, "a", "1");
     List<String> observedValues = new ArrayList<>();
-    Predicate<Row> isOne =
+    RowPredicate isOne =
         row -> {
           String value = row.cells().get(0).value().toStringUtf8();
           observedValues.add(value);
@@ -175,7 +178,7 @@ class ConditionalWriteTest extends RangeTestBase {
     assertThat(scanValues(range)).containsExactly("a=2", "b=2");
   }
 
-  private static CompletableFuture<Boolean> deleteCachedRowIf(Range range, Predicate<Row> predicate)
+  private static CompletableFuture<Boolean> deleteCachedRowIf(Range range, RowPredicate predicate)
       throws Exception {
     return range.checkAndMutate(
         toBytes("a"),
@@ -184,7 +187,7 @@ class ConditionalWriteTest extends RangeTestBase {
         List.of(deleteRow()),
         List.of(),
         null,
-        ReadMode.CACHED_ONLY);
+        new ReadBudget(ReadMode.CACHED_ONLY));
   }
 
   private Range createRangeWithUncachedCounter() throws Exception {
@@ -217,6 +220,6 @@ class ConditionalWriteTest extends RangeTestBase {
         List.of(setCell(1000, newValue)),
         List.of(),
         null,
-        ReadMode.BLOCKING);
+        new ReadBudget(ReadMode.BLOCKING));
   }
 }

@@ -27,6 +27,7 @@ import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.memtable.Memtable;
 import io.froe.storage.row.Cell;
+import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.Row;
 import io.froe.storage.row.RowCursor;
@@ -244,7 +245,8 @@ final class RangeFixture implements AutoCloseable {
       Range range, String key, @Nullable WriteToken token) throws Exception {
     ReadModifyWriteRule rule =
         ReadModifyWriteRule.newBuilder().setFamilyName("data").setIncrementAmount(1).build();
-    return range.readModifyWrite(toBytes(key), List.of(rule), token, ReadMode.BLOCKING);
+    return range.readModifyWrite(
+        toBytes(key), List.of(rule), token, new ReadBudget(ReadMode.BLOCKING));
   }
 
   static long getCounterValue(ReadModifyWriteRowResponse response) {
@@ -253,7 +255,7 @@ final class RangeFixture implements AutoCloseable {
   }
 
   static List<Cell> readCells(Range range, String key) throws Exception {
-    Row row = range.readRow(toBytes(key), ReadHints.ALL, ReadMode.BLOCKING);
+    Row row = range.readRow(toBytes(key), ReadHints.ALL, new ReadBudget(ReadMode.BLOCKING));
     return row == null ? List.of() : row.cells();
   }
 
@@ -266,7 +268,11 @@ final class RangeFixture implements AutoCloseable {
 
   static RowCursor openScan(Range range) throws Exception {
     return range.scanRows(
-        ByteString.EMPTY, ByteString.EMPTY, false, ReadHints.ALL, ReadMode.BLOCKING);
+        ByteString.EMPTY,
+        ByteString.EMPTY,
+        false,
+        ReadHints.ALL,
+        new ReadBudget(ReadMode.BLOCKING));
   }
 
   static List<String> readValues(RowCursor rows) throws IOException {

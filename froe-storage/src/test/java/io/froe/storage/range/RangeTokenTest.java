@@ -18,6 +18,7 @@ import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.token.WriteToken;
 import java.time.Duration;
@@ -333,6 +334,6 @@ class RangeTokenTest extends RangeTestBase {
             List.of(deleteRow()),
             List.of(),
             token,
-            ReadMode.BLOCKING));
+            new ReadBudget(ReadMode.BLOCKING)));
   }
 }

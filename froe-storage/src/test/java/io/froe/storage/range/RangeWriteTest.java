@@ -18,6 +18,7 @@ import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.RangeFixture.Server;
 import io.froe.storage.row.Cell;
+import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.RowCursor;
 import io.froe.storage.wal.LogFileNames;
@@ -65,7 +66,12 @@ class RangeWriteTest extends RangeTestBase {
     assertThat(scanValues(right)).containsExactly("m=1", "y=1", "z=1");
     assertThatThrownBy(() -> readCells(left, "m")).isInstanceOf(RangeUnavailableException.class);
     try (RowCursor rows =
-        left.scanRows(toBytes("x"), ByteString.EMPTY, true, ReadHints.ALL, ReadMode.BLOCKING)) {
+        left.scanRows(
+            toBytes("x"),
+            ByteString.EMPTY,
+            true,
+            ReadHints.ALL,
+            new ReadBudget(ReadMode.BLOCKING))) {
       assertThat(rows.nextRow()).isNull();
     }
   }

@@ -299,7 +299,11 @@ class RowResolverPropertyTest {
       List<Row> rows = new ArrayList<>();
       try (RowCursor cursor =
           resolver.scanRows(
-              startKey.toByteArray(), endKey.toByteArray(), reversed, hints, ReadMode.BLOCKING)) {
+              startKey.toByteArray(),
+              endKey.toByteArray(),
+              reversed,
+              hints,
+              new ReadBudget(ReadMode.BLOCKING))) {
         for (Row row = cursor.nextRow(); row != null; row = cursor.nextRow()) {
           rows.add(row);
         }
@@ -307,7 +311,9 @@ class RowResolverPropertyTest {
       assertThat(reversed ? Lists.reverse(rows) : rows)
           .as("seed=%d %s", seed, hints)
           .isEqualTo(expectedRows);
-      assertThat(Stream.ofNullable(resolver.readRow(key.toByteArray(), hints, ReadMode.BLOCKING)))
+      assertThat(
+              Stream.ofNullable(
+                  resolver.readRow(key.toByteArray(), hints, new ReadBudget(ReadMode.BLOCKING))))
           .as("seed=%d %s", seed, hints)
           .isEqualTo(expectedRow);
     }

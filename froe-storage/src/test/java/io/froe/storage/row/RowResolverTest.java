@@ -66,7 +66,7 @@ class RowResolverTest {
   }
 
   private List<Long> readTimestamps(ReadHints hints, ReadMode readMode) throws IOException {
-    Row row = createResolver(Sequence.MAX).readRow(ROW, hints, readMode);
+    Row row = createResolver(Sequence.MAX).readRow(ROW, hints, new ReadBudget(readMode));
     return row == null ? List.of() : row.cells().stream().map(Cell::timestampMicros).toList();
   }
 

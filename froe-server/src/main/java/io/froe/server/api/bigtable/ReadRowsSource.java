@@ -50,6 +50,11 @@ final class ReadRowsSource implements PacedStream.Source<ByteString> {
             });
   }
 
+  @Override
+  public void cancelFetches() {
+    scanner.cancelPages();
+  }
+
   private static void addResponses(ScanPage page, List<ByteString> responses) {
     responses.addAll(page.getRows().getPartsList());
     if (!page.getLastScannedRowKey().isEmpty()) {

@@ -16,6 +16,7 @@ import io.froe.protocol.WriteRowsRequest;
 import io.froe.protocol.WriteRowsResponse;
 import io.froe.server.api.stream.PacedStream;
 import io.froe.server.api.stream.StalledScans;
+import io.grpc.Context;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusException;
@@ -51,7 +52,7 @@ public final class DirectService extends DirectServiceGrpc.DirectServiceImplBase
   public void readPage(RangeRequest request, StreamObserver<RangeResponse> observer) {
     if (checkMethod(request, DirectServiceGrpc.getReadPageMethod(), observer)) {
       PacedStream.start(
-          new PageSource(owner.executeRequest(request)),
+          new PageSource(owner.executeRequest(request, Context.current()::isCancelled)),
           (ServerCallStreamObserver<RangeResponse>) observer,
           stalledScans);
     }
@@ -90,7 +91,7 @@ public final class DirectService extends DirectServiceGrpc.DirectServiceImplBase
       return CompletableFuture.failedFuture(createMethodMismatch(read.getRequest()));
     }
     return owner
-        .readSmallPage(read.getRequest())
+        .readSmallPage(read.getRequest(), Context.current()::isCancelled)
         .thenApply(
             response -> {
               NumberedPage.Builder page = NumberedPage.newBuilder().setNumber(read.getNumber());
@@ -105,7 +106,7 @@ public final class DirectService extends DirectServiceGrpc.DirectServiceImplBase
   private void executeRequest(
       RangeRequest request, MethodDescriptor<?, ?> method, StreamObserver<RangeResponse> observer) {
     if (checkMethod(request, method, observer)) {
-      sendResponse(owner.executeRequest(request), observer);
+      sendResponse(owner.executeRequest(request, Context.current()::isCancelled), observer);
     }
   }
 

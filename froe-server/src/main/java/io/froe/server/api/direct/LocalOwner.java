@@ -28,11 +28,11 @@ import io.froe.server.api.stream.StalledScans;
 import io.froe.server.filter.CompiledFilter;
 import io.froe.server.hosting.RangeHost;
 import io.froe.storage.cell.ReadMode;
-import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.edit.ApiLimits;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.Range;
 import io.froe.storage.range.RangeUnavailableException;
+import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.WriteToken;
 import io.froe.storage.wal.LogWriter;
@@ -40,6 +40,7 @@ import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,30 +52,21 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalOwner implements OwnerConnection {
   private static final long MAX_AWAIT_MILLIS = 10_000;
-  private static final int LARGE_ROW_THREADS = 2;
-  private static final int MAX_QUEUED_LARGE_ROWS = 16;
   private static final int RESPONSE_OVERHEAD_BYTES = 1024;
+
+  /** The size of a small mutation, which is validated and encoded in about one step. */
+  private static final int REQUEST_BYTES_PER_STEP = 8;
 
   private final Environment environment;
   private final RangeHost host;
   private final StalledScans stalledScans;
   private final PageReader.Limits pageLimits;
-  // Separate pools, so that scans cannot occupy every thread.
-  private final ReadPool rowPool;
-  private final ReadPool scanPool;
-  // Few threads, because each may hold a 256 MB row.
-  private final ReadPool largeRowPool;
+  private final RequestScheduler scheduler;
   private final BackPressure backPressure;
   private final MemoryBudget leaseWaitBudget;
   private final Counter entryCounter;
   private final Counter pageCounter;
   private final Counter conditionalWriteCounter;
-
-  /** One attempt at a request, which is repeated on a pool if it would block. */
-  private interface Attempt {
-    CompletableFuture<RangeResponse> execute(ReadMode mode)
-        throws InvalidRequestException, RangeUnavailableException, IOException;
-  }
 
   public LocalOwner(
       Environment environment, Settings settings, RangeHost host, StalledScans stalledScans) {
@@ -84,12 +76,7 @@ public final class LocalOwner implements OwnerConnection {
     pageLimits =
         new PageReader.Limits(
             settings.get(ApiSettings.PAGE_SIZE), settings.get(ApiSettings.PAGE_TIMEOUT).toNanos());
-    int threadCount = settings.get(ApiSettings.READ_THREADS);
-    int maxQueuedCount = settings.get(ApiSettings.MAX_QUEUED_READS);
-    rowPool = new ReadPool(environment, "row-read", threadCount, maxQueuedCount);
-    scanPool = new ReadPool(environment, "scan", (threadCount + 1) / 2, maxQueuedCount);
-    largeRowPool =
-        new ReadPool(environment, "large-row-read", LARGE_ROW_THREADS, MAX_QUEUED_LARGE_ROWS);
+    scheduler = new RequestScheduler(environment, settings, this::rejectAttempt);
     leaseWaitBudget = host.getRangeContext().getMemoryPool().getBudget(MemoryUse.WAITING_READS);
     backPressure =
         new BackPressure(environment, host, settings.get(ApiSettings.BACK_PRESSURE_TIMEOUT));
@@ -122,22 +109,30 @@ public final class LocalOwner implements OwnerConnection {
 
   @Override
   public CompletableFuture<RangeResponse> executeRequest(RangeRequest request) {
+    return executeRequest(request, () -> false);
+  }
+
+  /** Executes {@code request}, and stops its work once {@code isCancelled} returns true. */
+  CompletableFuture<RangeResponse> executeRequest(
+      RangeRequest request, BooleanSupplier isCancelled) {
     if (request.hasDropRows()) {
-      return dropRows(request);
+      return dropRows(request, isCancelled);
     }
     if (!request.hasCheckAndMutate() && !request.hasReadModifyWrite()) {
       pageCounter.increment();
-      return readPage(request, /* readsLargeRows= */ true);
+      return readPage(request, isCancelled, /* readsLargeRows= */ true);
     }
     conditionalWriteCounter.increment();
     if (!host.isOverloaded()) {
-      return writeConditionally(request);
+      return writeConditionally(request, isCancelled);
     }
     return backPressure
         .awaitCapacity(HeapSizes.estimateBytes(request))
         .thenCompose(
             hasCapacity ->
-                hasCapacity ? writeConditionally(request) : reject(BackPressure.REJECTION));
+                hasCapacity
+                    ? writeConditionally(request, isCancelled)
+                    : reject(BackPressure.REJECTION));
   }
 
   @Override
@@ -156,12 +151,14 @@ public final class LocalOwner implements OwnerConnection {
   }
 
   /** Reads a page, but completes with an empty response instead of reading a very large row. */
-  CompletableFuture<RangeResponse> readSmallPage(RangeRequest request) {
+  CompletableFuture<RangeResponse> readSmallPage(
+      RangeRequest request, BooleanSupplier isCancelled) {
     pageCounter.increment();
-    return readPage(request, /* readsLargeRows= */ false);
+    return readPage(request, isCancelled, /* readsLargeRows= */ false);
   }
 
-  private CompletableFuture<RangeResponse> readPage(RangeRequest request, boolean readsLargeRows) {
+  private CompletableFuture<RangeResponse> readPage(
+      RangeRequest request, BooleanSupplier isCancelled, boolean readsLargeRows) {
     ScanRequest scan = request.getScan();
     if (scan.getIntervalsCount() == 0) {
       return reject(Rejections.createPermanent(Code.INVALID_ARGUMENT_VALUE, "intervals is empty"));
@@ -175,28 +172,23 @@ public final class LocalOwner implements OwnerConnection {
                 KeyIntervals.getEndKey(first), range.getDescriptor().getEndKey()))) {
       return reject(Rejections.WRONG_OWNER);
     }
-    PageReader reader;
-    try {
-      reader = new PageReader(environment, pageLimits, range, scan);
-    } catch (RuntimeException e) {
-      return reject(Rejections.convertException(e, /* isWrite= */ false));
-    }
-    return runAttempt(
-        mode -> {
-          if (mode == ReadMode.BLOCKING) {
-            if (!readsLargeRows) {
-              return completedFuture(RangeResponse.getDefaultInstance());
-            }
+    PageReader reader = new PageReader(environment, pageLimits, range, scan);
+    return scheduler.runRequest(
+        range,
+        request,
+        isCancelled,
+        readsLargeRows,
+        budget -> {
+          if (budget.getMode() == ReadMode.BLOCKING) {
             stalledScans.awaitCapacity();
           }
-          return checkReadLease(RangeResponse.newBuilder().setPage(reader.readPage(mode)).build());
-        },
-        ReadMode.CACHED_ONLY,
-        first.getIsSingleRow() && scan.getIntervalsCount() == 1 ? rowPool : scanPool,
-        /* isWrite= */ false);
+          return checkReadLease(
+              RangeResponse.newBuilder().setPage(reader.readPage(budget)).build());
+        });
   }
 
-  private CompletableFuture<RangeResponse> dropRows(RangeRequest request) {
+  private CompletableFuture<RangeResponse> dropRows(
+      RangeRequest request, BooleanSupplier isCancelled) {
     KeyInterval interval = request.getDropRows();
     Range range = findRange(request, interval.getStartKey());
     if (range == null) {
@@ -204,18 +196,20 @@ public final class LocalOwner implements OwnerConnection {
     }
     RangeResponse response =
         RangeResponse.newBuilder().setDroppedRangeEndKey(range.getDescriptor().getEndKey()).build();
-    return runAttempt(
-        mode ->
+    return scheduler.runRequest(
+        range,
+        request,
+        isCancelled,
+        /* allowsLargeRows= */ true,
+        budget ->
             range
                 .dropRows(interval.getStartKey(), KeyIntervals.getEndKey(interval))
                 .thenApply(unused -> response)
-                .exceptionally(Rejections::createLateResponse),
-        ReadMode.CACHED_ONLY,
-        rowPool,
-        /* isWrite= */ true);
+                .exceptionally(Rejections::createLateResponse));
   }
 
-  private CompletableFuture<RangeResponse> writeConditionally(RangeRequest request) {
+  private CompletableFuture<RangeResponse> writeConditionally(
+      RangeRequest request, BooleanSupplier isCancelled) {
     ByteString rowKey =
         request.hasCheckAndMutate()
             ? request.getCheckAndMutate().getRowKey()
@@ -225,35 +219,41 @@ public final class LocalOwner implements OwnerConnection {
       return reject(Rejections.WRONG_OWNER);
     }
     WriteToken token = WriteTokens.findToken(request.getToken(), 0);
-    return runAttempt(
-        mode -> {
+    return scheduler.runRequest(
+        range,
+        request,
+        isCancelled,
+        /* allowsLargeRows= */ true,
+        budget -> {
           ApiLimits.checkRowKey(rowKey);
+          budget.consumeSteps(request.getSerializedSize() / REQUEST_BYTES_PER_STEP);
           CompletableFuture<RangeResponse> response =
               request.hasCheckAndMutate()
-                  ? checkAndMutate(range, request.getCheckAndMutate(), token, mode)
-                  : readModifyWrite(range, request.getReadModifyWrite(), token, mode);
+                  ? checkAndMutate(range, request.getCheckAndMutate(), token, budget)
+                  : readModifyWrite(range, request.getReadModifyWrite(), token, budget);
           return response.exceptionally(Rejections::createLateResponse);
-        },
-        ReadMode.CACHED_ONLY,
-        rowPool,
-        /* isWrite= */ true);
+        });
   }
 
   private CompletableFuture<RangeResponse> checkAndMutate(
-      Range range, CheckAndMutateRowRequest request, @Nullable WriteToken token, ReadMode mode)
+      Range range, CheckAndMutateRowRequest request, @Nullable WriteToken token, ReadBudget budget)
       throws InvalidRequestException, RangeUnavailableException, IOException {
     CompiledFilter filter =
         CompiledFilter.compile(
-            request.getPredicateFilter(), range.getSchema(), environment::nextRandomLong);
+            request.getPredicateFilter(),
+            range.getSchema(),
+            environment::nextRandomLong,
+            environment::getMonotonicNanos,
+            budget);
     return range
         .checkAndMutate(
             request.getRowKey(),
             filter.getHints(),
-            row -> !filter.apply(row).isEmpty(),
+            row -> !filter.apply(row, budget).isEmpty(),
             request.getTrueMutationsList(),
             request.getFalseMutationsList(),
             token,
-            mode)
+            budget)
         .thenApply(
             isMatched ->
                 RangeResponse.newBuilder()
@@ -263,34 +263,18 @@ public final class LocalOwner implements OwnerConnection {
   }
 
   private static CompletableFuture<RangeResponse> readModifyWrite(
-      Range range, ReadModifyWriteRowRequest request, @Nullable WriteToken token, ReadMode mode)
+      Range range, ReadModifyWriteRowRequest request, @Nullable WriteToken token, ReadBudget budget)
       throws InvalidRequestException, RangeUnavailableException, IOException {
     return range
-        .readModifyWrite(request.getRowKey(), request.getRulesList(), token, mode)
+        .readModifyWrite(request.getRowKey(), request.getRulesList(), token, budget)
         .thenApply(response -> RangeResponse.newBuilder().setReadModifyWrite(response).build());
   }
 
-  private CompletableFuture<RangeResponse> runAttempt(
-      Attempt attempt, ReadMode mode, ReadPool pool, boolean isWrite) {
-    try {
-      return attempt.execute(mode);
-    } catch (InvalidRequestException
-        | RangeUnavailableException
-        | IOException
-        | RuntimeException e) {
-      if (e instanceof WouldBlockException && mode != ReadMode.BLOCKING) {
-        boolean isLargeRow = mode == ReadMode.BLOCKING_SMALL_ROWS;
-        ReadMode nextMode =
-            isLargeRow || isWrite ? ReadMode.BLOCKING : ReadMode.BLOCKING_SMALL_ROWS;
-        return (isLargeRow ? largeRowPool : pool)
-            .submitTask(() -> runAttempt(attempt, nextMode, pool, isWrite));
-      }
-      Rejection rejection = Rejections.convertException(e, isWrite);
-      // A permanent error can depend on the row, as when it is too large.
-      return rejection.getReason() == Rejection.Reason.PERMANENT
-          ? checkReadLease(Rejections.createResponse(rejection))
-          : reject(rejection);
-    }
+  /** A permanent error can depend on the row, as when it is too large. */
+  private CompletableFuture<RangeResponse> rejectAttempt(Rejection rejection) {
+    return rejection.getReason() == Rejection.Reason.PERMANENT
+        ? checkReadLease(Rejections.createResponse(rejection))
+        : reject(rejection);
   }
 
   private CompletableFuture<RangeResponse> checkReadLease(RangeResponse response) {

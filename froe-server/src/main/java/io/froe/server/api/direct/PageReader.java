@@ -20,6 +20,7 @@ import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.Range;
 import io.froe.storage.range.RangeUnavailableException;
 import io.froe.storage.row.Cell;
+import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.Row;
 import io.froe.storage.row.RowCursor;
 import java.io.IOException;
@@ -29,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads one page of a scan from one range.
  *
- * <p>A read in {@link ReadMode#CACHED_ONLY} gives up after a little work, and a blocking one then
- * continues where it stopped. Not thread-safe.
+ * <p>A read in {@link ReadMode#CACHED_ONLY} stops after a little work, and a blocking one then
+ * continues from there. Not thread-safe.
  */
 final class PageReader {
   private static final long MAX_PAGE_BYTES = 256L << 20;
@@ -39,7 +40,7 @@ final class PageReader {
   private static final long MAX_INLINE_BYTES = 256 << 10;
 
   private static final int ROW_OVERHEAD_BYTES = 100;
-  private static final int CLOCK_CHECK_BYTES = 16 << 10;
+  private static final int CLOCK_CHECK_STEPS = 256;
 
   /** The size and the duration after which a page ends. */
   record Limits(long pageBytes, long pageNanos) {}
@@ -48,14 +49,14 @@ final class PageReader {
   private final Limits limits;
   private final Range range;
   private final ScanRequest request;
-  private final CompiledFilter filter;
   private final ChunkWriter writer;
 
+  private @Nullable CompiledFilter compiledFilter;
   private int intervalIndex;
   private @Nullable ByteString lastKey;
   private boolean isLastRowRemoved;
   private long examinedBytes;
-  private long nextClockCheckBytes;
+  private long nextClockCheckStepCount;
   private long deadlineNanos;
 
   PageReader(Environment environment, Limits limits, Range range, ScanRequest request) {
@@ -63,8 +64,6 @@ final class PageReader {
     this.limits = limits;
     this.range = range;
     this.request = request;
-    filter =
-        CompiledFilter.compile(request.getFilter(), range.getSchema(), environment::nextRandomLong);
     long expectedRowCount =
         request.getIntervals(0).getIsSingleRow()
             ? request.getIntervalsCount()
@@ -73,16 +72,16 @@ final class PageReader {
   }
 
   /** Reads the page. The caller must check the read lease afterwards. */
-  ScanPage readPage(ReadMode mode)
+  ScanPage readPage(ReadBudget budget)
       throws RangeUnavailableException, InvalidRequestException, IOException {
-    writer.abortRow(); // The previous attempt may have given up within a row.
-    nextClockCheckBytes = examinedBytes + CLOCK_CHECK_BYTES;
+    writer.abortRow(); // The previous attempt may have stopped within a row.
+    nextClockCheckStepCount = budget.getStepCount() + CLOCK_CHECK_STEPS;
     deadlineNanos = environment.getMonotonicNanos() + limits.pageNanos;
     RangeDescriptor bounds = range.getDescriptor();
     for (; intervalIndex < request.getIntervalsCount(); intervalIndex++) {
       KeyInterval interval = request.getIntervals(intervalIndex);
       KeyInterval part = clipToRemainder(interval);
-      if (part != null && !readInterval(part, mode)) {
+      if (part != null && !readInterval(part, budget)) {
         return createPage(getRemainderBound());
       }
       ByteString boundary = request.getIsReversed() ? bounds.getStartKey() : bounds.getEndKey();
@@ -94,39 +93,42 @@ final class PageReader {
   }
 
   /** Returns false if the page is full and the interval may have more rows. */
-  private boolean readInterval(KeyInterval interval, ReadMode mode)
+  private boolean readInterval(KeyInterval interval, ReadBudget budget)
       throws RangeUnavailableException, InvalidRequestException, IOException {
     if (interval.getIsSingleRow()) {
-      if (isPageFull(mode)) {
+      if (isPageFull(budget)) {
         return false;
       }
-      Row row = range.readRow(interval.getStartKey(), filter.getHints(), mode);
-      return addRow(row == null ? new Row(interval.getStartKey(), List.of()) : row);
+      Row row = range.readRow(interval.getStartKey(), getFilter(budget).getHints(), budget);
+      return addRow(row == null ? new Row(interval.getStartKey(), List.of()) : row, budget);
     }
     try (RowCursor cursor =
         range.scanRows(
             interval.getStartKey(),
             interval.getEndKey(),
             request.getIsReversed(),
-            filter.getHints(),
-            mode)) {
+            getFilter(budget).getHints(),
+            budget)) {
       boolean isExhausted =
-          filter.isAppliedByHints() ? copyRows(cursor, mode) : filterRows(cursor, mode);
+          getFilter(budget).isAppliedByHints()
+              ? copyRows(cursor, budget)
+              : filterRows(cursor, budget);
       examinedBytes += ROW_OVERHEAD_BYTES;
       return isExhausted;
     }
   }
 
   /** Serializes rows straight from their entries. Returns false if the page became full. */
-  private boolean copyRows(RowCursor cursor, ReadMode mode)
+  private boolean copyRows(RowCursor cursor, ReadBudget budget)
       throws InvalidRequestException, IOException {
-    while (!isPageFull(mode)) {
+    while (!isPageFull(budget)) {
       long startBytes = writer.getTotalBytes();
       ByteString key = cursor.visitNextRow(writer);
       if (key == null) {
         return true;
       }
-      if (!finishRow(key, /* isRemoved= */ false, writer.getTotalBytes() - startBytes)) {
+      long rowBytes = writer.getTotalBytes() - startBytes;
+      if (!finishRow(key, /* isRemoved= */ rowBytes == 0, rowBytes)) {
         return false;
       }
     }
@@ -134,14 +136,14 @@ final class PageReader {
   }
 
   /** Returns false if the page became full. */
-  private boolean filterRows(RowCursor cursor, ReadMode mode)
+  private boolean filterRows(RowCursor cursor, ReadBudget budget)
       throws InvalidRequestException, IOException {
-    while (!isPageFull(mode)) {
-      Row row = cursor.nextRow();
+    while (!isPageFull(budget)) {
+      Row row = cursor.nextRowOrEmpty();
       if (row == null) {
         return true;
       }
-      if (!addRow(row)) {
+      if (!addRow(row, budget)) {
         return false;
       }
     }
@@ -149,15 +151,25 @@ final class PageReader {
   }
 
   /** Returns false if the row must start the next page. */
-  private boolean addRow(Row row) throws InvalidRequestException {
-    List<Cell> cells = row.cells().isEmpty() ? row.cells() : filter.apply(row);
+  private boolean addRow(Row row, ReadBudget budget) throws InvalidRequestException, IOException {
+    List<Cell> cells = row.cells().isEmpty() ? row.cells() : getFilter(budget).apply(row, budget);
+    // Interleaves can make the output far larger than the row.
+    budget.consumeBytes(Cell.sumBytes(cells));
     writer.addCells(row.key(), cells, MAX_PAGE_BYTES);
-    long rowBytes = row.key().size();
-    for (int i = 0; i < row.cells().size(); i++) {
-      Cell cell = row.cells().get(i);
-      rowBytes += cell.qualifier().size() + cell.value().size() + Long.BYTES;
+    return finishRow(row.key(), cells.isEmpty(), row.key().size() + Cell.sumBytes(row.cells()));
+  }
+
+  private CompiledFilter getFilter(ReadBudget budget) throws IOException {
+    if (compiledFilter == null) {
+      compiledFilter =
+          CompiledFilter.compile(
+              request.getFilter(),
+              range.getSchema(),
+              environment::nextRandomLong,
+              environment::getMonotonicNanos,
+              budget);
     }
-    return finishRow(row.key(), cells.isEmpty(), rowBytes);
+    return compiledFilter;
   }
 
   /** Commits the row that was written, or removes it and returns false if it is too large. */
@@ -186,22 +198,23 @@ final class PageReader {
   }
 
   /** A page is never full before its first row, so that every page makes progress. */
-  private boolean isPageFull(ReadMode mode) throws WouldBlockException {
+  private boolean isPageFull(ReadBudget budget) throws WouldBlockException {
+    budget.startRow();
     if (writer.getTotalBytes() >= Math.max(1, limits.pageBytes)
         || (request.getRowLimit() > 0 && writer.getRowCount() >= request.getRowLimit())) {
       return true;
     }
-    if (mode == ReadMode.CACHED_ONLY) {
+    if (budget.getMode() == ReadMode.CACHED_ONLY) {
       if (examinedBytes > MAX_INLINE_BYTES) {
         throw new WouldBlockException();
       }
       return false;
     }
-    if (lastKey == null || examinedBytes < nextClockCheckBytes) {
+    if (lastKey == null || budget.getStepCount() < nextClockCheckStepCount) {
       return false;
     }
-    nextClockCheckBytes = examinedBytes + CLOCK_CHECK_BYTES;
-    return environment.getMonotonicNanos() - deadlineNanos > 0;
+    nextClockCheckStepCount = budget.getStepCount() + CLOCK_CHECK_STEPS;
+    return environment.getMonotonicNanos() - deadlineNanos >= 0;
   }
 
   private @Nullable KeyInterval clipToRemainder(KeyInterval interval) {

@@ -7,6 +7,7 @@ import io.froe.runtime.Failures;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.RangeUnavailableException;
 import io.froe.storage.range.WriteOutcome;
+import io.froe.storage.row.ReadAbandonedException;
 import io.froe.storage.row.RowTooLargeException;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -76,6 +77,9 @@ final class Rejections {
     }
     if (exception instanceof RowTooLargeException) {
       return createPermanent(Code.FAILED_PRECONDITION_VALUE, getMessage(exception));
+    }
+    if (exception instanceof ReadAbandonedException) {
+      return createUnavailable(getMessage(exception));
     }
     if (exception instanceof IOException) {
       return createUnavailable("cannot read the range's files: " + getMessage(exception));

@@ -26,6 +26,9 @@ public final class PacedStream<T> {
 
     /** The future fails with the status that ends the call. */
     CompletableFuture<Batch<T>> fetchBatch();
+
+    /** Stops the work for batches that the call no longer needs. */
+    default void cancelFetches() {}
   }
 
   /** Messages, and the memory that the call holds until they are sent. */
@@ -77,6 +80,7 @@ public final class PacedStream<T> {
   private void sendMessages() {
     while (source != null) {
       if (failure != null) {
+        source.cancelFetches();
         endStream(failure);
       } else if (isFetching) {
         return;

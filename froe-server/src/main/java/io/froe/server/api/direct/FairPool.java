@@ -1,0 +1,125 @@
+package io.froe.server.api.direct;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.froe.runtime.Environment;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Threads and a bounded queue that tables share fairly.
+ *
+ * <p>A table that is alone may use all threads and the whole queue. Another table then still gets
+ * its equal share of both at once, from a reserve of the same size, and a free thread goes to the
+ * table that has the fewest. Thread-safe.
+ */
+final class FairPool {
+  private static final class TableQueue {
+    final long tableId;
+    final Queue<Runnable> tasks = new ArrayDeque<>();
+    int runningCount;
+
+    TableQueue(long tableId) {
+      this.tableId = tableId;
+    }
+  }
+
+  private record StartedTask(TableQueue queue, Runnable action) {}
+
+  private final String name;
+  private final Executor executor;
+  private final int threadCount;
+  private final int maxQueuedCount;
+
+  /** The tables that have tasks, from the one that has waited longest for a start. */
+  @GuardedBy("this")
+  private final Map<Long, TableQueue> queuesByTableId = new LinkedHashMap<>();
+
+  @GuardedBy("this")
+  private int runningCount;
+
+  @GuardedBy("this")
+  private int queuedCount;
+
+  FairPool(Environment environment, String name, int threadCount, int maxQueuedCount) {
+    this.name = name;
+    this.threadCount = threadCount;
+    this.maxQueuedCount = maxQueuedCount;
+    executor = environment.createExecutor(name, 2 * threadCount);
+  }
+
+  /** Returns false if the table's share of the queue is full. */
+  boolean trySubmit(long tableId, Runnable task) {
+    StartedTask started;
+    synchronized (this) {
+      TableQueue queue = queuesByTableId.computeIfAbsent(tableId, TableQueue::new);
+      if (!isWithinShare(queue.tasks.size(), queuedCount, maxQueuedCount)) {
+        removeIfIdle(queue);
+        return false;
+      }
+      queue.tasks.add(task);
+      queuedCount++;
+      started = startNextTask();
+    }
+    if (started != null) {
+      executor.execute(() -> runTasks(started));
+    }
+    return true;
+  }
+
+  /** Returns the reason for a refusal by {@link #trySubmit}. */
+  String describeOverload(long tableId) {
+    return String.format(
+        "the server is overloaded: tableId=%d has used its share of maxQueuedCount=%d in pool=%s",
+        tableId, maxQueuedCount, name);
+  }
+
+  private void runTasks(StartedTask first) {
+    for (StartedTask task = first; task != null; task = finishTask(task.queue)) {
+      task.action.run();
+    }
+  }
+
+  private synchronized @Nullable StartedTask finishTask(TableQueue queue) {
+    runningCount--;
+    queue.runningCount--;
+    removeIfIdle(queue);
+    return startNextTask();
+  }
+
+  @GuardedBy("this")
+  private @Nullable StartedTask startNextTask() {
+    TableQueue next = null;
+    for (TableQueue queue : queuesByTableId.values()) {
+      if (!queue.tasks.isEmpty() && (next == null || queue.runningCount < next.runningCount)) {
+        next = queue;
+      }
+    }
+    if (next == null || !isWithinShare(next.runningCount, runningCount, threadCount)) {
+      return null;
+    }
+    queuesByTableId.remove(next.tableId);
+    queuesByTableId.put(next.tableId, next);
+    queuedCount--;
+    runningCount++;
+    next.runningCount++;
+    return new StartedTask(next, next.tasks.remove());
+  }
+
+  /** Returns whether a table that uses {@code tableUsage} units of a resource may take another. */
+  @GuardedBy("this")
+  private boolean isWithinShare(int tableUsage, int totalUsage, int limit) {
+    return totalUsage < limit
+        || (totalUsage < 2L * limit && (long) tableUsage * queuesByTableId.size() < limit);
+  }
+
+  @GuardedBy("this")
+  private void removeIfIdle(TableQueue queue) {
+    if (queue.runningCount == 0 && queue.tasks.isEmpty()) {
+      queuesByTableId.remove(queue.tableId);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package io.froe.server.api.direct;
+
+import io.froe.protocol.RangeRequest;
+import io.froe.protocol.RangeResponse;
+import io.froe.protocol.Rejection;
+import io.froe.protocol.ScanRequest;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.storage.cell.ReadMode;
+import io.froe.storage.cell.WouldBlockException;
+import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.range.Range;
+import io.froe.storage.range.RangeUnavailableException;
+import io.froe.storage.row.ReadAbandonedException;
+import io.froe.storage.row.ReadBudget;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a request on threads that suit its cost, which is known only as it runs.
+ *
+ * <p>The first attempt uses the calling thread, with a small {@link ReadBudget}. If that does not
+ * suffice, the next runs on the pool for rows or for scans. A large row or a slow filter then moves
+ * to a small pool of its own, so that such requests cannot take all processors. Thread-safe.
+ */
+final class RequestScheduler {
+  // Few threads, because each may hold a 256 MB row or compute for seconds.
+  private static final int LARGE_ROW_THREADS = 2;
+  private static final int MAX_QUEUED_LARGE_ROWS = 16;
+
+  /** One attempt at a request. It throws {@link WouldBlockException} to get the next mode. */
+  interface Attempt {
+    CompletableFuture<RangeResponse> execute(ReadBudget budget)
+        throws InvalidRequestException, RangeUnavailableException, IOException;
+  }
+
+  private final Environment environment;
+  private final Function<Rejection, CompletableFuture<RangeResponse>> rejectionHandler;
+  private final FairPool rowPool;
+  private final FairPool scanPool;
+  private final FairPool largeRowPool;
+
+  /** {@code rejectionHandler} answers a request whose attempt has failed. */
+  RequestScheduler(
+      Environment environment,
+      Settings settings,
+      Function<Rejection, CompletableFuture<RangeResponse>> rejectionHandler) {
+    this.environment = environment;
+    this.rejectionHandler = rejectionHandler;
+    int threadCount = settings.get(ApiSettings.READ_THREADS);
+    int maxQueuedCount = settings.get(ApiSettings.MAX_QUEUED_READS);
+    rowPool = new FairPool(environment, "row-read", threadCount, maxQueuedCount);
+    scanPool = new FairPool(environment, "scan", (threadCount + 1) / 2, maxQueuedCount);
+    largeRowPool =
+        new FairPool(environment, "large-row-read", LARGE_ROW_THREADS, MAX_QUEUED_LARGE_ROWS);
+  }
+
+  /**
+   * Runs attempts until one has a result. The work stops at the request's timeout, when {@code
+   * isCancelled} returns true, or when the caller completes the returned future.
+   *
+   * @param allowsLargeRows if false, a request that needs the last pool gets an empty response
+   */
+  CompletableFuture<RangeResponse> runRequest(
+      Range range,
+      RangeRequest request,
+      BooleanSupplier isCancelled,
+      boolean allowsLargeRows,
+      Attempt attempt) {
+    CompletableFuture<RangeResponse> response =
+        tryAttempt(request, attempt, new ReadBudget(ReadMode.CACHED_ONLY));
+    if (response != null) {
+      return response;
+    }
+    PooledRequest pooled = new PooledRequest(range, request, isCancelled, allowsLargeRows, attempt);
+    pooled.submitAttempt(isScan(request) ? scanPool : rowPool, ReadMode.BLOCKING_SMALL_ROWS);
+    return pooled.result;
+  }
+
+  /** Returns null if the attempt needs the next mode. */
+  private @Nullable CompletableFuture<RangeResponse> tryAttempt(
+      RangeRequest request, Attempt attempt, ReadBudget budget) {
+    try {
+      budget.checkNotAbandoned();
+      return attempt.execute(budget);
+    } catch (InvalidRequestException
+        | RangeUnavailableException
+        | IOException
+        | RuntimeException e) {
+      if (e instanceof WouldBlockException && budget.getMode() != ReadMode.BLOCKING) {
+        return null;
+      }
+      if (e instanceof ReadAbandonedException) {
+        environment.reachProbe("api.request-abandoned");
+      }
+      return rejectionHandler.apply(
+          Rejections.convertException(e, /* isWrite= */ !request.hasScan()));
+    }
+  }
+
+  private static boolean isScan(RangeRequest request) {
+    ScanRequest scan = request.getScan();
+    return request.hasScan()
+        && (scan.getIntervalsCount() > 1 || !scan.getIntervals(0).getIsSingleRow());
+  }
+
+  /** A request that the calling thread could not answer. */
+  private final class PooledRequest {
+    final CompletableFuture<RangeResponse> result = new CompletableFuture<>();
+    private final Range range;
+    private final RangeRequest request;
+    private final BooleanSupplier isCancelled;
+    private final boolean allowsLargeRows;
+    private final Attempt attempt;
+    private final long startNanos = environment.getMonotonicNanos();
+
+    PooledRequest(
+        Range range,
+        RangeRequest request,
+        BooleanSupplier isCancelled,
+        boolean allowsLargeRows,
+        Attempt attempt) {
+      this.range = range;
+      this.request = request;
+      this.isCancelled = isCancelled;
+      this.allowsLargeRows = allowsLargeRows;
+      this.attempt = attempt;
+    }
+
+    void submitAttempt(FairPool pool, ReadMode mode) {
+      long tableId = range.getDescriptor().getTableId();
+      if (!pool.trySubmit(tableId, () -> runAttempt(mode))) {
+        environment.reachProbe("api.read-queue-full");
+        result.complete(
+            Rejections.createResponse(
+                Rejections.createUnavailable(pool.describeOverload(tableId))));
+      }
+    }
+
+    private void runAttempt(ReadMode mode) {
+      if (mode == ReadMode.BLOCKING) {
+        environment.reachProbe("api.large-row-attempt");
+      }
+      CompletableFuture<RangeResponse> response =
+          tryAttempt(request, attempt, new ReadBudget(mode, this::isAbandoned));
+      if (response == null) {
+        if (allowsLargeRows) {
+          submitAttempt(largeRowPool, ReadMode.BLOCKING);
+        } else {
+          result.complete(RangeResponse.getDefaultInstance());
+        }
+        return;
+      }
+      // The callback must not retain the request while the response waits for the log.
+      CompletableFuture<RangeResponse> target = result;
+      response.whenComplete(
+          (value, failure) -> {
+            if (failure == null) {
+              target.complete(value);
+            } else {
+              target.completeExceptionally(failure);
+            }
+          });
+    }
+
+    private boolean isAbandoned() {
+      long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(request.getTimeoutMillis());
+      return result.isDone()
+          || isCancelled.getAsBoolean()
+          || (timeoutNanos > 0 && environment.getMonotonicNanos() - startNanos > timeoutNanos);
+    }
+  }
+}

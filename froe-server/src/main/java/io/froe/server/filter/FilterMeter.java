@@ -1,0 +1,95 @@
+package io.froe.server.filter;
+
+import io.froe.storage.cell.ReadMode;
+import io.froe.storage.cell.WouldBlockException;
+import io.froe.storage.row.Cell;
+import io.froe.storage.row.ReadBudget;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Bounds the compilation of one filter, and its application to each row.
+ *
+ * <p>The steps of a regular expression are only an upper bound, which ordinary expressions stay far
+ * below. Steps therefore decide when to check, and elapsed time decides a refusal. Not thread-safe.
+ */
+final class FilterMeter {
+  private static final long MAX_SMALL_ROW_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MAX_ROW_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long EXTRA_NANOS_PER_ROW_BYTE = 250;
+  private static final long CLOCK_INTERVAL_STEPS = 1 << 12;
+
+  /** A longer time between two checks is a pause of the process, and is not charged. */
+  private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
+  private final LongSupplier clock;
+  private ReadBudget budget;
+  private List<Cell> rowCells = List.of();
+  private long uncheckedStepCount;
+  private boolean hasReadClock;
+  private long lastCheckNanos;
+  private long elapsedNanos;
+  private long limitNanos;
+
+  /** {@code clock} returns monotonic nanoseconds. */
+  FilterMeter(LongSupplier clock, ReadBudget budget) {
+    this.clock = clock;
+    this.budget = budget;
+  }
+
+  /** Runs {@code work} for a row with {@code cells}, and charges it to {@code attemptBudget}. */
+  <T> T runMetered(ReadBudget attemptBudget, List<Cell> cells, Supplier<T> work)
+      throws IOException {
+    budget = attemptBudget;
+    rowCells = cells;
+    uncheckedStepCount = 0;
+    hasReadClock = false;
+    elapsedNanos = 0;
+    limitNanos = MAX_ROW_NANOS;
+    try {
+      return work.get();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    } finally {
+      rowCells = List.of();
+    }
+  }
+
+  /** Counts work before it is done. Its exceptions are unchecked, to pass through RE2/J. */
+  void consumeSteps(long count) {
+    try {
+      budget.consumeEstimatedSteps(count);
+      uncheckedStepCount += count;
+      if (uncheckedStepCount > CLOCK_INTERVAL_STEPS) {
+        uncheckedStepCount = 0;
+        checkElapsedTime();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void checkElapsedTime() throws WouldBlockException {
+    long nowNanos = clock.getAsLong();
+    elapsedNanos += hasReadClock ? Math.min(nowNanos - lastCheckNanos, MAX_INTERVAL_NANOS) : 0;
+    hasReadClock = true;
+    lastCheckNanos = nowNanos;
+    if (elapsedNanos > MAX_SMALL_ROW_NANOS && budget.getMode() != ReadMode.BLOCKING) {
+      throw new WouldBlockException();
+    }
+    if (elapsedNanos > limitNanos) {
+      long rowBytes = Cell.sumBytes(rowCells);
+      limitNanos = MAX_ROW_NANOS + EXTRA_NANOS_PER_ROW_BYTE * rowBytes;
+      FilterCompiler.checkFilter(
+          elapsedNanos <= limitNanos,
+          "it exceeds the limit of maxMillis=%s for one row of rowBytes=%s; simplify its regular"
+              + " expressions, or select fewer cells before them",
+          limitNanos / 1_000_000,
+          rowBytes);
+    }
+  }
+}
