@@ -130,7 +130,7 @@ final class SimulatedFileStore implements FileStore {
             if (file.reportedLength > 0 && file.getResponsiveReplicas().isEmpty()) {
               throw new IOException("lease recovery of path=" + path + " is postponed");
             }
-            hdfs.startLeaseRecovery(file, calls.getProcess() == null);
+            hdfs.leaseRecoveries.startAttempt(file, calls.getProcess() == null);
           }
           return file.isClosed;
         });

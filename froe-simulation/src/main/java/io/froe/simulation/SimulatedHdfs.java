@@ -4,8 +4,6 @@ import static io.froe.runtime.filestore.FileStore.REPLICA_COUNT;
 
 import io.froe.runtime.Cancellable;
 import io.froe.runtime.filestore.FileStore;
-import io.froe.simulation.StoredFile.Replica;
-import io.froe.simulation.StoredFile.ReplicaState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,19 +12,18 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A model of an HDFS cluster, and the handle through which a test injects faults into it.
  *
- * <p>As on HDFS: a rename does not stop a writer; a writer syncs on after {@code recoverLease} has
- * returned false; each repeat of that call restarts the recovery; recovery keeps the shortest
- * replica, may keep unacknowledged bytes, and fsyncs nothing; the listed length of an open file is
- * stale. Confined to the simulation.
+ * <p>As on HDFS: a rename does not stop a writer; the listed length of an open file is stale; each
+ * replica has its own lengths, state and generation stamp; a lost replica is restored only if its
+ * file is closed, and after a delay. Confined to the simulation.
  */
 public final class SimulatedHdfs {
   /** Chooses the fault of each call. It may also crash or pause the calling process. */
@@ -37,11 +34,11 @@ public final class SimulatedHdfs {
   record FileBreakpoint(FileOperation operation, String pathPart, Breakpoint breakpoint) {}
 
   static final long SOCKET_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long HEARTBEAT_NANOS = Duration.ofMillis(200).toNanos();
+  static final long HEARTBEAT_NANOS = Duration.ofMillis(200).toNanos();
   private static final long WRITE_AVOIDANCE_NANOS = Duration.ofSeconds(7).toNanos();
-  private static final Duration REPLICATION_DELAY = Duration.ofSeconds(3);
 
   final Simulation simulation;
+  final LeaseRecoveries leaseRecoveries;
   final Namespace namespace = new Namespace();
   final List<FileBreakpoint> breakpoints = new ArrayList<>();
   private final List<StorageNode> nodes = new ArrayList<>();
@@ -52,8 +49,7 @@ public final class SimulatedHdfs {
   private boolean isNameNodeAvailable = true;
   private boolean hasStockDataNodes;
   private double faultProbability;
-  private double stuckRecoveryProbability;
-  private long leaseRecoveryDelayNanos;
+  private Duration maxReplicationDelay = Duration.ofSeconds(3);
 
   /** Creates six DataNodes in three racks. */
   public SimulatedHdfs(Simulation simulation) {
@@ -63,6 +59,7 @@ public final class SimulatedHdfs {
   /** Creates DataNodes on the hosts {@code datanode-0} upwards, in racks by index modulo. */
   public SimulatedHdfs(Simulation simulation, int nodeCount, int rackCount) {
     this.simulation = simulation;
+    leaseRecoveries = new LeaseRecoveries(this, simulation);
     for (int index = 0; index < nodeCount; index++) {
       nodes.add(new StorageNode(this, "datanode-" + index, index % rackCount));
     }
@@ -100,11 +97,6 @@ public final class SimulatedHdfs {
     return namespace.getFile(path).replicas.stream().map(replica -> replica.node).toList();
   }
 
-  /** Returns whether HDFS gave the file's block fewer than three replicas from the start. */
-  public boolean hasShortPipeline(String path) throws IOException {
-    return namespace.getFile(path).hasShortPipeline;
-  }
-
   /** Returns the bytes of a closed file, or all bytes written to an open one. */
   public byte[] getFileBytes(String path) throws IOException {
     StoredFile file = namespace.getFile(path);
@@ -123,18 +115,41 @@ public final class SimulatedHdfs {
     replica.isCorruptionSilent = isSilent;
   }
 
-  /** Counts the replicas outside {@code excludedNodes} that hold all fsynced bytes intact. */
+  /**
+   * Restarts the DataNode of one replica of an open file with only {@code length} bytes of it, as
+   * after the rollback of its disk. The noted length stays.
+   */
+  public void truncateReplica(String path, int replicaIndex, int length) throws IOException {
+    Replica replica = namespace.getFile(path).replicas.get(replicaIndex);
+    simulation.writeTrace(() -> "truncate " + path + " to " + length + " on " + replica.node);
+    replica.node.kill();
+    if (replica.state != Replica.State.FINALIZED) {
+      replica.length = Math.min(replica.length, length);
+      replica.syncedLength = Math.min(replica.syncedLength, length);
+    }
+    replica.node.restart();
+  }
+
+  /** Counts the usable replicas outside {@code excludedNodes} that hold all acknowledged bytes. */
   public int countIntactReplicas(String path, Set<StorageNode> excludedNodes) throws IOException {
-    List<Replica> replicas = namespace.getFile(path).replicas;
-    int syncedLength = replicas.stream().mapToInt(replica -> replica.syncedLength).max().orElse(0);
-    return syncedLength == 0
+    StoredFile file = namespace.getFile(path);
+    return file.reportedLength == 0
         ? REPLICA_COUNT
-        : (int)
-            replicas.stream()
-                .filter(replica -> !excludedNodes.contains(replica.node))
-                .filter(replica -> replica.corruptOffset < 0)
-                .filter(replica -> replica.syncedLength == syncedLength)
-                .count();
+        : countIntact(file, file.replicas, excludedNodes);
+  }
+
+  /** Counts those that {@link #countIntactReplicas} omits only for their generation stamps. */
+  public int countStaleReplicas(String path, Set<StorageNode> excludedNodes) throws IOException {
+    StoredFile file = namespace.getFile(path);
+    return countIntact(file, file.staleReplicas, excludedNodes);
+  }
+
+  /** Returns whether the file is open, and its only replica has lost its noted length. */
+  public boolean hasLoneUnverifiedReplica(String path) throws IOException {
+    StoredFile file = namespace.getFile(path);
+    return file.reportedLength > 0
+        && file.replicas.size() == 1
+        && file.replicas.get(0).createReport().notedLength().isEmpty();
   }
 
   /** While unavailable, only syncs of established pipelines and reads of open files succeed. */
@@ -180,14 +195,19 @@ public final class SimulatedHdfs {
     faultProbability = probability;
   }
 
+  /** A lost replica of a closed file is restored after a random time below {@code delay}. */
+  public void setMaxReplicationDelay(Duration delay) {
+    maxReplicationDelay = delay;
+  }
+
   /** Adds {@code delay} to each lease recovery attempt. */
   public void setLeaseRecoveryDelay(Duration delay) {
-    leaseRecoveryDelayNanos = delay.toNanos();
+    leaseRecoveries.extraDelayNanos = delay.toNanos();
   }
 
   /** Makes this fraction of files unclosable by lease recovery, until a replica's node restarts. */
   public void setStuckRecoveryProbability(double probability) {
-    stuckRecoveryProbability = probability;
+    leaseRecoveries.stuckProbability = probability;
   }
 
   public Cancellable addFaultInjector(FaultInjector injector) {
@@ -225,7 +245,7 @@ public final class SimulatedHdfs {
         && (process == null || !hostsWithoutNameNode.contains(process.getHost()));
   }
 
-  boolean hasStockDataNodes() {
+  public boolean hasStockDataNodes() {
     return hasStockDataNodes;
   }
 
@@ -254,13 +274,24 @@ public final class SimulatedHdfs {
     namespace.filesByPath.values().forEach(action);
   }
 
-  /** Adds replicas in distinct racks where possible, and on avoided nodes only if it must. */
-  void placeReplicas(StoredFile file, Set<String> avoidedNodes, boolean includesPausedNodes) {
+  void allocatePipeline(StoredFile file, Set<String> avoidedNodes) {
+    placeReplicas(
+        file,
+        avoidedNodes,
+        node -> node.isResponsive() || (node.isPaused() && isMistakenForAlive(node)));
+  }
+
+  /**
+   * Adds replicas in distinct racks where possible, and on avoided nodes only if it must. A node
+   * that holds a stale replica refuses a new one.
+   */
+  private void placeReplicas(
+      StoredFile file, Set<String> avoidedNodes, Predicate<StorageNode> isEligible) {
     List<StorageNode> candidates = new ArrayList<>();
     for (StorageNode node : nodes) {
-      boolean looksAlive = includesPausedNodes && node.isPaused() && isMistakenForAlive(node);
-      if ((node.isResponsive() || looksAlive)
-          && file.replicas.stream().noneMatch(replica -> replica.node == node)) {
+      if (isEligible.test(node)
+          && file.findReplica(node) == null
+          && file.staleReplicas.stream().noneMatch(replica -> replica.node == node)) {
         candidates.add(simulation.getRandom().nextInt(candidates.size() + 1), node);
       }
     }
@@ -273,56 +304,33 @@ public final class SimulatedHdfs {
     }
   }
 
-  /** Starts an attempt, which invalidates the running one. */
-  void startLeaseRecovery(StoredFile file, boolean isImmediate) {
-    if (!file.isLeaseRevoked && file.hasBlock) {
-      file.isRecoveryStuck =
-          simulation.drawBoolean(stuckRecoveryProbability)
-              && file.replicas.stream().allMatch(replica -> replica.state == ReplicaState.WRITING);
-      file.isRecoveryLost = file.isRecoveryStuck && simulation.drawBoolean(0.5);
-    }
-    file.isLeaseRevoked = true;
-    long attempt = ++file.recoveryAttempt;
-    if (isImmediate || !file.hasBlock) {
-      file.completeRecovery();
-      return;
-    }
-    long startDelay = simulation.getRandom().nextLong(HEARTBEAT_NANOS);
-    long silentCount = file.replicas.stream().filter(replica -> replica.node.isPaused()).count();
-    long duration =
-        simulation.drawLogUniform(5_000_000, 300_000_000)
-            + leaseRecoveryDelayNanos
-            + silentCount * SOCKET_TIMEOUT_NANOS;
-    simulation.schedule(
-        Duration.ofNanos(startDelay + leaseRecoveryDelayNanos / 2), () -> fenceWriter(file));
-    simulation.schedule(
-        Duration.ofNanos(startDelay + duration), () -> finishLeaseRecovery(file, attempt));
-  }
-
   void scheduleReplication() {
-    simulation.schedule(REPLICATION_DELAY, () -> forEachFile(this::replicateFile));
+    forEachFile(
+        file -> {
+          if (file.isClosed && file.hasBlock && file.replicas.size() < REPLICA_COUNT) {
+            long delayNanos =
+                simulation.getRandom().nextLong(HEARTBEAT_NANOS, maxReplicationDelay.toNanos());
+            simulation.schedule(Duration.ofNanos(delayNanos), () -> replicateFile(file));
+          }
+        });
   }
 
   /** Copies an intact replica of a closed file until there are three. The copies are fsynced. */
-  void replicateFile(StoredFile file) {
-    Replica source =
+  private void replicateFile(StoredFile file) {
+    boolean hasSource =
         file.getResponsiveReplicas().stream()
-            .filter(replica -> replica.corruptOffset < 0 && replica.length == file.reportedLength)
-            .findFirst()
-            .orElse(null);
-    if (!file.isClosed || source == null || !isNameNodeAvailable) {
+            .anyMatch(
+                replica -> replica.corruptOffset < 0 && replica.length == file.reportedLength);
+    if (!hasSource || !isNameNodeAvailable) {
       return;
     }
     file.replicas.removeIf(replica -> replica.length < file.reportedLength);
     int oldCount = file.replicas.size();
-    if (oldCount < REPLICA_COUNT) {
-      placeReplicas(file, Set.of(), false);
-      for (Replica replica : file.replicas.subList(oldCount, file.replicas.size())) {
-        replica.state = ReplicaState.FINALIZED;
-        replica.length = file.reportedLength;
-        replica.syncedLength = file.reportedLength;
-        replica.notedLength = OptionalLong.empty();
-      }
+    placeReplicas(file, Set.of(), StorageNode::canSync);
+    for (Replica replica : file.replicas.subList(oldCount, file.replicas.size())) {
+      replica.syncBytes(file.reportedLength);
+      replica.finalizeAt(file.reportedLength);
+      replica.generationStamp = file.generationStamp;
     }
   }
 
@@ -335,33 +343,12 @@ public final class SimulatedHdfs {
             && simulation.drawBoolean(0.5));
   }
 
-  /** A recovery that interrupts a sync usually loses the replica whose fsync it interrupted. */
-  private void fenceWriter(StoredFile file) {
-    if (file.isRecoveryStuck && file.isRecoveryLost) {
-      return;
-    }
-    if (!file.isPipelineBroken
-        && file.isSyncInProgress
-        && !file.isRecoveryStuck
-        && file.getResponsiveReplicas().size() == REPLICA_COUNT
-        && simulation.drawBoolean(0.7)) {
-      simulation.countProbe("hdfs.recovery-dropped-replica");
-      file.replicas.remove(simulation.getRandom().nextInt(REPLICA_COUNT));
-    }
-    file.isPipelineBroken = true;
-  }
-
-  private void finishLeaseRecovery(StoredFile file, long attempt) {
-    if (file.isClosed || !isNameNodeAvailable) {
-      return;
-    }
-    if (attempt != file.recoveryAttempt) {
-      simulation.countProbe("hdfs.recovery-preempted");
-    } else if (file.isRecoveryStuck) {
-      simulation.countProbe("hdfs.recovery-stuck");
-    } else if (file.completeRecovery() && file.replicas.size() < REPLICA_COUNT) {
-      scheduleReplication();
-    }
+  private static int countIntact(
+      StoredFile file, List<Replica> replicas, Set<StorageNode> excludedNodes) {
+    return (int)
+        replicas.stream()
+            .filter(replica -> !excludedNodes.contains(replica.node) && file.isIntact(replica))
+            .count();
   }
 
   private static boolean hasReplicaInRack(StoredFile file, int rackIndex) {

@@ -3,8 +3,6 @@ package io.froe.simulation;
 import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.ReplicaReport;
-import io.froe.simulation.StoredFile.Replica;
-import io.froe.simulation.StoredFile.ReplicaState;
 import java.io.IOException;
 import java.util.OptionalLong;
 
@@ -50,10 +48,10 @@ final class SimulatedLogReplica implements LogReplica {
       throw new IOException("node=" + node + " reports no replica of path=" + path);
     }
     if (hdfs.hasStockDataNodes()) {
-      long length = replica.state == ReplicaState.RESTARTED ? 0 : replica.syncedLength;
-      return new ReplicaReport(false, length, OptionalLong.empty());
+      long length = replica.state == Replica.State.RESTARTED ? 0 : replica.syncedLength;
+      return new ReplicaReport(/* isFenced= */ false, length, OptionalLong.empty());
     }
     replica.isFenced = true;
-    return new ReplicaReport(true, replica.getReadableLength(), replica.notedLength);
+    return replica.createReport();
   }
 }

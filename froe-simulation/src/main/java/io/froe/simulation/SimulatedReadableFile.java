@@ -1,8 +1,6 @@
 package io.froe.simulation;
 
 import io.froe.runtime.filestore.ReadableFile;
-import io.froe.simulation.StoredFile.Replica;
-import io.froe.simulation.StoredFile.ReplicaState;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -104,7 +102,7 @@ final class SimulatedReadableFile implements ReadableFile {
   private List<Replica> getReplicas() {
     return file.replicas.stream()
         .filter(replica -> onlyNode == null || replica.node == onlyNode)
-        .filter(replica -> !hdfs.hasStockDataNodes() || replica.state != ReplicaState.RESTARTED)
+        .filter(replica -> !hdfs.hasStockDataNodes() || replica.state != Replica.State.RESTARTED)
         .toList();
   }
 

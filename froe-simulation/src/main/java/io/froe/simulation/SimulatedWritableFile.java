@@ -5,17 +5,17 @@ import static io.froe.simulation.StoredFile.CHUNK_BYTES;
 
 import com.google.common.collect.ImmutableSet;
 import io.froe.runtime.filestore.WritableFile;
-import io.froe.simulation.StoredFile.Replica;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.OptionalLong;
+import java.util.HashSet;
 import java.util.Set;
 
 /**
  * The writer of one simulated file. The first failure is final.
  *
- * <p>Unsynced bytes reach each replica up to an arbitrary checksum chunk. A log file fails with its
- * first DataNode; a data file replaces failed DataNodes.
+ * <p>Unsynced bytes reach each replica up to an arbitrary checksum chunk, and each replica finishes
+ * its fsync at its own time. A sync therefore succeeds after the fence of a replica that had
+ * already finished it.
  */
 final class SimulatedWritableFile implements WritableFile {
   /** The {@code maxLength} that marks a data file. */
@@ -95,8 +95,13 @@ final class SimulatedWritableFile implements WritableFile {
     boolean isSuccessful = false;
     try {
       int length = file.writtenLength;
-      while (!calls.call(operation, path, this::sendPackets, () -> persist(operation, length))) {
-        waitForPausedNodes();
+      Set<Replica> acknowledgers = new HashSet<>();
+      while (!calls.call(
+          operation,
+          path,
+          () -> sendPackets(length, acknowledgers),
+          () -> persist(operation, length, acknowledgers))) {
+        waitForStalledNodes();
       }
       isSuccessful = true;
     } finally {
@@ -111,7 +116,7 @@ final class SimulatedWritableFile implements WritableFile {
   }
 
   /** Delivers a part of the unsynced bytes, and returns the time until the fsyncs end. */
-  private long sendPackets() {
+  private long sendPackets(int length, Set<Replica> acknowledgers) {
     SimulatedProcess process = calls.getProcess();
     long totalPauseNanos = process == null ? 0 : process.getTotalPauseNanos();
     if (!file.hasBlock) {
@@ -121,33 +126,46 @@ final class SimulatedWritableFile implements WritableFile {
       file.isPipelineBroken = true;
     }
     lastTotalPauseNanos = totalPauseNanos;
-    long diskDelayNanos = 0;
-    if (!file.isPipelineBroken) {
-      file.isSyncInProgress = true;
-      int limit = file.writtenLength;
-      for (Replica replica : file.replicas) {
-        int missingBytes = simulation.getRandom().nextInt(1 + Math.max(0, limit - replica.length));
+    if (file.isPipelineBroken) {
+      return 0;
+    }
+    file.isSyncInProgress = true;
+    long maxDelayNanos = 0;
+    int limit = length;
+    for (Replica replica : file.replicas) {
+      if (replica.node.isResponsive() && limit > replica.length) {
+        int partialLength = simulation.getRandom().nextInt(replica.length, limit);
         int received =
-            (simulation.drawBoolean(0.5) ? limit : limit - missingBytes)
-                / CHUNK_BYTES
-                * CHUNK_BYTES;
-        if (replica.node.isResponsive()) {
-          replica.length = Math.max(replica.length, received);
-        }
-        limit = replica.length;
-        diskDelayNanos = Math.max(diskDelayNanos, replica.node.getDiskDelayNanos());
+            simulation.drawBoolean(0.7) ? limit : partialLength / CHUNK_BYTES * CHUNK_BYTES;
+        replica.length = Math.max(replica.length, received);
+      }
+      limit = replica.length;
+      long delayNanos =
+          replica.node.getDiskDelayNanos() + simulation.getRandom().nextLong(1_000_000);
+      if (process != null && replica.length == length) {
+        simulation.schedule(
+            Duration.ofNanos(delayNanos), () -> syncReplica(replica, length, acknowledgers));
+      }
+      maxDelayNanos = Math.max(maxDelayNanos, delayNanos);
+    }
+    return maxDelayNanos;
+  }
+
+  private static void syncReplica(Replica replica, int length, Set<Replica> acknowledgers) {
+    if (replica.state == Replica.State.WRITING && replica.node.canSync()) {
+      replica.syncBytes(length);
+      if (!replica.isFenced) {
+        acknowledgers.add(replica);
       }
     }
-    return diskDelayNanos + simulation.getRandom().nextLong(1_500_000);
   }
 
   private void allocateBlock() {
     if (file.writtenLength > 0
         && hdfs.canReachNameNode(calls.getProcess())
         && !file.isLeaseRevoked) {
-      hdfs.placeReplicas(file, avoidedNodes, true);
+      hdfs.allocatePipeline(file, avoidedNodes);
       file.hasBlock = !file.replicas.isEmpty();
-      file.hasShortPipeline = file.hasBlock && file.replicas.size() < REPLICA_COUNT;
       pipelineNodes =
           file.replicas.stream()
               .map(replica -> replica.node.getHost())
@@ -155,67 +173,63 @@ final class SimulatedWritableFile implements WritableFile {
     }
   }
 
-  /** Returns false if a paused node has not answered. */
-  private boolean persist(FileOperation operation, int length) throws IOException {
-    file.isSyncInProgress = false;
-    boolean isFirstSync = file.reportedLength == 0;
-    boolean needsLease = isFirstSync || operation == FileOperation.CLOSE;
-    if (needsLease
-        && (file.isLeaseRevoked || file.isDeleted || !hdfs.canReachNameNode(calls.getProcess()))) {
-      throw new IOException("path=" + path + " has lost its lease, or the NameNode is unavailable");
-    }
+  /** Returns false if a paused node or a stalled disk has not acknowledged the bytes. */
+  private boolean persist(FileOperation operation, int length, Set<Replica> acknowledgers)
+      throws IOException {
+    file.isSyncInProgress = hasStalledNode();
     SimulatedProcess process = calls.getProcess();
     if (process != null && !process.isAlive() && simulation.drawBoolean(0.5)) {
       throw new IOException("the writer of path=" + path + " crashed before its last packet");
     }
     if (file.isPipelineBroken) {
-      repairPipeline();
-    }
-    if (file.replicas.stream().anyMatch(replica -> replica.node.isPaused())) {
-      return false;
-    }
-    for (Replica replica : file.replicas) {
-      replica.length = length;
-      replica.syncedLength = length;
-      if (!replica.isFenced) {
-        replica.notedLength = OptionalLong.of(length);
-      }
-    }
-    if (file.replicas.stream().anyMatch(replica -> replica.isFenced)) {
-      file.isPipelineBroken = true;
-      throw new IOException("a replica of path=" + path + " is fenced");
+      throw new IOException("the pipeline of path=" + path + " has failed");
     }
     if (length > 0 && file.replicas.size() < REPLICA_COUNT) {
       simulation.countProbe("hdfs.short-pipeline");
       throw new IOException("path=" + path + " has pipelineLength=" + file.replicas.size());
     }
-    if (isFirstSync && file.hasBlock) {
-      file.reportedLength = length;
+    file.replicas.stream()
+        .takeWhile(replica -> !replica.node.isPaused())
+        .forEach(replica -> syncReplica(replica, length, acknowledgers));
+    if (!acknowledgers.containsAll(file.replicas)) {
+      if (hasStalledNode()) {
+        return false;
+      }
+      file.isPipelineBroken = true;
+      throw new IOException("a replica of path=" + path + " is fenced");
     }
+    if (operation == FileOperation.CLOSE) {
+      file.replicas.forEach(replica -> replica.finalizeAt(length));
+    }
+    if (file.reportedLength == 0 || operation == FileOperation.CLOSE) {
+      reportLength(length);
+    }
+    file.acknowledgedLength = length;
     if (operation == FileOperation.CLOSE) {
       file.closeAt(length);
     }
     return true;
   }
 
-  private void repairPipeline() throws IOException {
-    boolean canRepair =
-        maxLength == DATA_FILE_LENGTH
-            && !file.isLeaseRevoked
-            && hdfs.canReachNameNode(calls.getProcess());
-    if (!canRepair || file.getResponsiveReplicas().isEmpty()) {
-      throw new IOException("the pipeline of path=" + path + " has failed");
+  private void reportLength(int length) throws IOException {
+    if (file.isLeaseRevoked || file.isDeleted || !hdfs.canReachNameNode(calls.getProcess())) {
+      throw new IOException("path=" + path + " has lost its lease, or the NameNode is unavailable");
     }
-    file.replicas.removeIf(replica -> !replica.node.isResponsive());
-    hdfs.placeReplicas(file, avoidedNodes, false);
-    file.isPipelineBroken = false;
+    if (file.hasBlock) {
+      file.reportedLength = length;
+    }
   }
 
-  private void waitForPausedNodes() {
+  private boolean hasStalledNode() {
+    return file.replicas.stream()
+        .anyMatch(replica -> replica.node.isPaused() || replica.node.isDiskStalled());
+  }
+
+  private void waitForStalledNodes() {
     simulation.countProbe("hdfs.sync-stalled");
     for (long waited = 0; waited < PIPELINE_TIMEOUT_NANOS; waited += POLL_NANOS) {
       calls.waitNanos(POLL_NANOS);
-      if (file.replicas.stream().noneMatch(replica -> replica.node.isPaused())) {
+      if (!hasStalledNode()) {
         return;
       }
     }

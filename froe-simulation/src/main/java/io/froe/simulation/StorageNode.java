@@ -12,6 +12,8 @@ public final class StorageNode {
   private boolean isRunning = true;
   private boolean isPaused;
   private boolean hasReportedBlocks = true;
+  private boolean isDiskStalled;
+  private boolean trustsUnverifiedReplicas;
   private long failureTimeNanos;
   private long diskDelayNanos;
 
@@ -42,16 +44,18 @@ public final class StorageNode {
     hdfs.forEachFile(file -> file.interruptReplica(this));
   }
 
-  /** Kills the node and drops all bytes that it has not fsynced. */
+  /** Kills the node, and drops its noted lengths and all that it has not fsynced. */
   public void cutPower() {
+    markFailed("cut the power of");
     kill();
-    hdfs.forEachFile(file -> file.dropUnsyncedBytes(this));
+    hdfs.forEachFile(file -> file.dropUnsyncedState(this, hdfs.simulation.getNowNanos()));
   }
 
   /** Kills the node and empties its disk. */
   public void destroyDisk() {
+    markFailed("destroy the disk of");
     kill();
-    hdfs.forEachFile(file -> file.replicas.removeIf(replica -> replica.node == this));
+    hdfs.forEachFile(file -> file.deleteReplica(this));
     hdfs.scheduleReplication();
   }
 
@@ -75,6 +79,19 @@ public final class StorageNode {
     diskDelayNanos = delay.toNanos();
   }
 
+  /** While stalled, no fsync ends. The node still answers calls, and serves reads. */
+  public void setDiskStalled(boolean isStalled) {
+    hdfs.simulation.writeTrace(() -> "disk stalled=" + isStalled + " on " + host);
+    isDiskStalled = isStalled;
+    hdfs.scheduleReplication();
+  }
+
+  /** Sets {@code datanode.trust-unverified-replicas}. */
+  public void setTrustsUnverifiedReplicas(boolean isTrusted) {
+    hdfs.simulation.writeTrace(() -> "trust unverified replicas=" + isTrusted + " on " + host);
+    trustsUnverifiedReplicas = isTrusted;
+  }
+
   @Override
   public String toString() {
     return host;
@@ -82,6 +99,18 @@ public final class StorageNode {
 
   boolean isPaused() {
     return isPaused;
+  }
+
+  boolean isDiskStalled() {
+    return isDiskStalled;
+  }
+
+  boolean canSync() {
+    return isResponsive() && !isDiskStalled;
+  }
+
+  boolean trustsUnverifiedReplicas() {
+    return trustsUnverifiedReplicas;
   }
 
   long getDiskDelayNanos() {

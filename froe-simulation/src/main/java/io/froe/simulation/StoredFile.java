@@ -3,7 +3,6 @@ package io.froe.simulation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -13,54 +12,27 @@ import org.jspecify.annotations.Nullable;
  * holds. Every replica is a prefix of {@link #bytes}, apart from injected corruption.
  */
 final class StoredFile {
-  enum ReplicaState {
-    FINALIZED,
-    WRITING,
-    /** Its DataNode has restarted. Lease recovery uses it only if there is no better one. */
-    RESTARTED
-  }
-
-  static final class Replica {
-    final StorageNode node;
-    ReplicaState state = ReplicaState.WRITING;
-    int length;
-    int syncedLength;
-
-    /** Outlives the DataNode's process, but not a reboot of its machine. */
-    OptionalLong notedLength = OptionalLong.of(0);
-
-    boolean isFenced;
-    int corruptOffset = -1;
-    boolean isCorruptionSilent;
-
-    Replica(StorageNode node) {
-      this.node = node;
-    }
-
-    /** A DataNode verifies the checksums of a replica that it has loaded after a restart. */
-    int getReadableLength() {
-      return state == ReplicaState.RESTARTED && !isCorruptionSilent && isCorruptIn(0, length)
-          ? corruptOffset / CHUNK_BYTES * CHUNK_BYTES
-          : length;
-    }
-
-    boolean isCorruptIn(long start, long end) {
-      return corruptOffset >= start && corruptOffset < end;
-    }
-  }
-
   static final int CHUNK_BYTES = 512;
 
   final boolean isDirectory;
+
+  /** The replicas that have the file's generation stamp, in pipeline order. */
   final List<Replica> replicas = new ArrayList<>();
+
+  /** The replicas with an older stamp. HDFS never reads them, although their disks are intact. */
+  final List<Replica> staleReplicas = new ArrayList<>();
+
   byte[] bytes = new byte[0];
   int writtenLength;
+
+  /** The length of the last sync that three replicas acknowledged. */
+  int acknowledgedLength;
 
   /** The NameNode's length: that of the first sync while the file is open. */
   int reportedLength;
 
+  long generationStamp;
   boolean hasBlock;
-  boolean hasShortPipeline;
   boolean isClosed;
   boolean isDeleted;
 
@@ -91,22 +63,37 @@ final class StoredFile {
   }
 
   void interruptReplica(StorageNode node) {
-    for (Replica replica : replicas) {
-      if (replica.node == node && replica.state == ReplicaState.WRITING) {
-        replica.state = ReplicaState.RESTARTED;
-        isPipelineBroken = true;
-        isRecoveryStuck = false;
+    Replica replica = findReplica(node);
+    if (replica != null && replica.state == Replica.State.WRITING) {
+      replica.state = Replica.State.RESTARTED;
+      isPipelineBroken = true;
+      isRecoveryStuck = false;
+    }
+  }
+
+  /** Drops what the node's machine held only in memory at {@code nowNanos}. */
+  void dropUnsyncedState(StorageNode node, long nowNanos) {
+    Replica replica = findReplica(node);
+    if (replica != null) {
+      replica.length = replica.syncedLength;
+      replica.notedLength = OptionalLong.empty();
+      if (nowNanos < replica.stampSyncTimeNanos) {
+        replica.generationStamp = 0;
+        markStaleReplicas();
       }
     }
   }
 
-  void dropUnsyncedBytes(StorageNode node) {
-    for (Replica replica : replicas) {
-      if (replica.node == node) {
-        replica.length = replica.syncedLength;
-        replica.notedLength = OptionalLong.empty();
-      }
-    }
+  void deleteReplica(StorageNode node) {
+    replicas.removeIf(replica -> replica.node == node);
+    staleReplicas.removeIf(replica -> replica.node == node);
+  }
+
+  void markStaleReplicas() {
+    replicas.stream()
+        .filter(replica -> replica.generationStamp < generationStamp)
+        .forEach(staleReplicas::add);
+    replicas.removeAll(staleReplicas);
   }
 
   @Nullable Replica findReplica(StorageNode node) {
@@ -117,30 +104,12 @@ final class StoredFile {
     return replicas.stream().filter(replica -> replica.node.isResponsive()).toList();
   }
 
-  /**
-   * Closes the file at the shortest of the responsive replicas in the best state, and invalidates
-   * the replicas that took no part. Nothing is fsynced. Returns false if no replica responds.
-   */
-  boolean completeRecovery() {
-    List<Replica> responsive = getResponsiveReplicas();
-    if (hasBlock && responsive.isEmpty()) {
-      return false;
-    }
-    Comparator<Replica> bestFirst =
-        Comparator.<Replica, ReplicaState>comparing(replica -> replica.state)
-            .thenComparingInt(replica -> replica.length);
-    int length = responsive.stream().min(bestFirst).map(replica -> replica.length).orElse(0);
-    replicas.removeIf(replica -> !replica.node.isResponsive() || replica.length < length);
-    closeAt(length);
-    return true;
+  /** Returns whether every acknowledged byte is durable in {@code replica}, and none is corrupt. */
+  boolean isIntact(Replica replica) {
+    return replica.corruptOffset < 0 && replica.syncedLength >= acknowledgedLength;
   }
 
   void closeAt(int length) {
-    for (Replica replica : replicas) {
-      replica.state = ReplicaState.FINALIZED;
-      replica.length = length;
-      replica.syncedLength = Math.min(replica.syncedLength, length);
-    }
     reportedLength = length;
     isClosed = true;
     isPipelineBroken = true;
@@ -153,7 +122,7 @@ final class StoredFile {
     }
     List<Replica> running =
         getResponsiveReplicas().stream()
-            .filter(replica -> replica.state != ReplicaState.RESTARTED)
+            .filter(replica -> replica.state != Replica.State.RESTARTED)
             .toList();
     if (running.isEmpty()) {
       throw new IOException("cannot obtain the block length of open path=" + path);

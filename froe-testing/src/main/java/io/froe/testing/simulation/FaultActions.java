@@ -15,16 +15,14 @@ import io.froe.simulation.StorageNode;
 import io.froe.testing.history.RowCodec;
 import io.froe.testing.history.WorkloadOptions;
 import io.grpc.MethodDescriptor;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
  * The single faults and operator actions from which random runs are composed. None blocks, and each
- * returns its repair. None destroys the last intact replica of a file, which P1 does not cover.
+ * returns its repair.
  */
 final class FaultActions {
   static final Runnable NO_REPAIR = () -> {};
@@ -32,44 +30,24 @@ final class FaultActions {
   /** Two clocks then differ by less than the window of idempotency tokens. */
   private static final long MAX_CLOCK_OFFSET_MILLIS = Duration.ofMinutes(5).toMillis();
 
+  final StorageFaults storage;
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final SimulatedHdfs hdfs;
   private final WorkloadOptions options;
   private final SplittableRandom random;
-  private boolean hasDamagedReplicas;
 
   FaultActions(SimulatedCluster cluster, WorkloadOptions options) {
     this.cluster = cluster;
     this.options = options;
     simulation = cluster.getSimulation();
     hdfs = cluster.getHdfs();
+    storage = new StorageFaults(cluster);
     random = simulation.getRandom().split();
   }
 
   <T> T drawElement(List<T> elements) {
     return elements.get(random.nextInt(elements.size()));
-  }
-
-  /** Returns whether a disk was destroyed or a replica corrupted. */
-  boolean hasDamagedReplicas() {
-    return hasDamagedReplicas;
-  }
-
-  /** Returns whether every block keeps an intact replica without {@code nodes}. */
-  boolean hasReplicaOfEachFileOutside(Set<StorageNode> nodes) {
-    try {
-      for (String path : hdfs.listFiles("/")) {
-        List<StorageNode> replicaNodes = hdfs.getReplicaNodes(path);
-        if (hdfs.countIntactReplicas(path, nodes) == 0
-            || (!replicaNodes.isEmpty() && nodes.containsAll(replicaNodes))) {
-          return false;
-        }
-      }
-      return true;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   String drawServer() {
@@ -174,46 +152,9 @@ final class FaultActions {
     return NO_REPAIR;
   }
 
-  Runnable failDataNode(StorageNode node) {
-    switch (random.nextInt(4)) {
-      case 0 -> node.kill();
-      case 1 -> node.pause();
-      case 2 -> node.cutPower();
-      default -> destroyDisk(node);
-    }
-    return node::restart;
-  }
-
-  Runnable slowDataNode() {
-    StorageNode node = drawElement(hdfs.getNodes());
-    node.setDiskDelay(Duration.ofMillis(simulation.drawLogUniform(5, 2000)));
-    return () -> node.setDiskDelay(Duration.ZERO);
-  }
-
-  /** Corrupts one replica of a closed file that has three. */
-  Runnable corruptReplica() {
-    hasDamagedReplicas = true;
-    try {
-      for (String path : hdfs.listFiles("/")) {
-        int length = hdfs.getFileBytes(path).length;
-        if (random.nextInt(4) == 0
-            && length > 0
-            && hdfs.connectDirectly().isFileClosed(path)
-            && hdfs.getReplicaNodes(path).size() == 3
-            && hdfs.countIntactReplicas(path, Set.of()) == 3) {
-          hdfs.corruptReplica(
-              path, random.nextInt(3), random.nextInt(length), random.nextBoolean());
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return NO_REPAIR;
-  }
-
   Runnable stopNameNode() {
     hdfs.setNameNodeAvailable(false);
-    return () -> hdfs.setNameNodeAvailable(true);
+    return random.nextBoolean() ? hdfs::restartNameNode : () -> hdfs.setNameNodeAvailable(true);
   }
 
   Runnable stopLockService() {
@@ -265,7 +206,27 @@ final class FaultActions {
   }
 
   Runnable cutAllPower() {
-    return cutPower(cluster.getNodeNames(), hdfs.getNodes());
+    return combineRepairs(
+        List.of(cutPower(cluster.getNodeNames(), hdfs.getNodes()), stopNameNode()));
+  }
+
+  /** Ends every process. The machines keep their page caches and their noted lengths. */
+  Runnable crashAllProcesses() {
+    List<Runnable> repairs = new ArrayList<>(List.of(stopNameNode()));
+    for (StorageNode node : hdfs.getNodes()) {
+      node.kill();
+      repairs.add(node::restart);
+    }
+    cluster.getNodeNames().forEach(name -> repairs.add(crashNode(name)));
+    return combineRepairs(repairs);
+  }
+
+  /** Stops every process, mostly by a power loss, and destroys two disks or sometimes one. */
+  Runnable stopAllAndDestroyDisks() {
+    simulation.countProbe("fault.all-stopped-with-disk-loss");
+    Runnable repair = random.nextInt(3) == 0 ? crashAllProcesses() : cutAllPower();
+    storage.destroyDisks(random.nextInt(5) == 0 ? 1 : 2);
+    return repair;
   }
 
   /** Moves, splits, flushes, compacts, fences or drains. The outcome of the call is ignored. */
@@ -339,21 +300,11 @@ final class FaultActions {
   private Runnable cutPower(List<String> names, List<StorageNode> dataNodes) {
     List<Runnable> isolations = names.stream().map(this::isolateNode).toList();
     List<Runnable> crashes = names.stream().map(this::crashNode).toList();
-    dataNodes.forEach(StorageNode::cutPower);
+    dataNodes.forEach(storage::cutPower);
     return () -> {
       dataNodes.forEach(StorageNode::restart);
       combineRepairs(isolations).run();
       combineRepairs(crashes).run();
     };
-  }
-
-  private void destroyDisk(StorageNode node) {
-    if (hasReplicaOfEachFileOutside(Set.of(node))) {
-      hasDamagedReplicas = true;
-      node.destroyDisk();
-    } else {
-      simulation.countProbe("fault.last-replica-spared");
-      node.kill();
-    }
   }
 }

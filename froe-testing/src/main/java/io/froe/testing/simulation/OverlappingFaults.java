@@ -60,8 +60,12 @@ final class OverlappingFaults {
     }
   }
 
-  /** Runs the simulation with faults for {@code duration}, then repairs all of them. */
-  void injectFaults(Duration duration) {
+  /**
+   * Runs the simulation with faults for {@code duration}, then repairs all of them.
+   *
+   * @param endsWithDiskLoss all processes stop and disks are lost, before or soon after that repair
+   */
+  void injectFaults(Duration duration, boolean endsWithDiskLoss) {
     Cancellable probeListener = simulation.addProbeListener(this::handleProbe);
     Cancellable fileListener = cluster.getHdfs().addFaultInjector(this::handleFileOperation);
     long endNanos = simulation.getNowNanos() + duration.toNanos();
@@ -75,14 +79,44 @@ final class OverlappingFaults {
         }
       }
     }
+    if (endsWithDiskLoss) {
+      if (random.nextBoolean()) {
+        repairFaults();
+      }
+      runToRandomInstant();
+      scheduleRepair(actions.stopAllAndDestroyDisks());
+    }
     probeListener.cancel();
     fileListener.cancel();
     isEnded = true;
+    repairFaults();
+  }
+
+  /** Stops after a random time, or inside a write to the file store. */
+  private void runToRandomInstant() {
+    FileOperation operation =
+        actions.drawElement(
+            List.of(
+                FileOperation.CREATE_FILE,
+                FileOperation.FENCE_REPLICA,
+                FileOperation.SYNC,
+                FileOperation.CLOSE,
+                FileOperation.RENAME,
+                FileOperation.DELETE));
+    long count = cluster.getHdfs().getOperationCount(operation) + simulation.drawLogUniform(1, 30);
+    simulation.tryRunUntil(
+        () -> cluster.getHdfs().getOperationCount(operation) >= count,
+        Duration.ofMillis(random.nextInt(10_000)));
+    simulation.runFor(Duration.ofNanos(simulation.drawLogUniform(20_000, 20_000_000)));
+  }
+
+  private void repairFaults() {
     pendingRepairs.values().forEach(Runnable::run);
     pendingRepairs.clear();
   }
 
   private List<Supplier<Runnable>> listFaults() {
+    StorageFaults storage = actions.storage;
     return List.of(
         () -> actions.crashNode(actions.drawServer()),
         () -> actions.failNode(actions.drawCoordinator()),
@@ -92,8 +126,8 @@ final class OverlappingFaults {
         () -> actions.cutAllButClients(actions.drawServer()),
         () -> actions.cutFileStore(actions.drawNode()),
         () -> actions.cutLockService(actions.drawNode()),
-        () -> actions.failDataNode(actions.drawElement(cluster.getHdfs().getNodes())),
-        () -> actions.failDataNode(actions.drawElement(cluster.getHdfs().getNodes())),
+        () -> storage.failDataNode(storage.drawDataNode()),
+        () -> storage.failDataNode(storage.drawDataNode()),
         () -> actions.cutRackPower(random.nextInt(3)),
         () -> actions.cutCoordinators(actions.drawServer()),
         () -> actions.createZombie(actions.drawServer()),
@@ -103,8 +137,14 @@ final class OverlappingFaults {
         actions::cutAllPower,
         actions::blockLink,
         actions::resetConnections,
-        actions::slowDataNode,
-        actions::corruptReplica,
+        actions::crashAllProcesses,
+        actions::stopAllAndDestroyDisks,
+        storage::slowDisk,
+        storage::stallDisks,
+        storage::pauseTwoDataNodes,
+        storage::startRollingRestart,
+        storage::damageReplicas,
+        storage::damageReplicas,
         actions::stopNameNode,
         actions::stopLockService,
         actions::expireSession,

@@ -1,9 +1,7 @@
 package io.froe.testing.simulation;
 
 import com.google.common.base.Throwables;
-import io.froe.simulation.SimulatedHdfs;
 import io.froe.simulation.Simulation;
-import io.froe.simulation.StorageNode;
 import io.froe.testing.history.CheckReport;
 import io.froe.testing.history.FaultInterval;
 import io.froe.testing.history.Violation;
@@ -11,8 +9,6 @@ import io.froe.testing.history.Workload;
 import io.froe.testing.history.WorkloadOptions;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -23,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One simulated run: random settings, workload and faults, all of them a function of the seed.
  *
- * <p>After the faults are repaired the cluster has to serve within the limit of P4 and retire its
- * recoveries. All rows are then read, and in some runs again after a power loss on all machines,
- * with or without the loss of two disks.
+ * <p>Half of the runs with overlapping faults stop all processes and lose disks at a random
+ * instant. After the faults are repaired the cluster has to serve within the limit of P4 and retire
+ * its recoveries. All rows are then read, and in some runs again after the loss of two more disks.
  */
 public final class RandomRun {
   /** gRPC never repeats a call, but the callers of these methods do. */
@@ -35,8 +31,8 @@ public final class RandomRun {
   /** Longer than the slowest injected delay, with the retries that it causes. */
   private static final Duration HEALTHY_PAUSE_LIMIT = Duration.ofSeconds(10);
 
-  /** The time in which abandoned log files are closed, and HDFS restores their replicas. */
-  private static final Duration REPLICATION_TIME = Duration.ofSeconds(8);
+  /** The time in which a stable cluster has to replace the replicas of a destroyed disk. */
+  private static final Duration REPLICATION_TIME = Duration.ofSeconds(20);
 
   private static final Duration SUPERVISOR_INTERVAL = Duration.ofMillis(700);
 
@@ -81,6 +77,9 @@ public final class RandomRun {
     overrides.forEach(builder::putSetting);
     cluster = (isTraced ? builder.enableTrace() : builder).build();
     simulation = cluster.getSimulation();
+    cluster
+        .getHdfs()
+        .setMaxReplicationDelay(Duration.ofMillis(simulation.drawLogUniform(500, 15_000)));
     int slotCount = (int) simulation.drawLogUniform(8, 200);
     options =
         new WorkloadOptions(
@@ -160,10 +159,9 @@ public final class RandomRun {
     workload.stop(CheckReport.HEAL_LIMIT);
     workload.readAllRows(CheckReport.HEAL_LIMIT);
     if (random.nextInt(3) == 0) {
-      if (!actions.hasDamagedReplicas() && random.nextBoolean()) {
-        destroyTwoDisks();
-      }
-      cluster.restartAfterPowerLoss();
+      awaitReplicationTime();
+      actions.stopAllAndDestroyDisks().run();
+      awaitStableCluster();
       workload.readAllRows(CheckReport.HEAL_LIMIT);
     }
     runSupervised(cluster.getAdmin()::awaitRecoveriesRetired);
@@ -172,26 +170,12 @@ public final class RandomRun {
     }
   }
 
-  /**
-   * Fails the run if an earlier fault has left a write on fewer than three replicas. It spares only
-   * an open file that never had three: that holds no acknowledged write, but P4 needs a replica.
-   */
-  private void destroyTwoDisks() throws IOException {
-    simulation.runFor(REPLICATION_TIME);
-    SimulatedHdfs hdfs = cluster.getHdfs();
-    List<StorageNode> nodes = new ArrayList<>(hdfs.getNodes());
-    while (nodes.size() > 2) {
-      nodes.remove(random.nextInt(nodes.size()));
+  /** Waits for a fixed time, and never for a state of the files. Any two disks may then be lost. */
+  private void awaitReplicationTime() {
+    if (actions.storage.hasDamagedDisks()) {
+      runSupervised(() -> simulation.runFor(REPLICATION_TIME));
+      actions.storage.assumeReplicasRestored();
     }
-    for (String path : hdfs.listFiles("/")) {
-      if (hdfs.hasShortPipeline(path)
-          && !hdfs.connectDirectly().isFileClosed(path)
-          && nodes.containsAll(hdfs.getReplicaNodes(path))) {
-        return;
-      }
-    }
-    nodes.forEach(StorageNode::destroyDisk);
-    simulation.countProbe("fault.two-disks-destroyed");
   }
 
   private void injectToleratedFaults() {
@@ -201,14 +185,16 @@ public final class RandomRun {
       awaitStableCluster();
       new ToleratedFaults(cluster, actions, workload).injectFault();
       awaitStableCluster();
-      simulation.runFor(count > 1 ? REPLICATION_TIME : Duration.ZERO);
+      if (count > 1) {
+        awaitReplicationTime();
+      }
     }
   }
 
   private void injectOverlappingFaults(Duration duration) {
     long startNanos = workload.getNowNanos();
     setBackgroundFaults(true);
-    new OverlappingFaults(cluster, actions).injectFaults(duration);
+    new OverlappingFaults(cluster, actions).injectFaults(duration, random.nextBoolean());
     setBackgroundFaults(false);
     long endNanos = workload.getNowNanos();
     workload
@@ -238,12 +224,14 @@ public final class RandomRun {
   }
 
   private void awaitStableCluster() {
+    Runnable revokeTrust = actions.storage.trustLoneReplicas();
     runSupervised(
         () -> {
           do {
             cluster.getAdmin().awaitServing();
           } while (cluster.startStoppedNodes());
         });
+    revokeTrust.run();
   }
 
   /** Restarts nodes meanwhile, as a supervisor does: a fenced server halts when it finds out. */

@@ -53,8 +53,8 @@ final class ToleratedFaults {
       waitAtRandom();
       StorageNode node = dataNodes.remove(random.nextInt(dataNodes.size()));
       failedDataNodes.add(node);
-      if (actions.hasReplicaOfEachFileOutside(failedDataNodes)) {
-        repairs.add(actions.failDataNode(node));
+      if (actions.storage.isLossTolerated(failedDataNodes)) {
+        repairs.add(actions.storage.failDataNode(node));
       }
     }
     if (random.nextInt(3) == 0 && cluster.getCoordinatorNames().size() > 1) {

@@ -1,0 +1,230 @@
+package io.froe.testing.simulation;
+
+import static io.froe.runtime.filestore.FileStore.REPLICA_COUNT;
+import static io.froe.testing.simulation.FaultActions.NO_REPAIR;
+import static io.froe.testing.simulation.FaultActions.combineRepairs;
+
+import com.google.common.collect.Sets;
+import io.froe.simulation.SimulatedHdfs;
+import io.froe.simulation.Simulation;
+import io.froe.simulation.StorageNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/**
+ * The faults of DataNodes and their disks. None blocks, and each returns its repair.
+ *
+ * <p>Any two disks may be damaged, whatever the state of the files. A further disk is spared only
+ * if injected faults have destroyed all other copies of one of its files. A replica that the system
+ * itself has made unusable still counts as a copy, so that such a deficit ends in a failed run.
+ */
+final class StorageFaults {
+  private static final int TOLERATED_DISK_COUNT = REPLICA_COUNT - 1;
+
+  private interface FileCondition {
+    boolean holdsFor(String path) throws IOException;
+  }
+
+  private final Simulation simulation;
+  private final SimulatedHdfs hdfs;
+  private final SplittableRandom random;
+
+  /** The disks that were damaged since {@link #assumeReplicasRestored}. */
+  private final Set<StorageNode> damagedNodes = new LinkedHashSet<>();
+
+  /** The simulated HDFS has no scanner, so corruption is permanent. */
+  private final Set<StorageNode> corruptNodes = new LinkedHashSet<>();
+
+  StorageFaults(SimulatedCluster cluster) {
+    simulation = cluster.getSimulation();
+    hdfs = cluster.getHdfs();
+    random = simulation.getRandom().split();
+  }
+
+  StorageNode drawDataNode() {
+    return hdfs.getNodes().get(random.nextInt(hdfs.getNodes().size()));
+  }
+
+  /** Kills, pauses or reboots the node, or destroys its disk. */
+  Runnable failDataNode(StorageNode node) {
+    switch (random.nextInt(4)) {
+      case 0 -> node.kill();
+      case 1 -> node.pause();
+      case 2 -> cutPower(node);
+      default -> destroyDisk(node);
+    }
+    return node::restart;
+  }
+
+  /** Stock DataNodes are only killed: a power loss after a lease recovery loses the file. */
+  void cutPower(StorageNode node) {
+    if (hdfs.hasStockDataNodes()) {
+      node.kill();
+    } else {
+      node.cutPower();
+    }
+  }
+
+  Runnable slowDisk() {
+    StorageNode node = drawDataNode();
+    node.setDiskDelay(Duration.ofMillis(simulation.drawLogUniform(5, 2000)));
+    return () -> node.setDiskDelay(Duration.ZERO);
+  }
+
+  Runnable stallDisks() {
+    List<StorageNode> nodes = drawTargets().subList(0, 1 + random.nextInt(2));
+    nodes.forEach(node -> node.setDiskStalled(true));
+    return () -> nodes.forEach(node -> node.setDiskStalled(false));
+  }
+
+  Runnable pauseTwoDataNodes() {
+    List<StorageNode> nodes = drawTargets().subList(0, 2);
+    nodes.forEach(StorageNode::pause);
+    return () -> nodes.forEach(StorageNode::restart);
+  }
+
+  /** Restarts the DataNodes one after another, without waiting for any replica to be restored. */
+  Runnable startRollingRestart() {
+    long intervalMillis = simulation.drawLogUniform(100, 4000);
+    List<Runnable> repairs = new ArrayList<>();
+    Duration killDelay = Duration.ZERO;
+    for (StorageNode node : hdfs.getNodes()) {
+      Duration startDelay = killDelay.plusMillis(1 + random.nextLong(intervalMillis));
+      repairs.add(simulation.schedule(killDelay, node::kill)::cancel);
+      repairs.add(simulation.schedule(startDelay, node::restart)::cancel);
+      repairs.add(node::restart);
+      killDelay = killDelay.plusMillis(intervalMillis);
+    }
+    return combineRepairs(repairs);
+  }
+
+  /** Corrupts or truncates some replicas of one disk, of files that have three intact ones. */
+  Runnable damageReplicas() {
+    StorageNode node = drawTargets().get(0);
+    boolean truncates = !hdfs.hasStockDataNodes() && random.nextBoolean();
+    List<String> paths =
+        listFiles(
+            path ->
+                hdfs.getReplicaNodes(path).contains(node)
+                    && hdfs.countIntactReplicas(path, Set.of(node)) == REPLICA_COUNT - 1
+                    && hdfs.countIntactReplicas(path, Set.of()) == REPLICA_COUNT
+                    && (isOpen(path) ? !hdfs.hasStockDataNodes() : !truncates)
+                    && random.nextInt(4) > 0);
+    damagedNodes.add(node);
+    corruptNodes.add(node);
+    try {
+      for (String path : paths) {
+        int index = hdfs.getReplicaNodes(path).indexOf(node);
+        int offset = random.nextInt(hdfs.getFileBytes(path).length);
+        if (truncates) {
+          hdfs.truncateReplica(path, index, offset);
+        } else {
+          hdfs.corruptReplica(path, index, offset, random.nextBoolean());
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return NO_REPAIR;
+  }
+
+  /** Destroys up to {@code count} disks, preferably those of the file with the fewest replicas. */
+  void destroyDisks(int count) {
+    drawTargets().subList(0, count).forEach(this::destroyDisk);
+  }
+
+  boolean hasDamagedDisks() {
+    return !damagedNodes.isEmpty();
+  }
+
+  /** Declares that the cluster has had the time to replace the replicas of destroyed disks. */
+  void assumeReplicasRestored() {
+    damagedNodes.retainAll(corruptNodes);
+  }
+
+  /** Acts as the operator: vouches for the last replica of an open file after a reboot. */
+  Runnable trustLoneReplicas() {
+    List<StorageNode> nodes = hdfs.getNodes().stream().filter(this::hasLoneReplica).toList();
+    for (StorageNode node : nodes) {
+      simulation.countProbe("fault.lone-replica-trusted");
+      node.setTrustsUnverifiedReplicas(true);
+    }
+    return () -> nodes.forEach(node -> node.setTrustsUnverifiedReplicas(false));
+  }
+
+  /** Returns whether the promises cover the loss of {@code nodes} after the earlier damage. */
+  boolean isLossTolerated(Set<StorageNode> nodes) {
+    boolean isStock = hdfs.hasStockDataNodes();
+    if (!isStock && Sets.union(damagedNodes, nodes).size() <= TOLERATED_DISK_COUNT) {
+      return true;
+    }
+    return listFiles(
+            path ->
+                hdfs.countIntactReplicas(path, nodes) == 0
+                    && (isStock || hdfs.countStaleReplicas(path, nodes) == 0))
+        .isEmpty();
+  }
+
+  private void destroyDisk(StorageNode node) {
+    if (isLossTolerated(Set.of(node))) {
+      simulation.countProbe("fault.disk-destroyed");
+      damagedNodes.add(node);
+      corruptNodes.remove(node);
+      node.destroyDisk();
+    } else {
+      simulation.countProbe("fault.third-disk-spared");
+      node.kill();
+    }
+  }
+
+  private boolean hasLoneReplica(StorageNode node) {
+    return !listFiles(
+            path ->
+                hdfs.hasLoneUnverifiedReplica(path) && hdfs.getReplicaNodes(path).contains(node))
+        .isEmpty();
+  }
+
+  /** Returns all DataNodes, first those of an under-replicated file or else of an open one. */
+  private List<StorageNode> drawTargets() {
+    List<String> paths =
+        listFiles(path -> hdfs.countIntactReplicas(path, Set.of()) < REPLICA_COUNT);
+    if (paths.isEmpty() || random.nextInt(4) == 0) {
+      paths = listFiles(this::isOpen);
+    }
+    List<StorageNode> nodes = new ArrayList<>();
+    hdfs.getNodes().forEach(node -> nodes.add(random.nextInt(nodes.size() + 1), node));
+    if (!paths.isEmpty()) {
+      try {
+        List<StorageNode> holders = hdfs.getReplicaNodes(paths.get(random.nextInt(paths.size())));
+        nodes.sort((a, b) -> Boolean.compare(holders.contains(b), holders.contains(a)));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return nodes;
+  }
+
+  private boolean isOpen(String path) throws IOException {
+    return !hdfs.connectDirectly().isFileClosed(path);
+  }
+
+  private List<String> listFiles(FileCondition condition) {
+    List<String> paths = new ArrayList<>();
+    try {
+      for (String path : hdfs.listFiles("/")) {
+        if (condition.holdsFor(path)) {
+          paths.add(path);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return paths;
+  }
+}
