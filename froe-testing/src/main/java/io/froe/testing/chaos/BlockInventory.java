@@ -1,14 +1,18 @@
 package io.froe.testing.chaos;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Multimaps;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.Role;
+import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.storage.filestore.HdfsDefaults;
 import io.froe.storage.filestore.HdfsSettings;
 import java.io.Closeable;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -49,9 +53,46 @@ public final class BlockInventory implements Closeable {
         .toList();
   }
 
+  /**
+   * Returns the files that the loss of two disks could make unreadable. The NameNode's list is
+   * checked against the disks, because it is stale for an open file. Such a file needs no replicas
+   * if it is an unfinished data file, holds only a log file's header, or has been copied.
+   */
+  List<String> listUnderReplicatedFiles() throws IOException {
+    List<Block> blocks = listBlocks();
+    ImmutableListMultimap<String, ReplicaFile> replicasByName =
+        Multimaps.index(ReplicaFile.listReplicas(dataNodes), ReplicaFile::blockName);
+    List<String> paths = new ArrayList<>();
+    for (Block block : blocks) {
+      List<ReplicaFile> replicas = replicasByName.get(block.fileName());
+      long count =
+          replicas.stream().map(ReplicaFile::node).filter(block.replicaNodes()::contains).count();
+      if (count < FileStore.REPLICA_COUNT
+          && (!block.isOpen() || isNeededLogFile(block, replicas))) {
+        paths.add(block.path());
+      }
+    }
+    return paths;
+  }
+
+  boolean hasReportedBlocksSince(Node dataNode, Instant time) throws IOException {
+    return Arrays.stream(fileSystem.getDataNodeStats())
+        .anyMatch(
+            status ->
+                status.getXferPort() == dataNode.port()
+                    && status.getLastBlockReportTime() >= time.toEpochMilli());
+  }
+
   @Override
   public void close() throws IOException {
     fileSystem.close();
+  }
+
+  private boolean isNeededLogFile(Block block, List<ReplicaFile> replicas) throws IOException {
+    return block.path().endsWith(".log")
+        && replicas.stream().anyMatch(replica -> replica.getLength() > ReplicaFile.CHUNK_BYTES)
+        && Arrays.stream(fileSystem.globStatus(new Path(block.path() + ".prefix-*")))
+            .noneMatch(copy -> copy.getPath().getName().matches(".*\\.prefix-\\d+"));
   }
 
   private List<Block> listBlocks(Path directory) throws IOException {

@@ -93,6 +93,11 @@ public final class ChaosCommand implements Subcommand {
   @Option(names = "--faults", split = ",", description = "The kinds to inject. Default: all.")
   private List<String> faultNames = new ArrayList<>();
 
+  @Option(
+      names = "--disk-loss-probability",
+      description = "Fraction of the faults in which all processes stop and two disks are lost.")
+  private double diskLossProbability = 0.2;
+
   @Option(names = "--list-faults", description = "Prints the kinds of faults.")
   private boolean listsFaults;
 
@@ -142,6 +147,10 @@ public final class ChaosCommand implements Subcommand {
         "--ranges=%s and --rows=%s, expected 1 <= ranges <= rows <= 900000",
         rangeCount,
         slotCount);
+    checkArgument(
+        diskLossProbability >= 0 && diskLossProbability <= 1,
+        "--disk-loss-probability=%s, expected a value from 0 to 1",
+        diskLossProbability);
     Duration faultTime = Setting.parseDuration(duration);
     Duration pauseLimit = Setting.parseDuration(healthyPauseLimit);
     try (environment) {
@@ -177,7 +186,14 @@ public final class ChaosCommand implements Subcommand {
         Workload workload =
             startWorkload(
                 transport, cluster.getSettings(), cluster.getServerEndpoints(), options)) {
-      new FaultSchedule(cluster, inventory, workload, options, faults, this::printProgress)
+      new FaultSchedule(
+              cluster,
+              inventory,
+              workload,
+              options,
+              faults,
+              diskLossProbability,
+              this::printProgress)
           .injectFaults(faultTime);
       finishWorkload(workload);
       if (workload.getHistory().getViolations().isEmpty()) {

@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The faults that empty, roll back, corrupt or fill disks. */
+/** The faults that empty, roll back, corrupt, stall or fill disks. */
 final class DiskFaults {
   private static final Duration IMAGE_AGE = Duration.ofSeconds(3);
   private static final Duration LONE_REPLICA_TIME = Duration.ofSeconds(25);
@@ -19,15 +19,16 @@ final class DiskFaults {
 
   static List<Fault> listFaults() {
     return List.of(
-        new Fault("destroy-two-log-replicas", true, DiskFaults::destroyTwoLogReplicas),
-        new Fault("empty-disk", true, fault -> emptyDisk(fault, false)),
-        new Fault("empty-disk-after-kill-all", true, fault -> emptyDisk(fault, true)),
-        new Fault("old-disk", true, fault -> restoreOldDisk(fault, false)),
-        new Fault("old-disk-after-kill-all", true, fault -> restoreOldDisk(fault, true)),
-        new Fault("corrupt-replicas", true, DiskFaults::corruptReplicas),
-        new Fault("full-datanode-disk", false, DiskFaults::fillDataNodeDisk),
-        new Fault("full-worker-disks", false, DiskFaults::fillWorkerDisks),
-        new Fault("wipe-zookeeper", false, DiskFaults::wipeZooKeeper));
+        new Fault("destroy-two-log-replicas", DiskFaults::destroyTwoLogReplicas),
+        new Fault("empty-disk", fault -> emptyDisk(fault, false)),
+        new Fault("empty-disk-after-kill-all", fault -> emptyDisk(fault, true)),
+        new Fault("old-disk", fault -> restoreOldDisk(fault, false)),
+        new Fault("old-disk-after-kill-all", fault -> restoreOldDisk(fault, true)),
+        new Fault("corrupt-replicas", DiskFaults::corruptReplicas),
+        new Fault("stall-disks", DiskFaults::stallDisks),
+        new Fault("full-datanode-disk", DiskFaults::fillDataNodeDisk),
+        new Fault("full-worker-disks", DiskFaults::fillWorkerDisks),
+        new Fault("wipe-zookeeper", DiskFaults::wipeZooKeeper));
   }
 
   private static void destroyTwoLogReplicas(Injection fault) throws IOException {
@@ -37,8 +38,7 @@ final class DiskFaults {
     victims.add(server);
     fault.killNodes(victims);
     for (Node node : dataNodes) {
-      fault.addStep("delete the disk of " + node.name());
-      fault.cluster.destroyNode(node.name());
+      fault.destroyDisk(node);
     }
   }
 
@@ -48,8 +48,7 @@ final class DiskFaults {
     Node dataNode = fault.drawLogReplicas(server, 1).get(0);
     fault.killNodes(killsAll ? fault.cluster.getNodes() : List.of(server, dataNode));
     if (fault.random.nextBoolean()) {
-      fault.addStep("delete the disk of " + dataNode.name());
-      fault.cluster.destroyNode(dataNode.name());
+      fault.destroyDisk(dataNode);
     } else {
       fault.addStep("delete the replicas of " + dataNode.name());
       Disks.deleteBlockFiles(dataNode.dataDirectory());
@@ -79,6 +78,7 @@ final class DiskFaults {
   /** After a kill of all processes, recovery may first see the faulty disk and no intact one. */
   private static void startFaultyDataNode(Injection fault, Node dataNode, boolean wereAllKilled)
       throws IOException {
+    fault.damagedDisks.add(dataNode);
     fault.startNodes(List.of(dataNode));
     if (wereAllKilled && fault.random.nextBoolean()) {
       fault.startNodes(
@@ -99,12 +99,23 @@ final class DiskFaults {
     while (blocks.size() < CORRUPT_REPLICA_COUNT && !others.isEmpty()) {
       blocks.add(others.remove(fault.random.nextInt(others.size())));
     }
+    fault.damagedDisks.add(dataNode);
     fault.addStep("corrupt replicas on " + dataNode.name());
     for (BlockInventory.Block block : blocks) {
       long offset = fault.random.nextInt(1 << (8 + fault.random.nextInt(9)));
       fault.addRepair(Disks.corruptReplica(dataNode.dataDirectory(), block.fileName(), offset));
     }
     fault.killNode(server);
+  }
+
+  private static void stallDisks(Injection fault) throws IOException {
+    for (Node node :
+        fault.drawLogReplicas(fault.drawOwner(), fault.random.nextInt(4) == 0 ? 1 : 2)) {
+      fault.markFailed("stall the disk of", node);
+      fault.addRepair(
+          Disks.stallFsyncs(fault.cluster.findProcess(node.name()).orElseThrow().pid()));
+    }
+    fault.waitUpTo(Injection.PIPELINE_FAILURE_WINDOW);
   }
 
   private static void fillDataNodeDisk(Injection fault) throws IOException {
@@ -130,8 +141,7 @@ final class DiskFaults {
     List<Node> nodes = fault.cluster.getNodes(Role.ZOOKEEPER);
     fault.killNodes(nodes);
     for (Node node : nodes) {
-      fault.addStep("delete the disk of " + node.name());
-      fault.cluster.destroyNode(node.name());
+      fault.destroyDisk(node);
     }
   }
 }

@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.apache.hadoop.hdfs.server.common.StorageInfo;
 
 /** Edits the data directories of a local cluster, as failing disks would. */
 final class Disks {
@@ -87,6 +89,34 @@ final class Disks {
     if (channel.read(buffer, offset) == 1) {
       channel.write(ByteBuffer.wrap(new byte[] {(byte) ~buffer.get(0)}), offset);
     }
+  }
+
+  /** Returns nothing for a disk that no DataNode has formatted yet. */
+  static Optional<String> findDataNodeUuid(Path directory) throws IOException {
+    Path versionFile = directory.resolve("blocks/current/VERSION");
+    return Files.exists(versionFile)
+        ? Optional.ofNullable(
+            StorageInfo.readPropertiesFile(versionFile.toFile()).getProperty("datanodeUuid"))
+        : Optional.empty();
+  }
+
+  /** Blocks every fsync of the process, and returns the step that releases them. */
+  static Injection.Step stallFsyncs(long pid) throws IOException {
+    Process tracer =
+        new ProcessBuilder(
+                "strace",
+                "--follow-forks",
+                "--attach=" + pid,
+                "--output=/dev/null",
+                "--trace=fsync,fdatasync",
+                "--inject=fsync,fdatasync:delay_enter=600s")
+            .start();
+    String firstLine = tracer.errorReader(UTF_8).readLine();
+    if (firstLine == null || !firstLine.contains(pid + " attached")) {
+      tracer.destroyForcibly();
+      throw new IOException("strace cannot attach to pid=" + pid + ": " + firstLine);
+    }
+    return () -> tracer.destroyForcibly().onExit().join();
   }
 
   /** Makes every write of the process to a file fail, as on a full disk, or ends that. */

@@ -3,13 +3,10 @@ package io.froe.testing.chaos;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.Role;
-import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.process.Polling;
 import io.froe.testing.history.CheckReport;
 import io.froe.testing.history.FaultInterval;
@@ -31,22 +28,25 @@ import java.util.function.Consumer;
  * Injects faults one after another, each kind once per round, in an order that the seed fixes.
  *
  * <p>A fault that P4 covers is repaired only after every range serves again, so that the cluster
- * has to heal without its failed nodes.
+ * has to heal without its failed nodes. Some faults, or their repairs, are interrupted by the stop
+ * of all processes and the loss of two disks. No fault waits for a state of the replicas.
  */
 final class FaultSchedule {
+  private static final String DISK_LOSS_NAME = "stop-all-and-destroy-two-disks";
   private static final Duration HEAL_TIMEOUT = CheckReport.HEAL_LIMIT.plusSeconds(15);
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(3);
-  private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(45);
+  private static final Duration REPLICATION_LIMIT = Duration.ofSeconds(60);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
-  /** A standby log file holds only its header. Nothing restores its replicas, or needs them. */
-  private static final int EMPTY_LOG_FILE_BYTES = 512;
+  /** Covers the start of all processes, and the recoveries that follow it. */
+  private static final Duration REPAIR_WINDOW = Duration.ofSeconds(40);
 
   private final LocalCluster cluster;
   private final BlockInventory inventory;
   private final Workload workload;
   private final WorkloadOptions options;
   private final List<Fault> faults;
+  private final double diskLossProbability;
   private final Consumer<String> output;
   private final Random random;
 
@@ -56,12 +56,14 @@ final class FaultSchedule {
       Workload workload,
       WorkloadOptions options,
       List<Fault> faults,
+      double diskLossProbability,
       Consumer<String> output) {
     this.cluster = cluster;
     this.inventory = inventory;
     this.workload = workload;
     this.options = options;
     this.faults = faults;
+    this.diskLossProbability = diskLossProbability;
     this.output = output;
     random = new Random(options.seed());
   }
@@ -87,15 +89,12 @@ final class FaultSchedule {
         Collections.shuffle(round, random);
       }
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500 + random.nextInt(2500)));
-      injectFault(round.remove(0), random.nextLong());
+      injectFault(round.remove(0), random.nextLong(), random.nextDouble() < diskLossProbability);
     }
     checkProcessLogs();
   }
 
-  private void injectFault(Fault fault, long seed) throws IOException {
-    if (fault.destroysReplicas() && !awaitThreeReplicas(fault)) {
-      return;
-    }
+  private void injectFault(Fault fault, long seed, boolean losesTwoDisks) throws IOException {
     Injection injection = new Injection(cluster, inventory, workload, options, seed);
     long startNanos = workload.getNowNanos();
     try {
@@ -103,8 +102,13 @@ final class FaultSchedule {
     } catch (StatusRuntimeException | IOException e) {
       injection.addStep("aborted by " + e);
     }
+    output.accept(fault.name() + ": " + injection.drainSteps());
+    if (losesTwoDisks) {
+      waitForRandomInstant(injection);
+      PowerLoss.stopAllAndDestroyTwoDisks(injection);
+      output.accept("  " + DISK_LOSS_NAME + ": " + injection.drainSteps());
+    }
     long injectedNanos = workload.getNowNanos();
-    output.accept(fault.name() + ": " + injection.describeSteps());
     Duration holdTime = Duration.ofMillis(injection.random.nextInt(3000));
     if (!injection.isTolerated()) {
       holdTime = holdTime.multipliedBy(3);
@@ -120,7 +124,7 @@ final class FaultSchedule {
         .getHistory()
         .addFault(
             new FaultInterval(
-                fault.name(),
+                losesTwoDisks ? DISK_LOSS_NAME : fault.name(),
                 startNanos,
                 injectedNanos,
                 endNanos,
@@ -128,6 +132,28 @@ final class FaultSchedule {
                 injection.sparesOtherServers(),
                 injection.getAffectedServers()));
     awaitStableCluster(injection);
+    if (!injection.damagedDisks.isEmpty() && workload.getHistory().getViolations().isEmpty()) {
+      checkReplicasRestored();
+      if (injection.trustsUnverifiedReplicas) {
+        injectFault(
+            new Fault("restart-all-datanodes", PowerLoss::revokeTrust),
+            seed,
+            /* losesTwoDisks= */ false);
+      }
+    }
+  }
+
+  /** Returns during the fault, during its repair, or just after the ranges serve again. */
+  private void waitForRandomInstant(Injection injection) throws IOException {
+    if (injection.isTolerated() && injection.random.nextBoolean()) {
+      injection.waitUpTo(Duration.ofMillis(250L << injection.random.nextInt(6)));
+      return;
+    }
+    injection.addStep("repair");
+    injection.repair();
+    startStoppedNodes(injection);
+    workload.awaitServing(Duration.ofMillis(injection.random.nextLong(REPAIR_WINDOW.toMillis())));
+    injection.waitUpTo(Duration.ofMillis(50L << injection.random.nextInt(7)));
   }
 
   /** Restarts nodes as a supervisor does: a resumed server or coordinator may exit late. */
@@ -179,35 +205,23 @@ final class FaultSchedule {
     }
   }
 
-  private boolean awaitThreeReplicas(Fault fault) throws IOException {
-    if (Polling.pollUntil(REPLICATION_TIMEOUT, () -> findWeakBlocks().isEmpty())) {
-      return true;
+  /** The next fault may destroy two more disks, so a deficit that remains is a violation. */
+  private void checkReplicasRestored() throws IOException {
+    if (!Polling.pollUntil(REPLICATION_LIMIT, () -> listUnderReplicatedFiles().isEmpty())) {
+      workload
+          .getHistory()
+          .addViolation(
+              Violation.Kind.REPLICAS_NOT_RESTORED,
+              listUnderReplicatedFiles() + ", limit=" + REPLICATION_LIMIT);
     }
-    output.accept(fault.name() + " is skipped: fewer than three replicas of " + findWeakBlocks());
-    return false;
   }
 
-  /** The NameNode's list is checked against the disks: it is stale for an open file. */
-  private List<String> findWeakBlocks() {
-    List<String> weakPaths = new ArrayList<>();
+  private List<String> listUnderReplicatedFiles() {
     try {
-      List<BlockInventory.Block> blocks = inventory.listBlocks();
-      Multiset<String> replicaCounts = HashMultiset.create();
-      for (Node node : cluster.getNodes(Role.DATANODE)) {
-        Disks.listFiles(node.dataDirectory()).stream()
-            .filter(file -> file.toFile().length() > EMPTY_LOG_FILE_BYTES)
-            .forEach(file -> replicaCounts.add(file.getFileName().toString()));
-      }
-      for (BlockInventory.Block block : blocks) {
-        int count = Math.min(block.replicaNodes().size(), replicaCounts.count(block.fileName()));
-        if (count > 0 && count < FileStore.REPLICA_COUNT) {
-          weakPaths.add(block.path());
-        }
-      }
+      return inventory.listUnderReplicatedFiles();
     } catch (IOException e) {
-      weakPaths.add(e.toString());
+      return List.of(e.toString());
     }
-    return weakPaths;
   }
 
   private void checkProcessLogs() throws IOException {

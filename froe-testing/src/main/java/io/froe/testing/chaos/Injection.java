@@ -28,11 +28,20 @@ final class Injection {
     void run() throws IOException;
   }
 
+  /** Covers the timeout of a pipeline, and the writer's handling of the failed file. */
+  static final Duration PIPELINE_FAILURE_WINDOW = Duration.ofSeconds(30);
+
   final LocalCluster cluster;
   final BlockInventory inventory;
   final Workload workload;
   final WorkloadOptions options;
   final Random random;
+
+  /** The DataNodes whose replicas this fault has deleted, rolled back or corrupted. */
+  final Set<Node> damagedDisks = new LinkedHashSet<>();
+
+  boolean hasLostNotedLengths;
+  boolean trustsUnverifiedReplicas;
   private final List<String> steps = new ArrayList<>();
   private final Set<Node> failedNodes = new LinkedHashSet<>();
   private final Set<String> affectedServers = new TreeSet<>();
@@ -102,8 +111,22 @@ final class Injection {
   }
 
   void killNodes(List<Node> nodes) throws IOException {
-    nodes.forEach(node -> markFailed("kill", node));
-    cluster.killNodes(nodes.stream().map(Node::name).toList());
+    List<String> names = nodes.stream().map(Node::name).toList();
+    addStep("kill " + (nodes.equals(cluster.getNodes()) ? "all nodes" : String.join(" ", names)));
+    nodes.forEach(this::markFailed);
+    cluster.killNodes(names);
+  }
+
+  void killAllNodes() throws IOException {
+    killNodes(cluster.getNodes());
+  }
+
+  void destroyDisk(Node node) throws IOException {
+    addStep("delete the disk of " + node.name());
+    cluster.destroyNode(node.name());
+    if (node.role() == Role.DATANODE) {
+      damagedDisks.add(node);
+    }
   }
 
   void killNode(Node node) throws IOException {
@@ -185,6 +208,7 @@ final class Injection {
     for (Step repair : repairs) {
       repair.run();
     }
+    repairs.clear();
   }
 
   boolean hasFailed(Node node) {
@@ -203,12 +227,19 @@ final class Injection {
     return affectedServers;
   }
 
-  String describeSteps() {
-    return String.join(", ", steps);
+  /** Returns the steps since the last call. */
+  String drainSteps() {
+    String description = String.join(", ", steps);
+    steps.clear();
+    return description;
   }
 
   void markFailed(String action, Node node) {
     addStep(action + " " + node.name());
+    markFailed(node);
+  }
+
+  private void markFailed(Node node) {
     failedNodes.add(node);
     if (node.role() == Role.SERVER) {
       markAffected(node);

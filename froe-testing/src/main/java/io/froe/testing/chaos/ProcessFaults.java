@@ -8,11 +8,14 @@ import io.froe.protocol.FenceServerRequest;
 import io.froe.protocol.MoveRangeRequest;
 import io.froe.protocol.RangeSelection;
 import io.froe.protocol.SplitRangeRequest;
+import io.froe.runtime.process.Polling;
+import io.froe.testing.history.CheckReport;
 import io.froe.testing.history.Violation;
 import io.froe.testing.history.WorkloadOptions;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +47,8 @@ final class ProcessFaults {
     add(faults, "kill-all-coordinators", fault -> killAll(fault, Role.COORDINATOR));
     add(faults, "kill-datanode", fault -> fault.killNode(drawLogReplica(fault)));
     add(faults, "pause-datanode", fault -> fault.pauseNode(drawLogReplica(fault)));
+    add(faults, "pause-two-datanodes", ProcessFaults::pauseTwoDataNodes);
+    add(faults, "restart-datanodes-in-turn", ProcessFaults::restartDataNodesInTurn);
     add(faults, "leave-two-datanodes", ProcessFaults::leaveTwoDataNodes);
     add(faults, "kill-rack", fault -> fault.killNodes(listRackNodes(fault)));
     add(faults, "pause-rack", fault -> fault.pauseNodes(listRackNodes(fault)));
@@ -51,7 +56,9 @@ final class ProcessFaults {
     add(faults, "pause-zookeeper", fault -> fault.pauseNode(fault.drawNode(Role.ZOOKEEPER)));
     add(faults, "kill-namenode", fault -> fault.killNode(fault.findActiveNameNode()));
     add(faults, "pause-namenode", fault -> fault.pauseNode(fault.findActiveNameNode()));
-    add(faults, "kill-all-processes", fault -> fault.killNodes(fault.cluster.getNodes()));
+    add(faults, "kill-all-processes", Injection::killAllNodes);
+    add(faults, "kill-all-processes-in-sync", ProcessFaults::killAllInSync);
+    add(faults, "cut-power", PowerLoss::cutPower);
     add(faults, "kill-during-admin-call", ProcessFaults::failDuringAdminCall);
     add(faults, "fail-random-nodes", ProcessFaults::failRandomNodes);
     if (isHighlyAvailable) {
@@ -63,7 +70,7 @@ final class ProcessFaults {
   }
 
   private static void add(List<Fault> faults, String name, Fault.Injector injector) {
-    faults.add(new Fault(name, /* destroysReplicas= */ false, injector));
+    faults.add(new Fault(name, injector));
   }
 
   private static void killAll(Injection fault, Role role) throws IOException {
@@ -129,6 +136,35 @@ final class ProcessFaults {
             node ->
                 node.role() == Role.COORDINATOR || fault.cluster.getNodes(node.role()).size() > 1)
         .toList();
+  }
+
+  private static void pauseTwoDataNodes(Injection fault) throws IOException {
+    fault.pauseNodes(fault.drawLogReplicas(fault.drawOwner(), 2));
+    fault.waitUpTo(Injection.PIPELINE_FAILURE_WINDOW);
+  }
+
+  /** Waits for each DataNode's block report, and not for the restoration of any replica. */
+  private static void restartDataNodesInTurn(Injection fault) throws IOException {
+    fault.markDisruptive();
+    for (Node node : fault.shuffleNodes(Role.DATANODE)) {
+      fault.addStep("restart " + node.name());
+      fault.cluster.killNode(node.name());
+      Instant startTime = Instant.now();
+      fault.cluster.startNode(node.name());
+      Polling.waitUntil(
+          node.name() + " reports its blocks",
+          CheckReport.HEAL_LIMIT,
+          () -> fault.inventory.hasReportedBlocksSince(node, startTime));
+    }
+  }
+
+  /** Pauses all DataNodes but one first, so that the replicas of an open file differ in length. */
+  private static void killAllInSync(Injection fault) throws IOException {
+    List<Node> nodes = fault.shuffleNodes(Role.DATANODE);
+    nodes.remove(drawLogReplica(fault));
+    fault.pauseNodes(nodes);
+    fault.waitFor(Duration.ofMillis(150));
+    fault.killAllNodes();
   }
 
   private static void leaveTwoDataNodes(Injection fault) throws IOException {

@@ -12,6 +12,8 @@ public record Violation(Kind kind, String description) {
     UNEXPECTED_ERROR,
     /** P1: a write succeeded while only two DataNodes ran. */
     ACKNOWLEDGED_WITHOUT_THREE_REPLICAS,
+    /** P1: a file stayed below three replicas after a disk fault, with all DataNodes healthy. */
+    REPLICAS_NOT_RESTORED,
     /** P5. */
     ACKNOWLEDGED_BY_DEAD_SERVER,
     /** P4: a range did not serve again in time. */

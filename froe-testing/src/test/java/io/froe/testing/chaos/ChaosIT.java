@@ -29,6 +29,7 @@ class ChaosIT {
                 "--rows=1000",
                 "--ranges=6",
                 "--healthy-pause-limit=60s",
+                "--disk-loss-probability=0",
                 "--faults=pause-server,kill-server-then-coordinator,pause-datanode");
 
     assertThat(exitCode).isZero();

@@ -1,0 +1,129 @@
+package io.froe.testing.chaos;
+
+import static io.froe.runtime.filestore.FileStore.REPLICA_COUNT;
+
+import com.google.common.collect.Multimaps;
+import com.google.common.primitives.Longs;
+import io.froe.cli.cluster.Node;
+import io.froe.daemon.config.Role;
+import io.froe.hdfs.HdfsDaemonSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Stops a whole local cluster as a power loss would, and destroys the two disks that matter most.
+ */
+final class PowerLoss {
+  private PowerLoss() {}
+
+  /** Kills all processes, and drops the noted lengths and the open replicas' bytes beyond them. */
+  static void cutPower(Injection fault) throws IOException {
+    fault.killAllNodes();
+    fault.addStep("drop unsynced bytes and noted lengths");
+    fault.hasLostNotedLengths = true;
+    List<Path> noteFiles = Disks.listFiles(fault.cluster.getSyncedLengthDirectory());
+    for (Node node : fault.cluster.getNodes(Role.DATANODE)) {
+      String uuid = Disks.findDataNodeUuid(node.dataDirectory()).orElse(null);
+      if (uuid != null) {
+        dropUnsyncedBytes(
+            node, noteFiles.stream().filter(file -> file.toString().contains(uuid)).toList());
+      }
+    }
+    Disks.deleteDirectory(fault.cluster.getSyncedLengthDirectory());
+  }
+
+  /**
+   * Stops all processes and destroys two disks, which include those that {@code fault} has damaged.
+   * After a power loss it acts as the operator, who has to vouch for lone replicas of open files.
+   */
+  static void stopAllAndDestroyTwoDisks(Injection fault) throws IOException {
+    if (fault.random.nextBoolean()) {
+      cutPower(fault);
+    } else {
+      fault.killAllNodes();
+    }
+    List<Node> holders = drawHoldersOfWeakestBlock(fault);
+    List<Node> nodes = new ArrayList<>(fault.cluster.getNodes(Role.DATANODE));
+    Collections.shuffle(nodes, fault.random);
+    nodes.sort(
+        Comparator.<Node, Boolean>comparing(node -> !fault.damagedDisks.contains(node))
+            .thenComparing(node -> !holders.contains(node)));
+    for (Node node : nodes.subList(0, REPLICA_COUNT - 1)) {
+      fault.destroyDisk(node);
+    }
+    if (fault.hasLostNotedLengths) {
+      startDataNodes(fault, /* trustsUnverifiedReplicas= */ true);
+    }
+  }
+
+  /** Restarts all DataNodes without the setting that {@link #stopAllAndDestroyTwoDisks} made. */
+  static void revokeTrust(Injection fault) throws IOException {
+    fault.killNodes(fault.cluster.getNodes(Role.DATANODE));
+    startDataNodes(fault, /* trustsUnverifiedReplicas= */ false);
+  }
+
+  private static void startDataNodes(Injection fault, boolean trustsUnverifiedReplicas)
+      throws IOException {
+    Map<String, String> overrides =
+        Map.of(
+            HdfsDaemonSettings.TRUST_UNVERIFIED_REPLICAS.key(),
+            String.valueOf(trustsUnverifiedReplicas));
+    fault.addStep("start all DataNodes with " + overrides);
+    fault.trustsUnverifiedReplicas = trustsUnverifiedReplicas;
+    for (Node node : fault.cluster.getNodes(Role.DATANODE)) {
+      fault.cluster.startNode(node.name(), overrides);
+    }
+  }
+
+  private static void dropUnsyncedBytes(Node node, List<Path> noteFiles) throws IOException {
+    for (ReplicaFile replica : ReplicaFile.listReplicas(List.of(node))) {
+      if (replica.isOpen()) {
+        long syncedLength = 0;
+        for (Path file : noteFiles) {
+          if (file.toString().endsWith(replica.blockName().substring("blk".length()))
+              && Files.size(file) == Long.BYTES) {
+            syncedLength = Longs.fromByteArray(Files.readAllBytes(file));
+          }
+        }
+        // A replica without a note may have lost it in an earlier power loss.
+        if (syncedLength > 0) {
+          replica.truncateTo(syncedLength);
+        }
+      }
+    }
+  }
+
+  /** Prefers a block that has replicas with an old generation stamp, and then an open one. */
+  private static List<Node> drawHoldersOfWeakestBlock(Injection fault) {
+    List<ReplicaFile> replicas = ReplicaFile.listReplicas(fault.cluster.getNodes(Role.DATANODE));
+    replicas.removeIf(replica -> replica.getLength() <= ReplicaFile.CHUNK_BYTES);
+    List<Collection<ReplicaFile>> blocks =
+        new ArrayList<>(Multimaps.index(replicas, ReplicaFile::blockName).asMap().values());
+    Collections.shuffle(blocks, fault.random);
+    return blocks.stream()
+        .max(
+            Comparator.comparing(PowerLoss::hasUnreplacedStaleReplica)
+                .thenComparing(block -> block.stream().anyMatch(ReplicaFile::isOpen)))
+        .map(PowerLoss::listCurrentHolders)
+        .orElse(List.of());
+  }
+
+  private static boolean hasUnreplacedStaleReplica(Collection<ReplicaFile> block) {
+    return listCurrentHolders(block).size() < Math.min(block.size(), REPLICA_COUNT);
+  }
+
+  private static List<Node> listCurrentHolders(Collection<ReplicaFile> block) {
+    long stamp = block.stream().mapToLong(ReplicaFile::generationStamp).max().orElseThrow();
+    return block.stream()
+        .filter(replica -> replica.generationStamp() == stamp)
+        .map(ReplicaFile::node)
+        .toList();
+  }
+}

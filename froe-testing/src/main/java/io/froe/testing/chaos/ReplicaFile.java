@@ -1,0 +1,61 @@
+package io.froe.testing.chaos;
+
+import io.froe.cli.cluster.Node;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.hadoop.hdfs.server.datanode.BlockMetadataHeader;
+
+/** One replica as a DataNode's disk holds it, whatever the NameNode believes. */
+record ReplicaFile(Node node, String blockName, long generationStamp, Path checksumFile) {
+  static final int CHUNK_BYTES = 512;
+
+  private static final Pattern CHECKSUM_FILE_NAME = Pattern.compile("(blk_\\d+)_(\\d+)\\.meta");
+
+  /** Omits the unfinished copies of a re-replication. */
+  static List<ReplicaFile> listReplicas(List<Node> dataNodes) {
+    List<ReplicaFile> replicas = new ArrayList<>();
+    for (Node node : dataNodes) {
+      for (Path file : Disks.listFiles(node.dataDirectory())) {
+        Matcher name = CHECKSUM_FILE_NAME.matcher(file.getFileName().toString());
+        if (name.matches() && !isInDirectory(file, "tmp")) {
+          replicas.add(new ReplicaFile(node, name.group(1), Long.parseLong(name.group(2)), file));
+        }
+      }
+    }
+    return replicas;
+  }
+
+  boolean isOpen() {
+    return isInDirectory(checksumFile, "rbw");
+  }
+
+  long getLength() {
+    return checksumFile.resolveSibling(blockName).toFile().length();
+  }
+
+  /** Drops the chunks after the first {@code length} bytes, and their checksums. */
+  void truncateTo(long length) throws IOException {
+    long chunkCount = (length + CHUNK_BYTES - 1) / CHUNK_BYTES;
+    truncateFile(checksumFile.resolveSibling(blockName), chunkCount * CHUNK_BYTES);
+    truncateFile(checksumFile, BlockMetadataHeader.getHeaderSize() + chunkCount * Integer.BYTES);
+  }
+
+  private static void truncateFile(Path file, long length) throws IOException {
+    if (Files.exists(file)) {
+      try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+        channel.truncate(length);
+      }
+    }
+  }
+
+  private static boolean isInDirectory(Path file, String directoryName) {
+    return file.endsWith(Path.of(directoryName).resolve(file.getFileName()));
+  }
+}
