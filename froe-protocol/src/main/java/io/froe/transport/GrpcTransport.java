@@ -8,7 +8,7 @@ import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
-import io.froe.runtime.memory.MemorySettings;
+import io.froe.runtime.memory.MemoryPlan;
 import io.froe.runtime.network.PortProbes;
 import io.froe.runtime.network.PortState;
 import io.froe.transport.security.Credentials;
@@ -50,14 +50,11 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   private static final long RECONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final int KEEPALIVE_SECONDS = 10;
 
-  /** The JVM allows as much direct memory as heap. The constant covers Netty's idle pools. */
-  private static final long DIRECT_MEMORY_THRESHOLD_BYTES =
-      Runtime.getRuntime().maxMemory() / 4 + (128 << 20);
-
   private final Credentials credentials;
   private final SocketBulkStreams bulkStreams;
   private final @Nullable EventLoopGroup pollingThreads;
   private final PartialRequestLimiter partialRequestLimiter;
+  private final UnsentResponseLimiter unsentResponseLimiter;
   private final Map<PeerKey, Peer> peersByKey = new ConcurrentHashMap<>();
   private final Queue<Server> servers = new ConcurrentLinkedQueue<>();
 
@@ -65,7 +62,8 @@ public final class GrpcTransport implements Transport, AutoCloseable {
 
   private record Peer(ManagedChannel channel, AtomicLong lastReconnectNanos) {}
 
-  private GrpcTransport(Credentials credentials, long partialRequestBytes, int pollingThreadCount) {
+  private GrpcTransport(
+      Credentials credentials, MemoryPlan.DirectLimits limits, int pollingThreadCount) {
     pollingThreads =
         pollingThreadCount == 0
             ? null
@@ -80,18 +78,22 @@ public final class GrpcTransport implements Transport, AutoCloseable {
             .orElseThrow();
     partialRequestLimiter =
         new PartialRequestLimiter(
-            partialRequestBytes,
-            () -> directMemory.getMemoryUsed() > DIRECT_MEMORY_THRESHOLD_BYTES,
+            limits.partialRequestBytes(),
+            limits.maxRequestBytes(),
+            limits.maxCallCount(),
+            () -> directMemory.getMemoryUsed() > limits.shortageBytes(),
             Ticker.systemTicker());
+    unsentResponseLimiter =
+        new UnsentResponseLimiter(limits.unsentResponseBytes(), Ticker.systemTicker());
     this.credentials = credentials;
     bulkStreams = new SocketBulkStreams(credentials);
   }
 
   public static GrpcTransport create(Settings settings) {
-    double fraction = settings.get(MemorySettings.PARTIAL_REQUEST_FRACTION);
+
     return new GrpcTransport(
         Credentials.loadFrom(settings),
-        (long) (Runtime.getRuntime().maxMemory() * fraction),
+        MemoryPlan.getDirectLimits(settings, Runtime.getRuntime().maxMemory()),
         settings.get(RuntimeSettings.POLLING_THREADS));
   }
 
@@ -131,7 +133,9 @@ public final class GrpcTransport implements Transport, AutoCloseable {
             .permitKeepAliveTime(KEEPALIVE_SECONDS / 2, SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .addStreamTracerFactory(partialRequestLimiter)
+            .addStreamTracerFactory(unsentResponseLimiter)
             .intercept(partialRequestLimiter)
+            .intercept(unsentResponseLimiter)
             .intercept(new StatusShortener())
             .addServices(services);
     if (pollingThreads != null) {

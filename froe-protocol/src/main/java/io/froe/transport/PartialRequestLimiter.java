@@ -11,6 +11,9 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,14 +38,27 @@ import org.jspecify.annotations.Nullable;
  * <p>A frame retains the whole buffer in which it was received, which can be a hundred times its
  * size. So while direct memory is short, the limit is zero.
  *
+ * <p>A request is refused as soon as it passes {@code maxRequestBytes}, and a call if {@code
+ * maxCallCount} are open.
+ *
  * <p>A server installs this both as a tracer factory and as an interceptor. Thread-safe.
  */
 final class PartialRequestLimiter extends ServerStreamTracer.Factory implements ServerInterceptor {
   private static final Context.Key<Request> REQUEST_KEY = Context.key("partial-request");
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
 
+  /** A message of a stream is refused from this size on while direct memory is short. */
+  private static final int SMALL_MESSAGE_BYTES = 1 << 20;
+
   private final Ticker ticker;
   private final long limitBytes;
+
+  /** A request up to this size takes no lock. */
+  private final long uncountedBytes;
+
+  private final long maxRequestBytes;
+  private final long maxCallCount;
+  private final AtomicLong callCount = new AtomicLong();
   private final BooleanSupplier isMemoryShort;
 
   // Guarded by this. Both sets hold the same requests.
@@ -51,37 +68,59 @@ final class PartialRequestLimiter extends ServerStreamTracer.Factory implements 
   private long totalBytes;
   private long lastOrdinal;
 
-  PartialRequestLimiter(long limitBytes, BooleanSupplier isMemoryShort, Ticker ticker) {
+  PartialRequestLimiter(
+      long limitBytes,
+      long maxRequestBytes,
+      long maxCallCount,
+      BooleanSupplier isMemoryShort,
+      Ticker ticker) {
     this.ticker = ticker;
     this.isMemoryShort = isMemoryShort;
     this.limitBytes = limitBytes;
+    uncountedBytes = Math.min(2 << 10, limitBytes >> 13);
+    this.maxRequestBytes = maxRequestBytes;
+    this.maxCallCount = maxCallCount;
   }
 
   @Override
   public ServerStreamTracer newServerStreamTracer(String methodName, Metadata headers) {
+    callCount.incrementAndGet();
     return new Request();
   }
 
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    if (callCount.get() > maxCallCount) {
+      call.close(
+          Refusals.createOverloaded("its open calls exceed maxCallCount=" + maxCallCount),
+          Refusals.createTrailers(call.getMethodDescriptor()));
+      return new ServerCall.Listener<>() {};
+    }
     ServerCall.Listener<Q> listener = next.startCall(call, headers);
-    if (!call.getMethodDescriptor().getType().clientSendsOneMessage()) {
+    Request request = REQUEST_KEY.get();
+    request.isStream = !call.getMethodDescriptor().getType().clientSendsOneMessage();
+    request.call = call;
+    if (request.isStream) {
       return listener;
     }
-    Request request = REQUEST_KEY.get();
-    request.call = call;
     return new SimpleForwardingServerCallListener<>(listener) {
       @Override
       public void onMessage(Q message) {
-        if (removeRequest(request)) {
+        if (request.finishArrival()) {
           super.onMessage(message);
+        } else if (message instanceof Closeable unparsedMessage) {
+          try {
+            unparsedMessage.close();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
         }
       }
 
       @Override
       public void onHalfClose() {
-        if (removeRequest(request)) {
+        if (request.finishArrival()) {
           super.onHalfClose();
         }
       }
@@ -131,8 +170,13 @@ final class PartialRequestLimiter extends ServerStreamTracer.Factory implements 
 
   /** The arrival of one call's request. */
   private final class Request extends ServerStreamTracer {
-    /** Null for a call with a stream of requests, which bounds its own memory. */
     volatile @Nullable ServerCall<?, ?> call;
+
+    // Confined to the call's network thread.
+    boolean isStream;
+    private long messageBytes;
+    private boolean isCounted;
+    private boolean hasArrived;
 
     // Guarded by the limiter.
     long ordinal;
@@ -148,26 +192,61 @@ final class PartialRequestLimiter extends ServerStreamTracer.Factory implements 
 
     @Override
     public void inboundWireSize(long bytes) {
-      if (call != null) {
-        addBytes(this, bytes).forEach(Request::refuseCall);
+      if (call == null) {
+        return;
+      }
+      messageBytes += bytes;
+      if (messageBytes > maxRequestBytes) {
+        refuseCall(Refusals.createTooLarge(maxRequestBytes));
+      } else if (isStream || hasArrived) {
+        if (messageBytes > SMALL_MESSAGE_BYTES && isMemoryShort.getAsBoolean()) {
+          refuseCall(createOverloadStatus());
+        }
+      } else if (messageBytes > uncountedBytes || isMemoryShort.getAsBoolean()) {
+        isCounted = true;
+        addBytes(this, bytes).forEach(victim -> victim.closeCall(victim.createOverloadStatus()));
       }
     }
 
     @Override
-    public void streamClosed(Status status) {
-      removeRequest(this);
+    public void inboundMessageRead(int index, long wireBytes, long uncompressedBytes) {
+      messageBytes = 0;
     }
 
-    private void refuseCall() {
-      ServerCall<?, ?> refusedCall = call;
-      if (refusedCall != null) {
-        refusedCall.close(
-            Status.UNAVAILABLE.withDescription(
-                "the server is overloaded: requests that are still arriving exceed limitBytes="
-                    + limitBytes
-                    + " or the direct memory; this one was not executed"),
-            new Metadata());
+    @Override
+    public void streamClosed(Status status) {
+      callCount.decrementAndGet();
+      finishArrival();
+    }
+
+    /** Returns false if the request was refused. */
+    boolean finishArrival() {
+      hasArrived = true;
+      return !isCounted || removeRequest(this);
+    }
+
+    private Status createOverloadStatus() {
+      return Refusals.createOverloaded(
+          "requests that are still arriving exceed limitBytes="
+              + limitBytes
+              + " or the direct memory");
+    }
+
+    private void refuseCall(Status status) {
+      synchronized (PartialRequestLimiter.this) {
+        if (isRefused) {
+          return;
+        }
+        isCounted = true;
+        removeRequest(this);
+        isRefused = true;
       }
+      closeCall(status);
+    }
+
+    private void closeCall(Status status) {
+      ServerCall<?, ?> refusedCall = requireNonNull(call);
+      refusedCall.close(status, Refusals.createTrailers(refusedCall.getMethodDescriptor()));
     }
   }
 }

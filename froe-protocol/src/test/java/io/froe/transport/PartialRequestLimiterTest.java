@@ -23,9 +23,12 @@ class PartialRequestLimiterTest {
   private final List<String> executedCalls = new ArrayList<>();
   private boolean isMemoryShort;
   private long nowNanos;
+  private Status.Code expectedCode = Status.Code.UNAVAILABLE;
   private final PartialRequestLimiter limiter =
       new PartialRequestLimiter(
           /* limitBytes= */ 100,
+          /* maxRequestBytes= */ 2000,
+          /* maxCallCount= */ 4,
           () -> isMemoryShort,
           new Ticker() {
             @Override
@@ -71,6 +74,32 @@ class PartialRequestLimiterTest {
     assertThat(executedCalls).containsExactly("d", "a");
   }
 
+  @Test
+  void refusesOversizedRequestOnceBeforeItIsComplete() throws Exception {
+    expectedCode = Status.Code.INVALID_ARGUMENT;
+    Call call = startCall("a", 2000);
+
+    call.tracer.inboundWireSize(1);
+    call.tracer.inboundWireSize(1);
+    call.finishRequest();
+
+    assertThat(refusedCalls).containsExactly("a");
+    assertThat(executedCalls).isEmpty();
+  }
+
+  @Test
+  void refusesCallsWhileTooManyAreOpen() throws Exception {
+    List<Call> calls = new ArrayList<>();
+    for (String name : List.of("a", "b", "c", "d", "e")) {
+      calls.add(startCall(name, 1));
+    }
+    calls.forEach(call -> call.tracer.streamClosed(Status.OK));
+    startCall("f", 1).finishRequest();
+
+    assertThat(refusedCalls).containsExactly("e");
+    assertThat(executedCalls).containsExactly("f");
+  }
+
   private Call startCall(String name, int firstFrameBytes) throws Exception {
     ServerCall<MutateRowRequest, MutateRowResponse> call =
         new SimpleForwardingServerCall<>(null) {
@@ -81,7 +110,7 @@ class PartialRequestLimiterTest {
 
           @Override
           public void close(Status status, Metadata trailers) {
-            assertThat(status.getCode()).isEqualTo(Status.Code.UNAVAILABLE);
+            assertThat(status.getCode()).isEqualTo(expectedCode);
             refusedCalls.add(name);
           }
         };

@@ -14,6 +14,7 @@ import io.froe.runtime.lock.LockService;
 import io.froe.server.admin.AdminProxy;
 import io.froe.server.admin.TableAdminService;
 import io.froe.server.api.DataApi;
+import io.froe.server.api.admission.RequestAdmission;
 import io.froe.server.api.bigtable.UnsupportedCalls;
 import io.froe.server.hosting.CommitClient;
 import io.froe.server.hosting.CoordinatorLocator;
@@ -169,11 +170,15 @@ public final class TableServer {
     RoutingTable routingTable = new RoutingTable();
     AdminProxy adminProxy = new AdminProxy(locator);
 
-    DataApi dataApi = DataApi.create(environment, settings, transport, routingTable, hosting);
+    RequestAdmission admission = new RequestAdmission(environment, context.getMemoryPool());
+    DataApi dataApi =
+        DataApi.create(environment, settings, transport, routingTable, hosting, admission);
     List<ServerServiceDefinition> services = new ArrayList<>(dataApi.getServices());
     services.add(
-        UnsupportedCalls.bindService(new TableAdminService(adminProxy, dataApi.getRowDropper())));
-    services.add(adminProxy.createService());
+        admission.guardAdminService(
+            UnsupportedCalls.bindService(
+                new TableAdminService(adminProxy, dataApi.getRowDropper()))));
+    services.add(admission.guardAdminService(adminProxy.createService()));
     services.add(hosting.createMaintenanceService());
 
     // The coordinator fences a registered server whose port refuses connections.

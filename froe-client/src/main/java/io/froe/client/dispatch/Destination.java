@@ -10,6 +10,7 @@ import io.froe.protocol.Rejection;
 import io.froe.protocol.ServerAddress;
 import io.froe.protocol.WriteRowsResponse;
 import io.froe.runtime.Environment;
+import io.froe.transport.Refusals;
 import io.grpc.Status;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -316,12 +317,13 @@ final class Destination {
     int code = Status.fromThrowable(failure).getCode().value();
     if (code == Code.UNAUTHENTICATED_VALUE
         || code == Code.PERMISSION_DENIED_VALUE
-        || code == Code.UNIMPLEMENTED_VALUE) {
+        || code == Code.UNIMPLEMENTED_VALUE
+        || (code == Code.INVALID_ARGUMENT_VALUE && Refusals.isRefusal(failure))) {
       return rejection.setReason(Rejection.Reason.PERMANENT).setCode(code).build();
     }
     return rejection
         .setReason(
-            RemoteConnection.isConnectFailure(failure)
+            RemoteConnection.isConnectFailure(failure) || Refusals.isRefusal(failure)
                 ? Rejection.Reason.UNAVAILABLE
                 : Rejection.Reason.OUTCOME_UNKNOWN)
         .build();

@@ -29,7 +29,9 @@ public final class HeapSizes {
   }
 
   static long estimateBytes(MutateRowsRequest.Entry entry) {
-    return addOverhead(entry.getSerializedSize(), entry.getMutationsCount());
+    // Each mutation is stored with a copy of the row key.
+    return addOverhead(entry.getSerializedSize(), entry.getMutationsCount())
+        + (long) entry.getRowKey().size() * Math.max(0, entry.getMutationsCount() - 1);
   }
 
   private static long addOverhead(int serializedBytes, long mutationCount) {

@@ -155,7 +155,7 @@ public final class RemoteConnection implements OwnerConnection {
         @Override
         public void onClose(Status status, Metadata trailers) {
           if (!isDone()) {
-            ResponseFuture.super.completeExceptionally(status.asException());
+            ResponseFuture.super.completeExceptionally(status.asException(trailers));
           }
         }
       };

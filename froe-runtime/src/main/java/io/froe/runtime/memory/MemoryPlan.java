@@ -27,6 +27,18 @@ public final class MemoryPlan {
   /** The sizes of one budget. It stops borrowing when the pool has only {@code headroomBytes}. */
   record Share(long guaranteedBytes, long maxBytes, long headroomBytes) {}
 
+  /**
+   * The limits of gRPC's buffers.
+   *
+   * @param shortageBytes the direct memory in use above which large requests arrive one at a time
+   */
+  public record DirectLimits(
+      long partialRequestBytes,
+      long maxRequestBytes,
+      long unsentResponseBytes,
+      long shortageBytes,
+      long maxCallCount) {}
+
   private final long heapBytes;
   private final long plannedBytes;
   private final long flushBytes;
@@ -166,6 +178,17 @@ public final class MemoryPlan {
   /** Returns what one read or compaction may hold of each kind of buffer without a reservation. */
   public int getThreadBufferBytes() {
     return (int) Longs.constrainToRange(heapBytes / 2048, 64 << 10, 2 << 20);
+  }
+
+  /** Returns the limits outside the heap of any process, whose JVM allows as much as its heap. */
+  public static DirectLimits getDirectLimits(Settings settings, long jvmHeapBytes) {
+    return new DirectLimits(
+        (long) (jvmHeapBytes * settings.get(MemorySettings.PARTIAL_REQUEST_FRACTION)),
+        Math.min(createFrom(settings).getMaxRequestBytes(), jvmHeapBytes / 8),
+        /* unsentResponseBytes= */ jvmHeapBytes / 8,
+        // The constant covers Netty's idle pools.
+        /* shortageBytes= */ Math.min(jvmHeapBytes / 4 + (128 << 20), jvmHeapBytes / 4 * 3),
+        /* maxCallCount= */ jvmHeapBytes / (32 << 10));
   }
 
   Share getShare(MemoryUse use) {

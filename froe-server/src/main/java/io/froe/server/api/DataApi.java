@@ -8,6 +8,7 @@ import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.memory.MemoryPool;
 import io.froe.runtime.memory.MemoryUse;
+import io.froe.server.api.admission.RequestAdmission;
 import io.froe.server.api.bigtable.BigtableService;
 import io.froe.server.api.bigtable.CallDeadlines;
 import io.froe.server.api.bigtable.RowDropper;
@@ -26,6 +27,7 @@ import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The services of a table server through which clients read and write rows. */
 public final class DataApi {
@@ -43,7 +45,8 @@ public final class DataApi {
       Settings settings,
       Transport transport,
       RoutingTable routingTable,
-      RangeHost host) {
+      RangeHost host,
+      RequestAdmission admission) {
     MemoryPool memory = host.getRangeContext().getMemoryPool();
     StalledScans stalledScans = new StalledScans(environment, memory);
     LocalOwner owner = new LocalOwner(environment, settings, host, stalledScans);
@@ -72,14 +75,16 @@ public final class DataApi {
     registerGauge(environment, "froe.api.stalled.scan.bytes", stalledScans::getTotalBytes);
     return new DataApi(
         new RowDropper(dispatcher, deadlines),
-        List.of(
-            bigtableService.createDefinition(),
-            UnsupportedCalls.bindService(
-                new BigtableInstanceAdminGrpc.BigtableInstanceAdminImplBase() {}),
-            new DirectService(owner, stalledScans).bindService(),
-            routingService.bindService(),
-            createHealthService(routingTable),
-            ProtoReflectionServiceV1.newInstance().bindService()));
+        Stream.of(
+                bigtableService.createDefinition(),
+                UnsupportedCalls.bindService(
+                    new BigtableInstanceAdminGrpc.BigtableInstanceAdminImplBase() {}),
+                new DirectService(owner, stalledScans).bindService(),
+                routingService.bindService(),
+                createHealthService(routingTable),
+                ProtoReflectionServiceV1.newInstance().bindService())
+            .map(admission::guardDataService)
+            .toList());
   }
 
   public List<ServerServiceDefinition> getServices() {

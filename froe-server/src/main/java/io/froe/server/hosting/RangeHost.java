@@ -24,6 +24,11 @@ public interface RangeHost {
   /** Returns whether new writes must be refused or delayed. */
   boolean isOverloaded();
 
+  /** Returns which limits of {@link #isOverloaded} are exceeded, with their values. */
+  default String describeOverload() {
+    return "its flushes or its log are behind";
+  }
+
   /** Returns a future that completes when the server is no longer overloaded. */
   CompletableFuture<Void> awaitCapacity();
 }

@@ -128,6 +128,11 @@ public final class RangeHosting implements RangeHost {
   }
 
   @Override
+  public String describeOverload() {
+    return throttle.describeOverload();
+  }
+
+  @Override
   public CompletableFuture<Void> awaitCapacity() {
     return throttle.awaitCapacity();
   }

@@ -44,6 +44,22 @@ final class WriteThrottle {
         || scheduler.getLargestFileCount() >= maxFileCount;
   }
 
+  String describeOverload() {
+    if (memtableBudget.isExceeded()) {
+      return "its flushes are behind, and " + memtableBudget;
+    }
+    if (backlog.getBacklogBytes() > backlog.getThrottleBytes()) {
+      return "its flushes are behind, and backlogBytes=%d exceed limitBytes=%d"
+          .formatted(backlog.getBacklogBytes(), backlog.getThrottleBytes());
+    }
+    if (scheduler.getLargestFileCount() >= maxFileCount) {
+      return "its compactions are behind, and a range has fileCount=%d of maxFileCount=%d"
+          .formatted(scheduler.getLargestFileCount(), maxFileCount);
+    }
+    return "its log is behind, with unsyncedBytes=%d of limitBytes=%d"
+        .formatted(context.getLog().getBufferedBytes(), maxBufferedBytes);
+  }
+
   synchronized CompletableFuture<Void> awaitCapacity() {
     if (!isOverloaded()) {
       return CompletableFuture.completedFuture(null);

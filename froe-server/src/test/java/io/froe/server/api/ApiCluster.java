@@ -23,6 +23,7 @@ import io.froe.protocol.keys.RowKeys;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
+import io.froe.server.api.admission.RequestAdmission;
 import io.froe.server.hosting.RangeHost;
 import io.froe.simulation.SimulatedHdfs;
 import io.froe.simulation.SimulatedNetwork;
@@ -233,7 +234,14 @@ final class ApiCluster implements AutoCloseable {
           new RangeContext(
               process, settings, fileStore, log, new BlockCache(process, settings), this);
       Transport transport = network.connect(process);
-      dataApi = DataApi.create(process, settings, transport, routingTable, this);
+      dataApi =
+          DataApi.create(
+              process,
+              settings,
+              transport,
+              routingTable,
+              this,
+              new RequestAdmission(process, context.getMemoryPool()));
       transport.listen(getEndpoint(index), dataApi.getServices());
     }
 

@@ -34,6 +34,17 @@ public final class ApiLimits {
     }
   }
 
+  /** Checks the stored size of a write against the API's limit and a server's own. */
+  public static void checkEditSize(long size, long maxEditBytes) throws InvalidRequestException {
+    checkSize("the write to one row", size, MAX_EDIT_BYTES);
+    if (size > maxEditBytes) {
+      throw InvalidRequestException.formatInvalidArgument(
+          "the write to one row has size=%d bytes, which exceeds maxEditBytes=%d, the limit at this"
+              + " server.memory",
+          size, maxEditBytes);
+    }
+  }
+
   static void checkSize(String fieldName, long size, int maxSize) throws InvalidRequestException {
     if (size > maxSize) {
       throw InvalidRequestException.formatInvalidArgument(

@@ -22,6 +22,7 @@ public final class EditEncoder {
   private static final int MAX_PREFIX_OVERHEAD = 48;
   private static final int MAX_MUTATION_OVERHEAD = 24;
 
+  private long maxStoredBytes = ApiLimits.MAX_EDIT_BYTES;
   private byte[] buffer = new byte[256];
   private int end;
   private int flags;
@@ -30,6 +31,10 @@ public final class EditEncoder {
   private int mutationCount;
   private long storedBytes;
   private long earliestDeleteMicros;
+
+  void setMaxStoredBytes(long maxStoredBytes) {
+    this.maxStoredBytes = maxStoredBytes;
+  }
 
   /**
    * Starts an edit.
@@ -154,7 +159,7 @@ public final class EditEncoder {
     ApiLimits.checkQualifier(qualifier);
     ApiLimits.checkSize("value", value.size(), ApiLimits.MAX_VALUE_BYTES);
     storedBytes += Entries.MAX_OVERHEAD + rowKeyLength + qualifier.size() + value.size();
-    ApiLimits.checkSize("the write to one row", storedBytes, ApiLimits.MAX_EDIT_BYTES);
+    ApiLimits.checkEditSize(storedBytes, maxStoredBytes);
     putUncheckedMutation(typeByte, familyId, qualifier, timestampMicros, value);
   }
 

@@ -24,8 +24,10 @@ public final class MutationTranslator {
   private final ClusterClock clock;
   private final TableSchema schema;
   private final long granularityMicros;
+  private final long maxEditBytes;
 
-  public MutationTranslator(ClusterClock clock, TableSchema schema) {
+  public MutationTranslator(ClusterClock clock, TableSchema schema, long maxEditBytes) {
+    this.maxEditBytes = maxEditBytes;
     this.clock = clock;
     this.schema = schema;
     granularityMicros =
@@ -34,6 +36,10 @@ public final class MutationTranslator {
 
   public TableSchema getSchema() {
     return schema;
+  }
+
+  public long getMaxEditBytes() {
+    return maxEditBytes;
   }
 
   /** Returns the wall time at the table's granularity. */
@@ -45,6 +51,7 @@ public final class MutationTranslator {
   /** Adds all mutations. After an exception the edit must be discarded. */
   public void addMutations(List<Mutation> mutations, EditEncoder edit)
       throws InvalidRequestException {
+    edit.setMaxStoredBytes(maxEditBytes);
     for (int index = 0; index < mutations.size(); index++) {
       addMutation(mutations.get(index), edit);
     }

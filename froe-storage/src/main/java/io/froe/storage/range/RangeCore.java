@@ -47,7 +47,8 @@ final class RangeCore {
   }
 
   private static MutationTranslator createTranslator(RangeContext context, TableSchema schema) {
-    return new MutationTranslator(context.clock, schema);
+    return new MutationTranslator(
+        context.clock, schema, context.memory.getPlan().getMaxEditBytes());
   }
 
   TableSchema getSchema() {

@@ -43,6 +43,7 @@ final class ReadModifyWrite implements ConditionalOperation<ReadModifyWriteRowRe
           .thenComparing(Column::qualifier, ByteString.unsignedLexicographicalComparator());
 
   private final ByteString rowKey;
+  private final long maxEditBytes;
   private final @Nullable WriteToken token;
   private final TreeMap<Column, ColumnUpdate> updatesByColumn = new TreeMap<>(COLUMN_ORDER);
 
@@ -55,6 +56,7 @@ final class ReadModifyWrite implements ConditionalOperation<ReadModifyWriteRowRe
     ApiLimits.checkRowKey(rowKey);
     ApiLimits.checkMutationCount("rules", rules.size());
     this.rowKey = rowKey;
+    maxEditBytes = translator.getMaxEditBytes();
     this.token = token;
     for (ReadModifyWriteRule rule : rules) {
       if (rule.getRuleCase() == ReadModifyWriteRule.RuleCase.RULE_NOT_SET) {
@@ -86,9 +88,13 @@ final class ReadModifyWrite implements ConditionalOperation<ReadModifyWriteRowRe
     EditEncoder edit = new EditEncoder();
     try {
       List<NewCell> cells = new ArrayList<>();
+      long storedBytes = 0;
       for (var entry : updatesByColumn.entrySet()) {
-        cells.add(applyRules(entry.getKey(), entry.getValue(), serverTimestamp));
+        NewCell cell = applyRules(entry.getKey(), entry.getValue(), serverTimestamp);
+        storedBytes += getStoredBytes(cell);
+        cells.add(cell);
       }
+      ApiLimits.checkEditSize(storedBytes, maxEditBytes);
       ByteString result =
           ConditionalOperation.encodeTag(MODIFIED_CELLS)
               .concat(createResponse(cells).toByteString());
@@ -126,6 +132,11 @@ final class ReadModifyWrite implements ConditionalOperation<ReadModifyWriteRowRe
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("the saved result of token=" + token + " is malformed", e);
     }
+  }
+
+  /** A write with a token stores each cell twice: as a mutation, and in the saved reply. */
+  private long getStoredBytes(NewCell cell) {
+    return rowKey.size() + 2L * (cell.column().qualifier().size() + cell.value().size());
   }
 
   private static @Nullable Cell findNewestCell(Row row, Column column) {

@@ -176,7 +176,9 @@ class EditEncodingTest {
       mutations.add(TextFormat.parse(text, Mutation.class));
     }
     new MutationTranslator(
-            new ClusterClock(simulation.createProcess("server")), new TableSchema(table))
+            new ClusterClock(simulation.createProcess("server")),
+            new TableSchema(table),
+            ApiLimits.MAX_EDIT_BYTES)
         .addMutations(mutations, edit);
   }
 

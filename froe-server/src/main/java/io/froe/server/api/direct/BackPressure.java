@@ -21,8 +21,6 @@ import java.util.concurrent.Executor;
  * <p>Thread-safe. All waiters share one callback, so an expired request leaves nothing behind.
  */
 final class BackPressure {
-  static final Rejection REJECTION =
-      Rejections.createUnavailable("the server is overloaded: its flushes or its log are behind");
 
   private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
@@ -68,6 +66,10 @@ final class BackPressure {
     }
     host.awaitCapacity().whenComplete((unused, failure) -> releaseWaiters(failure == null));
     return result;
+  }
+
+  Rejection createRejection() {
+    return Rejections.createUnavailable("the server is overloaded: " + host.describeOverload());
   }
 
   private void expireWaiter(long id) {

@@ -104,7 +104,8 @@ public final class LocalOwner implements OwnerConnection {
             hasCapacity ->
                 hasCapacity
                     ? writer.writeEntries(request)
-                    : completedFuture(writer.rejectRemainingEntries(BackPressure.REJECTION)));
+                    : completedFuture(
+                        writer.rejectRemainingEntries(backPressure.createRejection())));
   }
 
   @Override
@@ -132,7 +133,7 @@ public final class LocalOwner implements OwnerConnection {
             hasCapacity ->
                 hasCapacity
                     ? writeConditionally(request, isCancelled)
-                    : reject(BackPressure.REJECTION));
+                    : reject(backPressure.createRejection()));
   }
 
   @Override

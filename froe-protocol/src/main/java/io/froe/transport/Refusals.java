@@ -1,0 +1,40 @@
+package io.froe.transport;
+
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+
+/** The ends of calls whose request the service never saw. */
+public final class Refusals {
+  private static final Metadata.Key<String> NOT_EXECUTED_KEY =
+      Metadata.Key.of("froe-not-executed", Metadata.ASCII_STRING_MARSHALLER);
+
+  private Refusals() {}
+
+  public static Status createTooLarge(long maxRequestBytes) {
+    return Status.INVALID_ARGUMENT.withDescription(
+        "the request exceeds maxRequestBytes="
+            + maxRequestBytes
+            + ", the limit at this server.memory");
+  }
+
+  public static Status createOverloaded(String cause) {
+    return Status.UNAVAILABLE.withDescription(
+        "the server is overloaded: " + cause + "; this request was not executed");
+  }
+
+  /** A stream's earlier requests may have been executed, so its trailers promise nothing. */
+  public static Metadata createTrailers(MethodDescriptor<?, ?> method) {
+    Metadata trailers = new Metadata();
+    if (method.getType().clientSendsOneMessage()) {
+      trailers.put(NOT_EXECUTED_KEY, "true");
+    }
+    return trailers;
+  }
+
+  /** Returns whether the server stated that it did not execute the call that failed. */
+  public static boolean isRefusal(Throwable failure) {
+    Metadata trailers = Status.trailersFromThrowable(failure);
+    return trailers != null && trailers.containsKey(NOT_EXECUTED_KEY);
+  }
+}

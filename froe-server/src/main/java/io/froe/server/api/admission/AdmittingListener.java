@@ -1,0 +1,189 @@
+package io.froe.server.api.admission;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.MoreExecutors;
+import io.froe.runtime.Environment;
+import io.froe.transport.Refusals;
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor.PrototypeMarshaller;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import io.grpc.StatusException;
+import java.io.IOException;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Parses the admitted requests of one call, and passes them to its service.
+ *
+ * <p>From a request that is too large for a network thread on, all events of the call run on a
+ * pool, in their order. Either way they run one at a time.
+ */
+final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
+  private static final Logger logger = LoggerFactory.getLogger(AdmittingListener.class);
+
+  /** Their handlers apply a batch at once, or put it in a queue that has a budget of its own. */
+  private static final Set<String> BATCH_METHODS = Set.of("WriteRows", "MutateRows", "MutateRow");
+
+  private final Environment environment;
+  private final Executor pool;
+  private final ServerCall<?, ?> call;
+  private final PrototypeMarshaller<Q> marshaller;
+  private final ServerCall.Listener<Q> service;
+
+  /** Confined to gRPC's callbacks. */
+  private @Nullable Executor eventExecutor;
+
+  // Confined to the events.
+  private @Nullable LargeRequest admittedRequest;
+  private boolean isClosed;
+
+  AdmittingListener(
+      Environment environment,
+      Executor pool,
+      ServerCall<?, ?> call,
+      PrototypeMarshaller<Q> marshaller,
+      ServerCall.Listener<Q> service) {
+    this.environment = environment;
+    this.pool = pool;
+    this.call = call;
+    this.marshaller = marshaller;
+    this.service = service;
+  }
+
+  @Override
+  public void onMessage(Object message) {
+    if (message instanceof LargeRequest request && eventExecutor == null) {
+      try {
+        if (request.isInline()) {
+          request.reserveObjects(marshaller);
+        }
+        if (!request.isInline()) {
+          environment.reachProbe("api.large-request");
+          eventExecutor =
+              Context.current().fixedContextExecutor(MoreExecutors.newSequentialExecutor(pool));
+        }
+      } catch (StatusException | IOException e) {
+        request.close();
+        refuseRequest(e);
+        return;
+      }
+    }
+    if (eventExecutor == null) {
+      deliverMessage(message);
+    } else {
+      runEvent(listener -> listener.deliverMessage(message));
+    }
+  }
+
+  @Override
+  public void onHalfClose() {
+    runEvent(AdmittingListener::deliverHalfClose);
+  }
+
+  @Override
+  public void onReady() {
+    runEvent(listener -> listener.service.onReady());
+  }
+
+  @Override
+  public void onCancel() {
+    runEvent(
+        listener -> {
+          listener.releaseMemory();
+          listener.service.onCancel();
+        });
+  }
+
+  @Override
+  public void onComplete() {
+    runEvent(
+        listener -> {
+          listener.releaseMemory();
+          listener.service.onComplete();
+        });
+  }
+
+  /** An event takes the listener as its argument, so that its lambda needs no allocation. */
+  private void runEvent(Consumer<AdmittingListener<Q>> event) {
+    if (eventExecutor == null) {
+      event.accept(this);
+      return;
+    }
+    eventExecutor.execute(
+        () -> {
+          try {
+            event.accept(this);
+          } catch (RuntimeException e) {
+            logger.error("A request failed with an unexpected exception", e);
+            closeCall(Status.UNKNOWN.withDescription(e.toString()), new Metadata());
+          }
+        });
+  }
+
+  private void deliverMessage(Object message) {
+    if (message instanceof LargeRequest request) {
+      deliverLargeRequest(request);
+    } else if (message instanceof Exception refusal) {
+      refuseRequest(refusal);
+    } else if (!isClosed) {
+      service.onMessage(marshaller.getMessageClass().cast(message));
+    }
+  }
+
+  private void deliverLargeRequest(LargeRequest request) {
+    releaseMemory();
+    admittedRequest = request;
+    Object result;
+    try {
+      result = request.parseMessage(marshaller);
+    } catch (StatusException | IOException | RuntimeException e) {
+      result = e;
+    }
+    request.closeContent();
+    deliverMessage(result);
+    if (isClosed || !call.getMethodDescriptor().getType().clientSendsOneMessage()) {
+      releaseMemory();
+    }
+  }
+
+  /** The handler of a call with one request runs here. */
+  private void deliverHalfClose() {
+    if (!isClosed) {
+      service.onHalfClose();
+    }
+    if (admittedRequest != null
+        && admittedRequest.isInline()
+        && BATCH_METHODS.contains(call.getMethodDescriptor().getBareMethodName())) {
+      releaseMemory();
+    }
+  }
+
+  private void refuseRequest(Exception cause) {
+    environment.reachProbe("api.request-refused");
+    closeCall(
+        cause instanceof StatusException refusal
+            ? refusal.getStatus()
+            : Status.INVALID_ARGUMENT.withDescription(
+                "cannot parse the request: " + Throwables.getRootCause(cause).getMessage()),
+        Refusals.createTrailers(call.getMethodDescriptor()));
+  }
+
+  private void closeCall(Status status, Metadata trailers) {
+    if (!isClosed) {
+      isClosed = true;
+      call.close(status, trailers);
+    }
+  }
+
+  private void releaseMemory() {
+    if (admittedRequest != null) {
+      admittedRequest.releaseMemory();
+    }
+  }
+}

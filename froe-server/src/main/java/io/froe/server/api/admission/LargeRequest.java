@@ -1,0 +1,128 @@
+package io.froe.server.api.admission;
+
+import com.google.common.io.ByteStreams;
+import com.google.common.io.Closeables;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Message;
+import io.froe.runtime.memory.MemoryBudget;
+import io.froe.storage.edit.ApiLimits;
+import io.froe.transport.Refusals;
+import io.grpc.Detachable;
+import io.grpc.KnownLength;
+import io.grpc.MethodDescriptor.PrototypeMarshaller;
+import io.grpc.Status;
+import io.grpc.StatusException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+
+/** The unparsed bytes of one request, and the memory that is reserved for it. Not thread-safe. */
+final class LargeRequest implements Closeable {
+  /** A larger request would occupy a network thread for over 10 ms. */
+  private static final int MAX_INLINE_BYTES = 1 << 20;
+
+  private static final int MAX_INLINE_OBJECT_BYTES = 16 << 20;
+  private static final int INFLATION_STEP_BYTES = 64 << 10;
+
+  /** A write is at once a parsed message, an edit, an entry and a log record. */
+  private static final int COPY_COUNT = 4;
+
+  /** What one request may take: serialized, and as objects besides those bytes. */
+  record Limits(MemoryBudget budget, long maxSerializedBytes, long maxObjectBytes) {}
+
+  private final Limits limits;
+  private long reservedBytes;
+  private InputStream content = InputStream.nullInputStream();
+  private int serializedBytes;
+  private long objectBytes = -1;
+
+  LargeRequest(Limits limits) {
+    this.limits = limits;
+  }
+
+  /** Takes over the bytes of {@code stream}, which gRPC closes when this returns. */
+  void takeContent(InputStream stream) throws StatusException, IOException {
+    if (stream instanceof KnownLength && stream.markSupported()) {
+      addSerializedBytes(stream.available());
+      content = stream instanceof Detachable detachable ? detachable.detach() : stream;
+      return;
+    }
+    // A compressed message shows its size only as it is inflated.
+    ByteString bytes = ByteString.EMPTY;
+    ByteString part;
+    do {
+      part = ByteString.readFrom(ByteStreams.limit(stream, INFLATION_STEP_BYTES));
+      addSerializedBytes(part.size());
+      bytes = bytes.concat(part);
+    } while (part.size() == INFLATION_STEP_BYTES);
+    content = bytes.newInput();
+  }
+
+  /** Returns whether the request is small enough to be handled on a network thread. */
+  boolean isInline() {
+    return serializedBytes <= MAX_INLINE_BYTES && objectBytes <= MAX_INLINE_OBJECT_BYTES;
+  }
+
+  /** Reserves the memory of the parsed request, unless that is done. */
+  void reserveObjects(PrototypeMarshaller<?> marshaller) throws StatusException, IOException {
+    if (objectBytes >= 0) {
+      return;
+    }
+    long maxObjectBytes =
+        Math.min(limits.maxObjectBytes, limits.budget.getMaxBytes() - reservedBytes);
+    Descriptor type = ((Message) marshaller.getMessagePrototype()).getDescriptorForType();
+    content.mark(Integer.MAX_VALUE);
+    objectBytes = ParsedSize.estimateBytes(content, type, maxObjectBytes);
+    content.reset();
+    if (objectBytes > maxObjectBytes) {
+      throw Status.INVALID_ARGUMENT
+          .withDescription(
+              String.format(
+                  "the request has too many mutations, keys or other elements: they need over"
+                      + " maxParsedBytes=%d at this server.memory; send at most %d mutations, and"
+                      + " fewer if their row keys are long",
+                  maxObjectBytes, ApiLimits.MAX_MUTATION_COUNT))
+          .asException();
+    }
+    reserveBytes(objectBytes);
+  }
+
+  <Q> Q parseMessage(PrototypeMarshaller<Q> marshaller) throws StatusException, IOException {
+    reserveObjects(marshaller);
+    return marshaller.parse(content);
+  }
+
+  /** Frees the unparsed bytes. */
+  void closeContent() {
+    Closeables.closeQuietly(content);
+    content = InputStream.nullInputStream();
+  }
+
+  void releaseMemory() {
+    limits.budget.releaseBytes(reservedBytes);
+    reservedBytes = 0;
+  }
+
+  @Override
+  public void close() {
+    closeContent();
+    releaseMemory();
+  }
+
+  private void addSerializedBytes(int byteCount) throws StatusException {
+    serializedBytes += byteCount;
+    if (serializedBytes > limits.maxSerializedBytes) {
+      throw Refusals.createTooLarge(limits.maxSerializedBytes).asException();
+    }
+    reserveBytes((long) COPY_COUNT * byteCount);
+  }
+
+  private void reserveBytes(long byteCount) throws StatusException {
+    if (!limits.budget.tryReserveBytes(byteCount)) {
+      throw Refusals.createOverloaded(limits.budget + " and lacks requiredBytes=" + byteCount)
+          .asException();
+    }
+    reservedBytes += byteCount;
+  }
+}

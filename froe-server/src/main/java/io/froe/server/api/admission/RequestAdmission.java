@@ -1,0 +1,120 @@
+package io.froe.server.api.admission;
+
+import io.froe.runtime.Environment;
+import io.froe.runtime.memory.MemoryPool;
+import io.froe.runtime.memory.MemoryUse;
+import io.grpc.KnownLength;
+import io.grpc.MethodDescriptor;
+import io.grpc.MethodDescriptor.Marshaller;
+import io.grpc.MethodDescriptor.PrototypeMarshaller;
+import io.grpc.ServerCall;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.ServiceDescriptor;
+import io.grpc.StatusException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * Puts a check in front of services: a request is parsed only once its memory is reserved, and is
+ * otherwise refused before its service sees it. Small requests pass unchecked. Thread-safe.
+ */
+public final class RequestAdmission {
+  /** Parsing more objects than this would pause the collector for seconds. */
+  private static final long MAX_DATA_OBJECT_BYTES = 512 << 20;
+
+  /** The coordinator parses these requests again, and may have a far smaller heap. */
+  private static final long MAX_ADMIN_OBJECT_BYTES = 32 << 20;
+
+  private static final long MAX_ADMIN_SERIALIZED_BYTES = 16 << 20;
+
+  /** Whatever such a request holds, it takes a few megabytes on one network thread. */
+  private static final int MAX_UNCHECKED_BYTES = 16 << 10;
+
+  private final Environment environment;
+  private final MemoryPool memory;
+  private final Executor executor;
+
+  public RequestAdmission(Environment environment, MemoryPool memory) {
+    this.environment = environment;
+    this.memory = memory;
+    executor =
+        environment.createExecutor(
+            "large-request", Math.max(2, environment.getProcessorCount() / 2));
+  }
+
+  public ServerServiceDefinition guardDataService(ServerServiceDefinition service) {
+    return guardService(service, Long.MAX_VALUE, MAX_DATA_OBJECT_BYTES);
+  }
+
+  public ServerServiceDefinition guardAdminService(ServerServiceDefinition service) {
+    return guardService(service, MAX_ADMIN_SERIALIZED_BYTES, MAX_ADMIN_OBJECT_BYTES);
+  }
+
+  private ServerServiceDefinition guardService(
+      ServerServiceDefinition service, long maxSerializedBytes, long maxObjectBytes) {
+    LargeRequest.Limits limits =
+        new LargeRequest.Limits(
+            memory.getBudget(MemoryUse.REQUESTS),
+            Math.min(maxSerializedBytes, memory.getPlan().getMaxRequestBytes()),
+            maxObjectBytes);
+    List<ServerMethodDefinition<?, ?>> methods =
+        service.getMethods().stream()
+            .<ServerMethodDefinition<?, ?>>map(method -> guardMethod(method, limits))
+            .toList();
+    ServiceDescriptor.Builder descriptor =
+        ServiceDescriptor.newBuilder(service.getServiceDescriptor().getName())
+            .setSchemaDescriptor(service.getServiceDescriptor().getSchemaDescriptor());
+    methods.forEach(method -> descriptor.addMethod(method.getMethodDescriptor()));
+    ServerServiceDefinition.Builder guarded = ServerServiceDefinition.builder(descriptor.build());
+    methods.forEach(guarded::addMethod);
+    return guarded.build();
+  }
+
+  // A call uses its request type only for the marshaller, which no handler calls.
+  @SuppressWarnings("unchecked")
+  private <Q, R> ServerMethodDefinition<Object, R> guardMethod(
+      ServerMethodDefinition<Q, R> definition, LargeRequest.Limits limits) {
+    MethodDescriptor<Q, R> method = definition.getMethodDescriptor();
+    PrototypeMarshaller<Q> marshaller = (PrototypeMarshaller<Q>) method.getRequestMarshaller();
+    return ServerMethodDefinition.create(
+        method.toBuilder(new LazyMarshaller(marshaller, limits), method.getResponseMarshaller())
+            .build(),
+        (call, headers) ->
+            new AdmittingListener<>(
+                environment,
+                executor,
+                call,
+                marshaller,
+                definition.getServerCallHandler().startCall((ServerCall<Q, R>) call, headers)));
+  }
+
+  /** Yields a small request parsed, a {@link LargeRequest}, or the exception that refuses it. */
+  private record LazyMarshaller(Marshaller<?> parser, LargeRequest.Limits limits)
+      implements Marshaller<Object> {
+    @Override
+    public Object parse(InputStream stream) {
+      LargeRequest request = null;
+      try {
+        if (stream instanceof KnownLength && stream.available() <= MAX_UNCHECKED_BYTES) {
+          return parser.parse(stream);
+        }
+        request = new LargeRequest(limits);
+        request.takeContent(stream);
+        return request;
+      } catch (StatusException | IOException | RuntimeException e) {
+        if (request != null) {
+          request.releaseMemory();
+        }
+        return e;
+      }
+    }
+
+    @Override
+    public InputStream stream(Object request) {
+      throw new UnsupportedOperationException("a server does not serialize its requests");
+    }
+  }
+}
