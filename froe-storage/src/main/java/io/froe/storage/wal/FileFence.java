@@ -4,7 +4,9 @@ import static io.froe.storage.wal.LogSealer.addClockMargin;
 
 import io.froe.runtime.Backoff;
 import io.froe.runtime.Environment;
+import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReadableFile;
+import io.froe.runtime.filestore.ReplicaReport;
 import io.froe.storage.wal.FenceRound.Response;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -32,9 +34,6 @@ final class FileFence {
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
 
-  /** The time in which the DataNodes of a restarted cluster report their replicas. */
-  private static final Duration LAST_REPLICA_WAIT = Duration.ofSeconds(6);
-
   private final SealContext context;
   private final Environment environment;
   private final FencedFile file;
@@ -42,7 +41,7 @@ final class FileFence {
   private final Consumer<IOException> onDelay;
   private final LeaseRecovery leaseRecovery;
   private CompletableFuture<FenceRound> round;
-  private OptionalLong firstResponseNanos = OptionalLong.empty();
+  private OptionalLong waitStartNanos = OptionalLong.empty();
   private boolean hasStockReplica;
   private boolean awaitsCheckExpiry;
 
@@ -164,9 +163,13 @@ final class FileFence {
   }
 
   private OptionalLong findUpperBound(FenceRound current) {
+    List<ReplicaReport> reports = current.getResponses().stream().map(Response::report).toList();
+    long rebootedCount =
+        reports.stream()
+            .filter(report -> report.isFenced() && report.notedLength().isEmpty())
+            .count();
     return SealedLength.findUpperBound(
-        current.getResponses().stream().map(Response::report).toList(),
-        hasWaitedForLastReplica(current));
+        reports, rebootedCount > 1 && hasWaitedForLastReplica(current));
   }
 
   private boolean isComplete(FenceRound current, Response response, OptionalLong bound)
@@ -192,22 +195,20 @@ final class FileFence {
   }
 
   private boolean needsLeaseRecovery(FenceRound current) {
-    return hasWaitedForLastReplica(current)
-        && current.getResponses().stream()
+    return current.getResponses().stream()
             .map(Response::report)
-            .allMatch(report -> !report.isFenced() && report.readableLength() == 0);
+            .allMatch(report -> !report.isFenced() && report.readableLength() == 0)
+        && hasWaitedForLastReplica(current);
   }
 
   private boolean hasWaitedForLastReplica(FenceRound current) {
     if (current.getResponses().isEmpty()) {
       return false;
     }
-    if (firstResponseNanos.isEmpty()) {
-      firstResponseNanos = OptionalLong.of(environment.getMonotonicNanos());
-    }
-    return !current.hasPendingRequests()
-        && environment.getMonotonicNanos() - firstResponseNanos.getAsLong()
-            >= LAST_REPLICA_WAIT.toNanos();
+    waitStartNanos = OptionalLong.of(waitStartNanos.orElse(context.lastReplicaWait().joinWait()));
+    return current.getResponses().size() >= FileStore.REPLICA_COUNT
+        || (!current.hasPendingRequests()
+            && context.lastReplicaWait().hasExpired(waitStartNanos.getAsLong()));
   }
 
   private <T> T readReplica(Response response, FencedFile.FileRead<T> read) throws IOException {

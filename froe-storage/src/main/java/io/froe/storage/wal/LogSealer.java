@@ -57,7 +57,8 @@ public final class LogSealer {
             environment.createExecutor("log-seal", THREAD_COUNT),
             environment.createExecutor("log-fence", FENCE_THREAD_COUNT),
             environment.createExecutor("log-copy", COPY_THREAD_COUNT),
-            new PrefixCopier(environment, fileStore));
+            new PrefixCopier(environment, fileStore),
+            new LastReplicaWait(environment));
   }
 
   /**

@@ -19,4 +19,5 @@ record SealContext(
     Executor readExecutor,
     Executor fenceExecutor,
     Executor copyExecutor,
-    PrefixCopier prefixCopier) {}
+    PrefixCopier prefixCopier,
+    LastReplicaWait lastReplicaWait) {}

@@ -114,6 +114,24 @@ class ReplicaLossTest {
   }
 
   @Test
+  void waitsOnceForAMissingNodeThatSeveralFilesShare() throws IOException {
+    try (LogFixture threeNodes = new LogFixture(2, 3)) {
+      threeNodes.startWriter();
+      threeNodes.writeRecords(50, 100);
+      threeNodes.writerProcess.crash();
+      threeNodes.hdfs.getNodes().forEach(StorageNode::cutPower);
+      threeNodes.hdfs.getNodes().get(0).destroyDisk();
+      threeNodes.hdfs.getNodes().forEach(StorageNode::restart);
+
+      CompletableFuture<SealedLog> seal = threeNodes.startSeal(1);
+      threeNodes.simulation.runFor(ofSeconds(5));
+      assertThat(seal).isNotDone();
+      threeNodes.simulation.runUntil(seal::isDone, ofSeconds(4));
+      threeNodes.assertRecovered(threeNodes.simulation.await(seal));
+    }
+  }
+
+  @Test
   void recoversTheLeaseOnRestartedStockDataNodesDespiteASecondSealer() throws IOException {
     log.hdfs.setStockDataNodes(true);
     List<StorageNode> nodes = writeRecords();

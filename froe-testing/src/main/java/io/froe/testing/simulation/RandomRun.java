@@ -80,6 +80,7 @@ public final class RandomRun {
     cluster
         .getHdfs()
         .setMaxReplicationDelay(Duration.ofMillis(simulation.drawLogUniform(500, 15_000)));
+    cluster.getHdfs().setStockDataNodes(random.nextInt(8) == 0);
     int slotCount = (int) simulation.drawLogUniform(8, 200);
     options =
         new WorkloadOptions(
