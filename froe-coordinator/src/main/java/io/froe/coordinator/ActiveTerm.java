@@ -16,8 +16,8 @@ import io.froe.coordinator.assignment.RecoveryAssigner;
 import io.froe.coordinator.assignment.ServerPool;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.gc.FileCollector;
-import io.froe.coordinator.recovery.LivenessMonitor;
-import io.froe.coordinator.recovery.LockView;
+import io.froe.coordinator.health.HealthMonitor;
+import io.froe.coordinator.health.LockView;
 import io.froe.coordinator.recovery.RecoveryManager;
 import io.froe.coordinator.recovery.RecoveryTimelines;
 import io.froe.coordinator.session.Publisher;
@@ -33,7 +33,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The entry points of one term. Everything behind them is built from the catalog alone. */
-record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMonitor liveness) {
+record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMonitor health) {
   /** Connects and starts the parts of a term. Runs on its event loop. */
   static ActiveTerm startTerm(
       ProcessResources process,
@@ -73,16 +73,22 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMo
             process.splitQueue(),
             recoveryAssigner,
             timelines);
-    LivenessMonitor liveness =
-        new LivenessMonitor(
-            environment,
-            settings,
-            process.transport(),
+    HealthMonitor health =
+        new HealthMonitor(
+            new HealthMonitor.Context(
+                environment,
+                settings,
+                process.transport(),
+                process.fileStore(),
+                process.gcExecutor(),
+                lockView,
+                isElected),
             log,
             sessions,
             recoveries,
-            lockView,
-            isElected);
+            pool,
+            balancer,
+            loads);
     FileCollector collector =
         new FileCollector(environment, settings, process.fileStore(), log, process.gcExecutor());
     ServerBarrier barrier = new ServerBarrier(log, sessions, publisher);
@@ -96,11 +102,11 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMo
             operations,
             timelines,
             recoveries,
-            liveness,
+            health,
             collector,
             barrier)
         .forEach(catalog::addListener);
-    List.of(publisher, loads, pool, operations, barrier, liveness).forEach(sessions::addListener);
+    List.of(publisher, loads, pool, operations, barrier, health).forEach(sessions::addListener);
     loads.addReportListener(timelines::examineRange);
     loads.addReportListener(resizer::examineRange);
     log.addBatchListener(operations::completeOperations);
@@ -109,7 +115,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMo
 
     recoveries.resumeRecoveries();
     timelines.restoreTimelines();
-    liveness.startChecks();
+    health.startChecks();
 
     publisher.startClockChecks();
     balancer.startRounds();
@@ -122,7 +128,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMo
         new AdminHandlers(
             log,
             tables,
-            new StatusQueries(name, catalog, sessions, pool, loads, timelines),
+            new StatusQueries(name, catalog, sessions, pool, loads, timelines, health),
             new OperatorCommands(log, pool, operations, balancer, recoveries),
             new RangeMaintenance(process.transport(), log),
             new StoreCommands(
@@ -134,6 +140,6 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, LivenessMo
                 publisher,
                 loads,
                 process.adminExecutor())),
-        liveness);
+        health);
   }
 }

@@ -1,8 +1,9 @@
 package io.froe.coordinator;
 
 import io.froe.coordinator.admin.AdminService;
-import io.froe.coordinator.recovery.LivenessSettings;
-import io.froe.coordinator.recovery.LockView;
+import io.froe.coordinator.health.HealthViewService;
+import io.froe.coordinator.health.LivenessSettings;
+import io.froe.coordinator.health.LockView;
 import io.froe.coordinator.session.CoordinatorService;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.coordinator.store.CatalogSettings;
@@ -118,6 +119,7 @@ public final class Coordinator {
                     () -> activeTerm.map(ActiveTerm::admin),
                     () -> takeoverFailure.filter(unused -> isElected))
                 .bindService(),
+            new HealthViewService(() -> activeTerm.map(ActiveTerm::health)).bindService(),
             process.splitQueue().getService()));
     gauges.registerGauges(environment.getMeterRegistry());
     lockService.watchServerLocks(holders -> eventThread.execute(() -> updateLocks(holders)));
@@ -138,7 +140,7 @@ public final class Coordinator {
    * The lock service cannot tell that the elected coordinator reaches neither files nor servers.
    */
   private void yieldIfUnable() {
-    boolean isUnable = isElected && activeTerm.map(term -> term.liveness().isCutOff()).orElse(true);
+    boolean isUnable = isElected && activeTerm.map(term -> term.health().isCutOff()).orElse(true);
     failedCheckCount = isUnable ? failedCheckCount + 1 : 0;
     if (isUnable && !isActive()) {
       checkFileStore();
@@ -181,8 +183,6 @@ public final class Coordinator {
 
   private void updateLocks(Optional<Set<Long>> holders) {
     lockView = lockView.withHolders(holders, environment.getMonotonicNanos());
-    activeTerm.ifPresent(
-        term -> term.admin().log().getLoop().execute(term.liveness()::checkServers));
   }
 
   private void startTakeoverIfElected() {

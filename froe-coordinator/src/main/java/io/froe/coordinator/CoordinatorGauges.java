@@ -16,6 +16,8 @@ final class CoordinatorGauges {
     addGauge(registry, "active", current -> current.getIsActive() ? 1 : 0);
     addGauge(registry, "servers.live", CoordinatorStatus::getLiveServerCount);
     addGauge(registry, "servers.fencing", CoordinatorStatus::getFencingServerCount);
+    addGauge(registry, "servers.evicted", CoordinatorStatus::getEvictedServerCount);
+    addGauge(registry, "datanodes.evicted", CoordinatorStatus::getEvictedDataNodeCount);
     addGauge(registry, "ranges.total", CoordinatorStatus::getRangeCount);
     addGauge(
         registry,

@@ -51,7 +51,8 @@ final class FroeDaemons {
     Duration stopTimeout = settings.get(DaemonSettings.SERVER_STOP_TIMEOUT);
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> finishForwardedCalls(server, transport, stopTimeout)));
-    new Monitor(environment, settings, registry).start(server::isReady);
+    new Monitor(environment, settings, registry)
+        .start(() -> server.isReady() && !server.isEvicted());
     Thread.currentThread().join();
   }
 

@@ -16,6 +16,7 @@ import io.froe.server.admin.TableAdminService;
 import io.froe.server.api.DataApi;
 import io.froe.server.api.admission.RequestAdmission;
 import io.froe.server.api.bigtable.UnsupportedCalls;
+import io.froe.server.health.HealthReporter;
 import io.froe.server.hosting.CommitClient;
 import io.froe.server.hosting.CoordinatorLocator;
 import io.froe.server.hosting.CoordinatorSession;
@@ -49,6 +50,7 @@ public final class TableServer {
   private final Transport transport;
   private final CoordinatorLocator locator;
   private volatile boolean isReady;
+  private volatile BooleanSupplier isEvicted = () -> false;
   private volatile BooleanSupplier hasRanges = () -> false;
 
   private record Incarnation(long id, LogWriter log) {}
@@ -95,6 +97,11 @@ public final class TableServer {
   /** Returns whether a coordinator has accepted the server, which then takes requests. */
   public boolean isReady() {
     return isReady;
+  }
+
+  /** Returns whether load balancers should use other servers, although this one answers. */
+  public boolean isEvicted() {
+    return isEvicted.getAsBoolean();
   }
 
   /** Returns false if the server only forwards, as after a drain. */
@@ -180,11 +187,25 @@ public final class TableServer {
                 new TableAdminService(adminProxy, dataApi.getRowDropper()))));
     services.add(admission.guardAdminService(adminProxy.createService()));
     services.add(hosting.createMaintenanceService());
+    services.add(HealthReporter.createPeerService());
 
     // The coordinator fences a registered server whose port refuses connections.
     transport.listen(address.getEndpoint(), services);
     lockService.holdServerLock(incarnation.id());
     session.addConnectListener(() -> isReady = true);
+    HealthReporter health =
+        new HealthReporter(
+            environment,
+            settings,
+            transport,
+            fileStore,
+            address,
+            locator,
+            dataApi.getDispatcher(),
+            incarnation.log(),
+            dataApi::setEvicted);
+    isEvicted = health::isEvicted;
+    health.startReports();
     worker.start(address);
     new RecoveryWarmUp(context, fileStore, transport, worker).start();
     hosting.start(routingTable::apply);

@@ -1,5 +1,7 @@
 package io.froe.simulation;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.LogReplica;
@@ -7,13 +9,16 @@ import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.WritableFile;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** The client of one process for a {@link SimulatedHdfs}. */
 final class SimulatedFileStore implements FileStore {
   private final SimulatedHdfs hdfs;
   private final Namespace namespace;
   private final FileCalls calls;
+  private Set<String> unhealthyNodes = Set.of();
 
   SimulatedFileStore(SimulatedHdfs hdfs, FileCalls calls) {
     this.hdfs = hdfs;
@@ -36,7 +41,51 @@ final class SimulatedFileStore implements FileStore {
   public WritableFile createLogFile(String path, long maxLength, Set<String> avoidedNodes)
       throws IOException {
     StoredFile file = calls.call(FileOperation.CREATE_FILE, path, () -> namespace.createFile(path));
-    return new SimulatedWritableFile(hdfs, calls, path, file, maxLength, Set.copyOf(avoidedNodes));
+    return new SimulatedWritableFile(
+        hdfs, calls, path, file, maxLength, addUnhealthyNodes(avoidedNodes));
+  }
+
+  @Override
+  public WritableFile createProbeFile(String path, long maxLength, Set<String> nodes)
+      throws IOException {
+    if (!listResponsiveNodes().containsAll(nodes)) {
+      throw new IOException("one of nodes=" + nodes + " does not answer");
+    }
+    StoredFile file = calls.call(FileOperation.CREATE_FILE, path, () -> namespace.createFile(path));
+    return new SimulatedWritableFile(
+        hdfs, calls, path, file, maxLength, Sets.difference(listStorageNodes().keySet(), nodes));
+  }
+
+  @Override
+  public Map<String, String> listStorageNodes() {
+    return Maps.toMap(hdfs.getNodes().stream().map(StorageNode::getHost).toList(), host -> host);
+  }
+
+  @Override
+  public void setUnhealthyNodes(Set<String> nodes) {
+    unhealthyNodes = nodes;
+  }
+
+  /** Avoids the unhealthy nodes first, and {@code avoidedNodes} as far as three others remain. */
+  private Set<String> addUnhealthyNodes(Set<String> avoidedNodes) {
+    if (unhealthyNodes.isEmpty()) {
+      return Set.copyOf(avoidedNodes);
+    }
+    List<String> healthyNodes =
+        listResponsiveNodes().stream().filter(node -> !unhealthyNodes.contains(node)).toList();
+    Set<String> nodes = new TreeSet<>(unhealthyNodes);
+    healthyNodes.stream()
+        .filter(avoidedNodes::contains)
+        .limit(Math.max(0, healthyNodes.size() - REPLICA_COUNT))
+        .forEach(nodes::add);
+    return nodes;
+  }
+
+  private List<String> listResponsiveNodes() {
+    return hdfs.getNodes().stream()
+        .filter(StorageNode::isResponsive)
+        .map(StorageNode::getHost)
+        .toList();
   }
 
   @Override

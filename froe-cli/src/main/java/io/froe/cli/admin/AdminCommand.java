@@ -19,6 +19,7 @@ import io.froe.protocol.MoveRangeRequest;
 import io.froe.protocol.RangeQuery;
 import io.froe.protocol.RangeSelection;
 import io.froe.protocol.RecoveryQuery;
+import io.froe.protocol.ServerList;
 import io.froe.protocol.ServerQuery;
 import io.froe.protocol.ServerStatus;
 import io.froe.protocol.SplitRangeRequest;
@@ -83,16 +84,29 @@ public final class AdminCommand {
       footer = "  froe admin servers --endpoint 127.0.0.1:8086 --json")
   void printServers(@Mixin ConnectionOptions connection, @Mixin OutputOptions output)
       throws IOException {
-    output.printList(
-        "servers",
-        queryCluster(connection, stub -> stub.listServers(ServerQuery.getDefaultInstance()))
-            .getServersList()
-            .stream()
+    ServerList list =
+        queryCluster(connection, stub -> stub.listServers(ServerQuery.getDefaultInstance()));
+    List<Report> servers =
+        list.getServersList().stream()
             .sorted(
                 Comparator.comparing((ServerStatus server) -> server.getAddress().getName())
                     .thenComparing(server -> server.getAddress().getIncarnation()))
             .map(AdminReports::describeServer)
-            .toList());
+            .toList();
+    List<Report> dataNodes =
+        list.getUnhealthyDataNodesList().stream().map(AdminReports::describeDataNode).toList();
+    if (output.isJson()) {
+      output.printReport(
+          new Report()
+              .addJsonList("servers", servers)
+              .addJsonList("unhealthy_datanodes", dataNodes));
+      return;
+    }
+    output.printList("servers", servers);
+    if (!dataNodes.isEmpty()) {
+      System.out.println();
+      output.printList("unhealthy_datanodes", dataNodes);
+    }
   }
 
   @Command(

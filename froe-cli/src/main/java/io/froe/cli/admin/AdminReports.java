@@ -5,6 +5,7 @@ import com.google.common.base.Strings;
 import io.froe.cli.command.Report;
 import io.froe.protocol.CoordinatorStatus;
 import io.froe.protocol.LostFile;
+import io.froe.protocol.NodeHealth;
 import io.froe.protocol.RangeRoute;
 import io.froe.protocol.RangeStatus;
 import io.froe.protocol.RecoveryEvent;
@@ -70,8 +71,19 @@ final class AdminReports {
         .addField("rack", server.getAddress().getRack())
         .addJsonField("connected", server.getIsConnected())
         .addField("draining", server.getIsDraining())
+        .addField("health", server.getHealth().getState().name())
+        .addField("evidence", Strings.emptyToNull(server.getHealth().getEvidence()))
+        .addJsonField("probation_seconds", server.getHealth().getProbationSeconds())
         .addJsonField("wrong_clock", server.getHasWrongClock())
         .addJsonField("operations_per_second", Math.round(server.getOperationsPerSecond()));
+  }
+
+  static Report describeDataNode(NodeHealth node) {
+    return new Report()
+        .addField("datanode", node.getName())
+        .addField("health", node.getState().name())
+        .addField("probation_seconds", node.getProbationSeconds())
+        .addField("evidence", node.getEvidence());
   }
 
   static Report describeRecovery(RecoveryStatus recovery) {

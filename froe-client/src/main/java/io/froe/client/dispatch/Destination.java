@@ -14,6 +14,7 @@ import io.froe.transport.Refusals;
 import io.grpc.Status;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -72,6 +73,18 @@ final class Destination {
     attemptTimeoutNanos = options.attemptTimeout().toNanos();
     isLocal = connection.isLocal();
     tokenSession = options.usesTokens() && !isLocal ? new TokenSession(environment) : null;
+  }
+
+  ServerAddress getServer() {
+    return server;
+  }
+
+  /** Returns whether the oldest unanswered RPC was sent at least {@code age} ago. */
+  synchronized boolean hasRpcOlderThan(Duration age) {
+    long sendLimitNanos = environment.getMonotonicNanos() - age.toNanos();
+    return expiryNanosByRpc.values().stream()
+        .limit(1)
+        .anyMatch(expiryNanos -> expiryNanos - attemptTimeoutNanos - sendLimitNanos <= 0);
   }
 
   boolean isLocal() {

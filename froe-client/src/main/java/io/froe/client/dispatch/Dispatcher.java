@@ -20,6 +20,7 @@ import io.froe.runtime.Environment;
 import io.froe.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +84,15 @@ public final class Dispatcher implements AutoCloseable {
 
   public RoutingTable getRoutingTable() {
     return routingTable;
+  }
+
+  /** Returns the servers that have left a request unanswered for {@code age}, by incarnation. */
+  public List<ServerAddress> findUnresponsiveServers(Duration age) {
+    return destinationsByIncarnation.values().stream()
+        .filter(destination -> destination.hasRpcOlderThan(age))
+        .map(Destination::getServer)
+        .sorted(Comparator.comparingLong(ServerAddress::getIncarnation))
+        .toList();
   }
 
   public long getBufferedBytes() {

@@ -135,6 +135,9 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
             (response, failure) -> {
               refusal = failure == null ? null : convertToRefusal(Status.fromThrowable(failure));
               if (failure == null && response.hasVersion()) {
+                if (response.getIsEvicted() && endpoint.equals(sourceEndpoint)) {
+                  sourceEndpoint = chooseOtherEndpoint();
+                }
                 environment.schedule(Duration.ZERO, () -> pollSource(0));
                 return;
               }

@@ -1,6 +1,7 @@
 package io.froe.coordinator.admin;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
 import io.froe.coordinator.assignment.LoadTracker;
 import io.froe.coordinator.assignment.RangeLoad;
 import io.froe.coordinator.assignment.ServerPool;
@@ -9,10 +10,12 @@ import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.catalog.CatalogTable;
 import io.froe.coordinator.catalog.RoutingHistory;
 import io.froe.coordinator.catalog.TableDecisions;
+import io.froe.coordinator.health.HealthMonitor;
 import io.froe.coordinator.recovery.RecoveryTimelines;
 import io.froe.coordinator.session.ServerSession;
 import io.froe.coordinator.session.SessionManager;
 import io.froe.protocol.CoordinatorStatus;
+import io.froe.protocol.NodeHealth;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeList;
 import io.froe.protocol.RangeQuery;
@@ -44,6 +47,7 @@ public final class StatusQueries {
   private final ServerPool pool;
   private final LoadTracker loads;
   private final RecoveryTimelines timelines;
+  private final HealthMonitor health;
 
   public StatusQueries(
       String coordinatorName,
@@ -51,13 +55,15 @@ public final class StatusQueries {
       SessionManager sessions,
       ServerPool pool,
       LoadTracker loads,
-      RecoveryTimelines timelines) {
+      RecoveryTimelines timelines,
+      HealthMonitor health) {
     this.coordinatorName = coordinatorName;
     this.catalog = catalog;
     this.sessions = sessions;
     this.pool = pool;
     this.loads = loads;
     this.timelines = timelines;
+    this.health = health;
   }
 
   public CoordinatorStatus getCoordinatorStatus() {
@@ -75,6 +81,8 @@ public final class StatusQueries {
         .setBlockedRecoveryCount(
             (int) recoveries.stream().filter(each -> !each.getBlockingError().isEmpty()).count())
         .setFencingServerCount(countServers(ServerState.FENCING))
+        .setEvictedServerCount(countEvictedNodes(NodeHealth.Role.SERVER))
+        .setEvictedDataNodeCount(countEvictedNodes(NodeHealth.Role.DATANODE))
         .build();
   }
 
@@ -114,10 +122,16 @@ public final class StatusQueries {
   }
 
   ServerList listServers() {
+    Map<String, NodeHealth> healthByName =
+        Maps.uniqueIndex(health.listUnhealthyNodes(NodeHealth.Role.SERVER), NodeHealth::getName);
     return ServerList.newBuilder()
         .setCoordinatorName(coordinatorName)
         .setVersion(catalog.getVersion())
-        .addAllServers(catalog.getServers().stream().map(this::createServerStatus).toList())
+        .addAllServers(
+            catalog.getServers().stream()
+                .map(server -> createServerStatus(server, healthByName))
+                .toList())
+        .addAllUnhealthyDataNodes(health.listUnhealthyNodes(NodeHealth.Role.DATANODE))
         .build();
   }
 
@@ -125,6 +139,10 @@ public final class StatusQueries {
     return RecoveryList.newBuilder()
         .addAllRecoveries(timelines.createStatuses(query.getAttemptsOf()))
         .build();
+  }
+
+  private int countEvictedNodes(NodeHealth.Role role) {
+    return health.listEvictedNames(role).size();
   }
 
   private int countServers(ServerState state) {
@@ -153,7 +171,8 @@ public final class StatusQueries {
         .build();
   }
 
-  private ServerStatus createServerStatus(CatalogServer server) {
+  private ServerStatus createServerStatus(
+      CatalogServer server, Map<String, NodeHealth> healthByName) {
     ServerStatus.Builder status =
         ServerStatus.newBuilder()
             .setAddress(server.getAddress())
@@ -161,6 +180,9 @@ public final class StatusQueries {
             .setDeclaredDeadAtMicros(server.isDead() ? server.getDeath().getTimeMicros() : 0)
             .setRangeCount(server.getRangeIds().size())
             .setIsDraining(server.isDraining())
+            .setHealth(
+                healthByName.getOrDefault(
+                    server.getAddress().getName(), NodeHealth.getDefaultInstance()))
             .setHasWrongClock(pool.hasWrongClock(server))
             .setOperationsPerSecond(loads.getServerRate(server.getIncarnation()));
     ServerSession session = sessions.findSession(server.getIncarnation());

@@ -38,6 +38,7 @@ public final class ServerPool implements SessionListener {
   private final long activationNanos;
   private final long maxClockOffsetMicros;
   private Set<Long> wrongClockIncarnations = Set.of();
+  private Set<Long> evictedIncarnations = Set.of();
   private long lastArrivalNanos;
   // No server has stayed up since the cluster last had no session.
   private boolean isColdStart = true;
@@ -77,8 +78,15 @@ public final class ServerPool implements SessionListener {
     return wrongClockIncarnations.contains(server.getIncarnation());
   }
 
+  /** Sets the servers that the view of health keeps out of service. */
+  public void setEvictedServers(Set<Long> incarnations) {
+    evictedIncarnations = incarnations;
+  }
+
   boolean shouldDrain(CatalogServer server) {
-    return server.isDraining() || hasWrongClock(server);
+    return server.isDraining()
+        || hasWrongClock(server)
+        || evictedIncarnations.contains(server.getIncarnation());
   }
 
   /**
@@ -110,6 +118,11 @@ public final class ServerPool implements SessionListener {
     List<CatalogServer> servers = getHealthyServers();
     if (servers.isEmpty()) {
       servers = selectServers(session -> !shouldDrain(session.getServer()));
+    }
+    if (servers.isEmpty()) {
+      servers =
+          selectServers(
+              session -> !session.getServer().isDraining() && !hasWrongClock(session.getServer()));
     }
     return servers.isEmpty() ? selectServers(session -> true) : servers;
   }

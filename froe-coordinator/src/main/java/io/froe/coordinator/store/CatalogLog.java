@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -60,6 +61,11 @@ public final class CatalogLog {
   /** Returns the age of the oldest record that is not yet durable, or zero. */
   public Duration getStallDuration() {
     return writer.getStallDuration();
+  }
+
+  /** See {@link LogWriter#setUnhealthyNodes}. */
+  public void setUnhealthyNodes(Set<String> nodes) {
+    writer.setUnhealthyNodes(nodes);
   }
 
   public void appendRecord(CatalogRecord.Builder record) {

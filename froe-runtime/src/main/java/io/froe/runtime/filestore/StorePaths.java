@@ -8,6 +8,7 @@ import java.util.regex.Pattern;
 public final class StorePaths {
   public static final String LOG_ROOT = "/logs";
   public static final String DATA_ROOT = "/data";
+  public static final String PROBE_ROOT = "/probes";
   public static final String SEALED_SUFFIX = "-sealed";
 
   private static final Pattern DATA_FILE_NAME = Pattern.compile("([0-9]{1,18})\\.sst");
@@ -27,6 +28,11 @@ public final class StorePaths {
 
   public static String getDataDirectory(long incarnation) {
     return DATA_ROOT + "/" + incarnation;
+  }
+
+  /** Returns the directory of a server's temporary files that measure DataNodes. */
+  public static String getProbeDirectory(long incarnation) {
+    return PROBE_ROOT + "/" + incarnation;
   }
 
   public static String getDataFile(long incarnation, long fileNumber) {

@@ -26,15 +26,24 @@ import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The services of a table server through which clients read and write rows. */
 public final class DataApi {
   private final List<ServerServiceDefinition> services;
+  private final Dispatcher dispatcher;
+  private final Consumer<Boolean> evictionListener;
   private final RowDropper rowDropper;
 
-  private DataApi(RowDropper rowDropper, List<ServerServiceDefinition> services) {
+  private DataApi(
+      Dispatcher dispatcher,
+      Consumer<Boolean> evictionListener,
+      RowDropper rowDropper,
+      List<ServerServiceDefinition> services) {
+    this.dispatcher = dispatcher;
+    this.evictionListener = evictionListener;
     this.rowDropper = rowDropper;
     this.services = services;
   }
@@ -73,7 +82,23 @@ public final class DataApi {
     registerGauge(environment, "froe.api.forwarded.bytes", dispatcher::getBufferedBytes);
     registerGauge(environment, "froe.api.held.bytes", dispatcher::getHeldBytes);
     registerGauge(environment, "froe.api.stalled.scan.bytes", stalledScans::getTotalBytes);
+    HealthStatusManager health = new HealthStatusManager();
+    // A server can answer for any row once it has routes.
+    Runnable updateHealth =
+        () ->
+            health.setStatus(
+                HealthStatusManager.SERVICE_NAME_ALL_SERVICES,
+                routingTable.getVersion() == null || routingService.isEvicted()
+                    ? ServingStatus.NOT_SERVING
+                    : ServingStatus.SERVING);
+    routingTable.addListener(updateHealth);
+    updateHealth.run();
     return new DataApi(
+        dispatcher,
+        isEvicted -> {
+          routingService.setEvicted(isEvicted);
+          updateHealth.run();
+        },
         new RowDropper(dispatcher, deadlines),
         Stream.of(
                 bigtableService.createDefinition(),
@@ -81,7 +106,7 @@ public final class DataApi {
                     new BigtableInstanceAdminGrpc.BigtableInstanceAdminImplBase() {}),
                 new DirectService(owner, stalledScans).bindService(),
                 routingService.bindService(),
-                createHealthService(routingTable),
+                health.getHealthService().bindService(),
                 ProtoReflectionServiceV1.newInstance().bindService())
             .map(admission::guardDataService)
             .toList());
@@ -91,23 +116,17 @@ public final class DataApi {
     return services;
   }
 
-  public RowDropper getRowDropper() {
-    return rowDropper;
+  /** Tells clients and load balancers whether to leave this server. It answers either way. */
+  public void setEvicted(boolean isEvicted) {
+    evictionListener.accept(isEvicted);
   }
 
-  /** A server is healthy once it has routes, and can therefore answer for any row. */
-  private static ServerServiceDefinition createHealthService(RoutingTable routingTable) {
-    HealthStatusManager health = new HealthStatusManager();
-    Runnable updateStatus =
-        () ->
-            health.setStatus(
-                HealthStatusManager.SERVICE_NAME_ALL_SERVICES,
-                routingTable.getVersion() == null
-                    ? ServingStatus.NOT_SERVING
-                    : ServingStatus.SERVING);
-    routingTable.addListener(updateStatus);
-    updateStatus.run();
-    return health.getHealthService().bindService();
+  public Dispatcher getDispatcher() {
+    return dispatcher;
+  }
+
+  public RowDropper getRowDropper() {
+    return rowDropper;
   }
 
   private static void registerGauge(Environment environment, String name, Supplier<Number> value) {

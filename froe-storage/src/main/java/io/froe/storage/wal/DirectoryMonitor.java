@@ -28,6 +28,7 @@ final class DirectoryMonitor {
   private final Runnable onMissing;
 
   private volatile long expiryNanos;
+  private volatile long lastAnswerNanos;
   private volatile boolean isStopped;
   private boolean isFailing;
 
@@ -54,6 +55,7 @@ final class DirectoryMonitor {
     }
     executor = environment.createExecutor("log-directory-check", 1);
     expiryNanos = environment.getMonotonicNanos();
+    lastAnswerNanos = expiryNanos;
   }
 
   void startChecks() {
@@ -66,6 +68,12 @@ final class DirectoryMonitor {
 
   boolean isCheckValid() {
     return environment.getMonotonicNanos() - expiryNanos < 0;
+  }
+
+  /** Returns by how much the next answer of the NameNode is overdue. */
+  Duration getNameNodeSilence() {
+    return Duration.ofNanos(
+        Math.max(0, environment.getMonotonicNanos() - lastAnswerNanos - interval.toNanos()));
   }
 
   private void runCheck() {
@@ -83,6 +91,7 @@ final class DirectoryMonitor {
       if (isRenewal) {
         expiryNanos = startNanos + validityNanos;
       }
+      lastAnswerNanos = environment.getMonotonicNanos();
       isFailing = false;
       onPresent.run();
     } catch (IOException e) {

@@ -68,6 +68,9 @@ final class LogFileChain {
   private long currentFileNumber;
   private long syncedPosition;
   private long nextOrdinal;
+  private Set<String> unhealthyNodes = Set.of();
+  // Set until a standby file has been checked against a change of `unhealthyNodes`.
+  private boolean mayReplaceStandby;
   private boolean isWatchdogScheduled;
   private boolean isClosed;
 
@@ -108,6 +111,10 @@ final class LogFileChain {
     return entry == null ? LogFileNames.FIRST_FILE_NUMBER : entry.getValue();
   }
 
+  SyncRecorder getSyncRecorder() {
+    return supplier.getSyncRecorder();
+  }
+
   boolean hasStandby() {
     return standby != null;
   }
@@ -136,7 +143,11 @@ final class LogFileChain {
     if (outstandingSync != null || finishedSync != null) {
       return;
     }
-    if (standby != null && (current == null || isRollRequested || isFull(current))) {
+    if (standby != null
+        && (current == null
+            || isRollRequested
+            || isFull(current)
+            || countUnhealthyNodes(standby) < countUnhealthyNodes(current))) {
       if (current != null) {
         environment.reachProbe("wal.roll");
         supplier.retireFile(current, /* isIntact= */ true);
@@ -177,6 +188,13 @@ final class LogFileChain {
         });
   }
 
+  /** Makes the log leave {@code nodes} at its next sync, if the file store has others. */
+  void setUnhealthyNodes(Set<String> nodes) {
+    mayReplaceStandby |= !unhealthyNodes.equals(nodes);
+    unhealthyNodes = nodes;
+    replaceUnhealthyStandby();
+  }
+
   void closeFiles() {
     isClosed = true;
     supplier.stopRetries();
@@ -192,6 +210,28 @@ final class LogFileChain {
     finishedSync = null;
     current = null;
     standby = null;
+  }
+
+  /** Tries once for each change, because the file store may have no better nodes. */
+  private void replaceUnhealthyStandby() {
+    LogFile file = standby;
+    if (file == null || current == null || !mayReplaceStandby) {
+      return;
+    }
+    mayReplaceStandby = false;
+    if (countUnhealthyNodes(file) > 0) {
+      environment.reachProbe("wal.replace-unhealthy-standby");
+      standby = null;
+      supplier.retireFile(file, /* isIntact= */ true);
+      Set<String> avoidedNodes = current.getOutput().getPipelineNodes();
+      standbyExecutor.execute(() -> createStandby(avoidedNodes));
+    }
+  }
+
+  private long countUnhealthyNodes(LogFile file) {
+    return unhealthyNodes.isEmpty()
+        ? 0
+        : file.getOutput().getPipelineNodes().stream().filter(unhealthyNodes::contains).count();
   }
 
   private boolean isFull(LogFile file) {
@@ -333,6 +373,7 @@ final class LogFileChain {
         supplier.retireFile(file, /* isIntact= */ true);
       } else {
         standby = file;
+        replaceUnhealthyStandby();
       }
     }
     onChange.run();

@@ -39,6 +39,7 @@ final class LogFileSupplier {
   private final FileStore fileStore;
   private final Settings settings;
   private final String directory;
+  private final SyncRecorder syncRecorder;
   private final long maxFileLength;
   private final Duration headerSyncTimeout;
   private final Executor syncExecutor;
@@ -55,6 +56,7 @@ final class LogFileSupplier {
     this.fileStore = fileStore;
     this.settings = settings;
     this.directory = directory;
+    syncRecorder = new SyncRecorder(environment);
     // A file below the size limit has room for a link and for the longest batch.
     maxFileLength =
         Chunks.roundUpToChunk(settings.get(LogSettings.FILE_SIZE))
@@ -64,6 +66,10 @@ final class LogFileSupplier {
     syncExecutor = environment.createExecutor("log-header", MAX_ABANDONED_SYNC_COUNT + 1);
     closeExecutor = environment.createExecutor("log-close", CLOSE_THREAD_COUNT);
     prefixCopier = new PrefixCopier(environment, fileStore);
+  }
+
+  SyncRecorder getSyncRecorder() {
+    return syncRecorder;
   }
 
   long getMaxFileLength() {
@@ -91,7 +97,10 @@ final class LogFileSupplier {
         environment.reachProbe("wal.create-file");
         LogFile file =
             new LogFile(
-                path, nextFileNumber, fileStore.createLogFile(path, maxFileLength, avoidedNodes));
+                path,
+                nextFileNumber,
+                syncRecorder.observeFile(
+                    fileStore.createLogFile(path, maxFileLength, avoidedNodes)));
         nextFileNumber++;
         if (syncHeader(file, syncTimeout)) {
           confirmDirectory(file);

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ public final class LogWriter implements AutoCloseable {
   public static final int MAX_RECORD_LENGTH = 260 << 20;
 
   private final Environment environment;
+  private final FileStore fileStore;
   private final String directory;
   private final Consumer<Exception> onFenced;
   private final long leaseNanos;
@@ -69,6 +71,7 @@ public final class LogWriter implements AutoCloseable {
       String directory,
       Consumer<Exception> onFenced) {
     this.environment = environment;
+    this.fileStore = fileStore;
     this.directory = directory;
     this.onFenced = onFenced;
     leaseNanos = settings.get(LogSettings.READ_LEASE).toNanos();
@@ -194,6 +197,22 @@ public final class LogWriter implements AutoCloseable {
       boolean coversThisCall =
           sync != null && environment.getMonotonicNanos() - sync.startNanos() < leaseNanos;
       return addWaiter(waitersBySyncOrdinal, files.getNextOrdinal() - (coversThisCall ? 1 : 0));
+    }
+  }
+
+  public Duration getNameNodeSilence() {
+    return directoryMonitor.getNameNodeSilence();
+  }
+
+  public SyncRecorder getSyncRecorder() {
+    return files.getSyncRecorder();
+  }
+
+  /** Moves this log off {@code nodes}, and makes them the file store's last choice. */
+  public void setUnhealthyNodes(Set<String> nodes) {
+    fileStore.setUnhealthyNodes(nodes);
+    synchronized (lock) {
+      files.setUnhealthyNodes(nodes);
     }
   }
 

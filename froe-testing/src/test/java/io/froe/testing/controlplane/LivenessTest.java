@@ -104,7 +104,7 @@ final class LivenessTest {
   void fencesServerThatCannotSyncItsLog() {
     victim.logStallMillis = 8000;
 
-    assertThat(cluster.waitUntil(() -> victim.session.isFenced)).isBetween(7.0, 9.0);
+    assertThat(cluster.waitUntil(() -> victim.session.isFenced)).isBetween(6.0, 8.0);
     cluster.assertConverged();
   }
 

@@ -45,7 +45,7 @@ final class TakeoverTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "liveness.port-refused",
+        "health.fence.process-exited",
         "recovery.fencing-durable",
         "wal.seal-renamed",
         "wal.seal-listed",

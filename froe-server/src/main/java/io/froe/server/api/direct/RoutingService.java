@@ -25,6 +25,8 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
   // Guarded by this. Whoever removes a poll answers it.
   private final Set<Poll> waitingPolls = new LinkedHashSet<>();
 
+  private volatile boolean isEvicted;
+
   private record Poll(GetRoutesRequest request, StreamObserver<GetRoutesResponse> observer) {}
 
   public RoutingService(
@@ -32,6 +34,14 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
     this.routes = routes;
     this.environment = environment;
     this.routingTable = routingTable;
+  }
+
+  public void setEvicted(boolean isEvicted) {
+    this.isEvicted = isEvicted;
+  }
+
+  public boolean isEvicted() {
+    return isEvicted;
   }
 
   public void start() {
@@ -90,7 +100,8 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
     CatalogVersion version = routingTable.getVersion();
     List<RoutingUpdate> updates =
         routingTable.getUpdatesAfter(request.hasKnownVersion() ? request.getKnownVersion() : null);
-    GetRoutesResponse.Builder response = GetRoutesResponse.newBuilder().addAllUpdates(updates);
+    GetRoutesResponse.Builder response =
+        GetRoutesResponse.newBuilder().addAllUpdates(updates).setIsEvicted(isEvicted);
     if (version != null) {
       response.setVersion(version);
     }

@@ -1,4 +1,4 @@
-package io.froe.coordinator.recovery;
+package io.froe.coordinator.health;
 
 import java.util.Optional;
 import java.util.Set;

@@ -1,4 +1,4 @@
-package io.froe.coordinator.recovery;
+package io.froe.coordinator.health;
 
 import io.froe.runtime.Setting;
 import java.time.Duration;

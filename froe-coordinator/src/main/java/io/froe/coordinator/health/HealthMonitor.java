@@ -1,0 +1,279 @@
+package io.froe.coordinator.health;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSet;
+import io.froe.coordinator.assignment.Balancer;
+import io.froe.coordinator.assignment.LoadTracker;
+import io.froe.coordinator.assignment.ServerPool;
+import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.catalog.CatalogListener;
+import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.coordinator.recovery.RecoveryManager;
+import io.froe.coordinator.session.ServerSession;
+import io.froe.coordinator.session.SessionListener;
+import io.froe.coordinator.session.SessionManager;
+import io.froe.coordinator.store.CatalogLog;
+import io.froe.protocol.HealthReport;
+import io.froe.protocol.HealthVerdicts;
+import io.froe.protocol.Heartbeat;
+import io.froe.protocol.NodeHealth;
+import io.froe.protocol.PeerEvidence;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.transport.Transport;
+import io.micrometer.core.instrument.DistributionSummary;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Feeds the {@link HealthView} of one term, and executes its verdicts. Confined to the event loop.
+ */
+public final class HealthMonitor implements CatalogListener, SessionListener {
+  private static final Logger logger = LoggerFactory.getLogger(HealthMonitor.class);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+  private static final Duration FIRST_PORT_CHECK_DELAY = Duration.ofMillis(100);
+
+  /** What the monitor needs from the coordinator process. */
+  public record Context(
+      Environment environment,
+      Settings settings,
+      Transport transport,
+      FileStore fileStore,
+      Executor storeExecutor,
+      Supplier<LockView> lockView,
+      BooleanSupplier isElected) {}
+
+  private final Context context;
+  private final Environment environment;
+  private final CatalogLog log;
+  private final Catalog catalog;
+  private final RecoveryManager recoveries;
+  private final ServerPool pool;
+  private final Balancer balancer;
+  private final LoadTracker loads;
+  private final HealthView view;
+  private final ExitDetector exitDetector;
+  private final Timer hostSilences;
+  private final Timer processSilences;
+  private final DistributionSummary badRoundCounts;
+
+  private List<NodeHealth> statuses = List.of();
+  private List<NodeHealth> publishedStatuses = List.of();
+  private Set<Long> evictedIncarnations = Set.of();
+  private boolean isCheckingCatalogSync;
+
+  public HealthMonitor(
+      Context context,
+      CatalogLog log,
+      SessionManager sessions,
+      RecoveryManager recoveries,
+      ServerPool pool,
+      Balancer balancer,
+      LoadTracker loads) {
+    this.context = context;
+    this.log = log;
+    this.recoveries = recoveries;
+    this.pool = pool;
+    this.balancer = balancer;
+    this.loads = loads;
+    environment = context.environment;
+    catalog = log.getCatalog();
+    view =
+        new HealthView(
+            context.settings,
+            incarnation -> !catalog.getServer(incarnation).getRangeIds().isEmpty(),
+            environment.getMonotonicNanos());
+    MeterRegistry registry = environment.getMeterRegistry();
+    hostSilences = registry.timer("froe.health.silence", "of", "host");
+    processSilences = registry.timer("froe.health.silence", "of", "process");
+    badRoundCounts = registry.summary("froe.health.bad.rounds");
+    exitDetector =
+        new ExitDetector(environment, context.transport, log.getLoop(), sessions, this::handleExit);
+  }
+
+  public void startChecks() {
+    for (CatalogServer server : catalog.getServers()) {
+      if (server.isLive()) {
+        view.addServer(server.getAddress(), /* isNew= */ false);
+        // Most servers reconnect first, and need no check.
+        log.getLoop().schedule(FIRST_PORT_CHECK_DELAY, () -> exitDetector.startChecks(server));
+      }
+    }
+    log.getLoop().scheduleRepeatedly(CHECK_INTERVAL, this::checkServers);
+    new StoreScanner(context.fileStore, context.storeExecutor, log, view::setDataNodes).startScan();
+  }
+
+  /**
+   * Returns whether the fault is likely this coordinator's own: for the whole timeout, its log has
+   * not synced, or most servers have held their locks without reaching it.
+   */
+  public boolean isCutOff() {
+    return log.getStallDuration()
+                .compareTo(context.settings.get(LivenessSettings.UNRESPONSIVE_TIMEOUT))
+            >= 0
+        || view.isCoordinatorCutOff(context.lockView.get(), environment.getMonotonicNanos());
+  }
+
+  /** Returns the suspect and the evicted nodes of {@code role}. */
+  public List<NodeHealth> listUnhealthyNodes(NodeHealth.Role role) {
+    return statuses.stream()
+        .filter(node -> node.getRole() == role && node.getState() != NodeHealth.State.HEALTHY)
+        .toList();
+  }
+
+  public Set<String> listEvictedNames(NodeHealth.Role role) {
+    return listUnhealthyNodes(role).stream()
+        .filter(node -> node.getState() == NodeHealth.State.EVICTED)
+        .map(NodeHealth::getName)
+        .collect(ImmutableSet.toImmutableSet());
+  }
+
+  /** Adds a server's evidence, and returns the verdicts for it. May be called on any thread. */
+  public CompletableFuture<HealthVerdicts> submitReport(HealthReport report) {
+    CompletableFuture<HealthVerdicts> call = log.getLoop().openCall();
+    if (!call.isDone()) {
+      log.getLoop().execute(() -> call.complete(answerReport(report)));
+    }
+    return call;
+  }
+
+  @Override
+  public void onSessionOpened(ServerSession session, boolean isFirst) {
+    if (isFirst) {
+      view.addServer(session.getServer().getAddress(), /* isNew= */ true);
+    }
+    onHeartbeat(session, session.getHeartbeat());
+    executeVerdicts();
+  }
+
+  @Override
+  public void onHeartbeat(ServerSession session, Heartbeat heartbeat) {
+    long incarnation = session.getIncarnation();
+    view.recordHeartbeat(
+        incarnation,
+        session.getHeartbeat(),
+        loads.getServerRate(incarnation),
+        session.getLastMessageNanos());
+  }
+
+  @Override
+  public void onSessionLost(ServerSession session) {
+    exitDetector.startChecks(session.getServer());
+  }
+
+  @Override
+  public void onServerFencing(CatalogServer server) {
+    view.removeServer(server.getIncarnation());
+  }
+
+  private HealthVerdicts answerReport(HealthReport report) {
+    view.recordReport(report, environment.getMonotonicNanos());
+    for (PeerEvidence peer : report.getPeersList()) {
+      hostSilences.record(Duration.ofMillis(peer.getHostSilenceMillis()));
+      processSilences.record(Duration.ofMillis(peer.getProcessSilenceMillis()));
+    }
+    if (report.getEarlierVerdictsCount() > 0) {
+      publishStatuses();
+    }
+    return HealthVerdicts.newBuilder()
+        .setTerm(catalog.getVersion().getTerm())
+        .addAllNodes(publishedStatuses)
+        .setIsEvicted(evictedIncarnations.contains(report.getIncarnation()))
+        .addAllProbes(view.getProbes(report.getIncarnation()))
+        .build();
+  }
+
+  private void handleExit(long incarnation) {
+    view.recordRefusedPort(incarnation);
+    executeVerdicts();
+  }
+
+  private void checkServers() {
+    boolean hasRoundEnded =
+        view.advanceTime(
+            context.lockView.get(),
+            context.isElected.getAsBoolean(),
+            environment.getMonotonicNanos());
+    if (hasRoundEnded) {
+      badRoundCounts.record(view.getMaxBadRoundCount());
+      checkCatalogSync();
+    }
+    executeVerdicts();
+  }
+
+  private void checkCatalogSync() {
+    if (view.hasStalledServer() && !isCheckingCatalogSync) {
+      isCheckingCatalogSync = true;
+      log.appendBarrier();
+      log.runWhenDurable(
+          () -> {
+            isCheckingCatalogSync = false;
+            view.recordCatalogSync();
+          });
+    }
+  }
+
+  private void executeVerdicts() {
+    for (Verdict verdict : view.takeVerdicts()) {
+      reportVerdict(verdict);
+      if (verdict.action() == Verdict.Action.FENCE) {
+        recoveries.fenceServer(
+            catalog.getServer(verdict.incarnation()), verdict.finding().evidence());
+      }
+    }
+    publishStatuses();
+  }
+
+  private void reportVerdict(Verdict verdict) {
+    String action = formatLabel(verdict.action());
+    String cause = formatLabel(verdict.finding().cause());
+    logger.warn(
+        "Health verdict={} on {} for cause={}: {}",
+        action,
+        verdict.node(),
+        cause,
+        verdict.finding().evidence());
+    environment
+        .getMeterRegistry()
+        .counter(
+            "froe.health.verdicts",
+            "verdict",
+            action,
+            "role",
+            formatLabel(verdict.node().role()),
+            "cause",
+            cause)
+        .increment();
+    environment.reachProbe("health." + action + "." + cause);
+  }
+
+  private static String formatLabel(Enum<?> value) {
+    return Ascii.toLowerCase(value.name()).replace('_', '-');
+  }
+
+  private void publishStatuses() {
+    statuses = view.createStatuses();
+    publishedStatuses =
+        statuses.stream()
+            .filter(node -> node.getEvictionCount() > 0)
+            .map(node -> node.toBuilder().clearEvidence().build())
+            .toList();
+    log.setUnhealthyNodes(listEvictedNames(NodeHealth.Role.DATANODE));
+    Set<Long> incarnations = view.getEvictedIncarnations();
+    if (!incarnations.equals(evictedIncarnations)) {
+      evictedIncarnations = incarnations;
+      pool.setEvictedServers(incarnations);
+      incarnations.forEach(incarnation -> balancer.drainServer(catalog.getServer(incarnation)));
+    }
+  }
+}

@@ -1,0 +1,413 @@
+package io.froe.coordinator.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import com.google.common.math.IntMath;
+import com.google.common.net.HostAndPort;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.froe.coordinator.health.Verdict.Action;
+import io.froe.protocol.HealthReport;
+import io.froe.protocol.Heartbeat;
+import io.froe.protocol.NodeHealth;
+import io.froe.protocol.NodeHealth.Cause;
+import io.froe.protocol.NodeHealth.Role;
+import io.froe.protocol.PeerEvidence;
+import io.froe.protocol.PipelineProbe;
+import io.froe.protocol.ServerAddress;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
+import java.math.RoundingMode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine that turns evidence into verdicts. It has no clock, thread or I/O: each input
+ * carries its monotonic time, and the caller executes the verdicts that it takes out.
+ *
+ * <p>Silence is judged at every {@link #advanceTime}, and slowness in rounds. A round in which more
+ * nodes look bad than may be evicted counts against none. Not thread-safe.
+ */
+final class HealthView {
+  static final Duration ROUND_DURATION = Duration.ofSeconds(1);
+
+  private static final long MIN_STALL_MILLIS = 1000;
+  private static final long FENCED_STALL_MILLIS = 5000;
+  private static final long MIN_LONG_PAUSE_NANOS = MILLISECONDS.toNanos(4000);
+  private static final long DRAIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
+
+  /** A slow server does not flush more within the drain timeout, so it is fenced at once. */
+  private static final long MAX_DRAINED_BYTES = 128 << 20;
+
+  private static final int SERVERS_PER_EVICTION = 4;
+  private static final int DATANODES_PER_EVICTION = 3;
+  private static final int MIN_REMAINING_SERVER_COUNT = 2;
+  private static final int CRASH_LOOP_FAILURE_COUNT = 3;
+
+  /** Faults of a host's kernel or link, which its DataNode shares. */
+  private static final ImmutableSet<Cause> HOST_CAUSES =
+      Sets.immutableEnumSet(Cause.HOST_SILENT, Cause.PACKET_LOSS);
+
+  /** Faults of servers that still work, whose evictions use the budget. */
+  private static final ImmutableSet<Cause> BUDGETED_CAUSES =
+      Sets.immutableEnumSet(
+          Cause.LOG_STALLED,
+          Cause.PARTITIONED,
+          Cause.PACKET_LOSS,
+          Cause.SLOW_RESPONSES,
+          Cause.SLOW_SYNCS);
+
+  private final Duration defaultSessionTimeout;
+  private final LongPredicate ownsRanges;
+  private final Map<Long, ObservedServer> serversByIncarnation = new TreeMap<>();
+  private final Collection<ObservedServer> servers = serversByIncarnation.values();
+  private final Map<NodeId, String> hostsByDataNode = new TreeMap<>();
+  private final Map<NodeId, NodeHistory> historiesByNode = new TreeMap<>();
+  private final SilenceRules silenceRules;
+  private final ProbePlanner probePlanner = new ProbePlanner();
+  private final List<Verdict> verdicts = new ArrayList<>();
+
+  // The evidence of the current round.
+  private final Set<NodeId> reportingServers = new TreeSet<>();
+  private LinkAnalysis links = new LinkAnalysis();
+  private PipelineAnalysis pipelines = new PipelineAnalysis();
+  private boolean hasCatalogSynced;
+  private long roundStartNanos;
+
+  /** {@code ownsRanges} tests an incarnation. */
+  HealthView(Settings settings, LongPredicate ownsRanges, long now) {
+    this.ownsRanges = ownsRanges;
+    defaultSessionTimeout = settings.get(RuntimeSettings.LOCK_SESSION_TIMEOUT);
+    silenceRules = new SilenceRules(settings, servers, now);
+    roundStartNanos = now;
+  }
+
+  /** Adds a live server; {@code isNew} unless it registered in an earlier term. */
+  void addServer(ServerAddress address, boolean isNew) {
+    ObservedServer server = new ObservedServer(address, defaultSessionTimeout);
+    server.isTakingLock = isNew;
+    for (ObservedServer other : List.copyOf(servers)) {
+      if (isNew && other.address.getEndpoint().equals(address.getEndpoint())) {
+        fenceServer(other, new Finding(Cause.PROCESS_EXITED, "it restarted"));
+      }
+    }
+    serversByIncarnation.put(address.getIncarnation(), server);
+  }
+
+  void removeServer(long incarnation) {
+    if (serversByIncarnation.remove(incarnation) != null) {
+      servers.forEach(server -> server.reportsByWitness.remove(incarnation));
+    }
+  }
+
+  void setDataNodes(Map<String, String> hostsByName) {
+    hostsByDataNode.clear();
+    hostsByName.forEach((name, host) -> hostsByDataNode.put(NodeId.createDataNodeId(name), host));
+  }
+
+  void recordHeartbeat(
+      long incarnation, Heartbeat heartbeat, double operationsPerSecond, long now) {
+    ObservedServer server = serversByIncarnation.get(incarnation);
+    if (server != null) {
+      server.lastHeartbeatNanos = now;
+      server.heartbeat = heartbeat;
+      server.operationsPerSecond = operationsPerSecond;
+    }
+  }
+
+  void recordRefusedPort(long incarnation) {
+    ObservedServer server = serversByIncarnation.get(incarnation);
+    if (server != null) {
+      fenceServer(server, new Finding(Cause.PROCESS_EXITED, "its process exited"));
+    }
+  }
+
+  /** Only a sync that succeeds tells the stall of a server from an outage of the file store. */
+  void recordCatalogSync() {
+    hasCatalogSynced = true;
+  }
+
+  void recordReport(HealthReport report, long now) {
+    ObservedServer witness = serversByIncarnation.get(report.getIncarnation());
+    if (witness == null) {
+      return;
+    }
+    reportingServers.add(witness.id);
+    witness.sessionTimeoutNanos = MILLISECONDS.toNanos(report.getSessionTimeoutMillis());
+    witness.nameNodeSilenceMillis = report.getNameNodeSilenceMillis();
+    witness.cpuUsage = report.getCpuUsage();
+    report.getPipelinesList().forEach(evidence -> pipelines.addEvidence(witness.id, evidence));
+    for (PeerEvidence evidence : report.getPeersList()) {
+      ObservedServer peer = serversByIncarnation.get(evidence.getIncarnation());
+      if (peer != null) {
+        links.addEvidence(witness.id, peer.id, evidence);
+        if (evidence.hasPings()) {
+          peer.reportsByWitness.put(
+              witness.getIncarnation(), new ObservedServer.WitnessReport(witness, evidence, now));
+        }
+      }
+    }
+    for (NodeHealth verdict : report.getEarlierVerdictsList()) {
+      getHistory(new NodeId(verdict.getRole(), verdict.getName())).restoreVerdict(verdict);
+    }
+  }
+
+  /** Applies the timeouts, and returns whether a round has ended. */
+  boolean advanceTime(LockView locks, boolean isElected, long now) {
+    silenceRules.findSilentServers(locks, isElected, now).forEach(this::fenceServer);
+    boolean isRoundOver = now - roundStartNanos >= ROUND_DURATION.toNanos();
+    if (isRoundOver) {
+      judgeRound(now);
+      links = new LinkAnalysis();
+      pipelines = new PipelineAnalysis();
+      reportingServers.clear();
+      hasCatalogSynced = false;
+      roundStartNanos = now;
+    }
+    fenceUndrainedServers(now);
+    return isRoundOver;
+  }
+
+  /** Returns the verdicts since the last call. */
+  List<Verdict> takeVerdicts() {
+    List<Verdict> result = List.copyOf(verdicts);
+    verdicts.clear();
+    return result;
+  }
+
+  boolean hasStalledServer() {
+    return servers.stream().anyMatch(HealthView::isStalled);
+  }
+
+  boolean isCoordinatorCutOff(LockView locks, long now) {
+    return silenceRules.isCoordinatorCutOff(locks, now);
+  }
+
+  /** Returns none while the evicted servers outnumber the others, which could not do their work. */
+  Set<Long> getEvictedIncarnations() {
+    Set<Long> incarnations =
+        servers.stream()
+            .filter(server -> isEvicted(server.id))
+            .map(ObservedServer::getIncarnation)
+            .collect(ImmutableSet.toImmutableSet());
+    return 2 * incarnations.size() > servers.size() ? ImmutableSet.of() : incarnations;
+  }
+
+  List<PipelineProbe> getProbes(long incarnation) {
+    ObservedServer server = serversByIncarnation.get(incarnation);
+    return server == null ? List.of() : probePlanner.getProbes(server.id);
+  }
+
+  /** Returns the nodes with recent bad rounds or evictions. */
+  List<NodeHealth> createStatuses() {
+    return historiesByNode.values().stream().map(NodeHistory::createStatus).toList();
+  }
+
+  /** Returns the most bad rounds in the window of a node that is not evicted. */
+  int getMaxBadRoundCount() {
+    return historiesByNode.values().stream()
+        .filter(history -> !history.isEvicted())
+        .mapToInt(NodeHistory::getBadRoundCount)
+        .max()
+        .orElse(0);
+  }
+
+  private void judgeRound(long now) {
+    LoadRatios loads = new LoadRatios(servers);
+    Map<NodeId, Finding> findings = links.findFaultyServers(loads, this::isEvicted);
+    PipelineAnalysis.Result syncs =
+        pipelines.findFaultyNodes(loads, node -> isEvicted(node) || findings.containsKey(node));
+    syncs.findings().forEach(findings::putIfAbsent);
+    for (Role role : List.of(Role.SERVER, Role.DATANODE)) {
+      Set<NodeId> newlyBad =
+          Sets.filter(findings.keySet(), node -> node.role() == role && !isEvicted(node));
+      if (newlyBad.size() > computeBudget(role)) {
+        newlyBad.clear();
+      }
+    }
+    servers.stream()
+        .filter(server -> isInAllowedPause(server, now))
+        .forEach(server -> findings.remove(server.id));
+    List<ObservedServer> stalledServers = findStalledServers();
+    stalledServers.forEach(server -> findings.put(server.id, describeStall(server)));
+
+    findings.keySet().forEach(this::getHistory);
+    for (NodeId node : List.copyOf(historiesByNode.keySet())) {
+      judgeNode(
+          node,
+          findings.get(node),
+          node.isServer() ? reportingServers.contains(node) : syncs.isConclusive(node),
+          now);
+    }
+    // Such a server serves nothing, so fencing it takes no capacity away and needs no budget.
+    stalledServers.stream()
+        .filter(
+            server ->
+                server.getStallMillis() >= FENCED_STALL_MILLIS
+                    && getHistory(server.id).isPersistentlyBad())
+        .forEach(server -> fenceServer(server, describeStall(server)));
+    historiesByNode.values().removeIf(NodeHistory::isExpired);
+    probePlanner.planProbes(
+        List.copyOf(reportingServers),
+        List.copyOf(hostsByDataNode.keySet()),
+        Sets.union(syncs.ambiguousNodes(), findings.keySet()),
+        this::isEvicted);
+  }
+
+  private void judgeNode(NodeId node, @Nullable Finding finding, boolean isMeasured, long now) {
+    NodeHistory history = getHistory(node);
+    boolean wasSuspect = history.getBadRoundCount() >= NodeHistory.SUSPECT_ROUND_COUNT;
+    history.addRound(finding, isMeasured);
+    if (history.tryReadmit()) {
+      verdicts.add(
+          new Verdict(
+              Action.READMIT, node, 0, new Finding(Cause.NONE, "it has passed its probation")));
+    } else if (finding == null || history.isEvicted()) {
+      return;
+    } else if (history.isPersistentlyBad() && hasBudget(node.role())) {
+      evictNode(node, finding);
+      servers.stream()
+          .filter(server -> server.id.equals(node))
+          .forEach(server -> startDrain(server, finding, now));
+    } else if (!wasSuspect && history.getBadRoundCount() >= NodeHistory.SUSPECT_ROUND_COUNT) {
+      verdicts.add(new Verdict(Action.SUSPECT, node, 0, finding));
+    }
+  }
+
+  private List<ObservedServer> findStalledServers() {
+    return hasCatalogSynced && !silenceRules.isMajority(HealthView::isStalled)
+        ? servers.stream().filter(HealthView::isStalled).toList()
+        : List.of();
+  }
+
+  /** A server with a long session timeout may pause for that long, which is not slowness. */
+  private static boolean isInAllowedPause(ObservedServer server, long now) {
+    long silenceNanos = server.lastHeartbeatNanos == null ? 0 : now - server.lastHeartbeatNanos;
+    return silenceNanos > MIN_LONG_PAUSE_NANOS && silenceNanos < server.sessionTimeoutNanos;
+  }
+
+  private static boolean isStalled(ObservedServer server) {
+    return server.getStallMillis() >= MIN_STALL_MILLIS;
+  }
+
+  private static Finding describeStall(ObservedServer server) {
+    return Finding.formatFinding(
+        Cause.LOG_STALLED,
+        "it cannot sync its log: logStallMillis=%d, nameNodeSilenceMillis=%d",
+        server.heartbeat.getLogStallMillis(),
+        server.nameNodeSilenceMillis);
+  }
+
+  private void startDrain(ObservedServer server, Finding finding, long now) {
+    server.drainDeadlineNanos =
+        now + (server.heartbeat.getUnflushedBytes() > MAX_DRAINED_BYTES ? 0 : DRAIN_TIMEOUT_NANOS);
+    evictDataNodesOfHost(server, finding);
+  }
+
+  private void fenceUndrainedServers(long now) {
+    for (ObservedServer server : List.copyOf(servers)) {
+      if (server.drainDeadlineNanos != null && now - server.drainDeadlineNanos >= 0) {
+        server.drainDeadlineNanos = null;
+        if (ownsRanges.test(server.getIncarnation())
+            && getEvictedIncarnations().contains(server.getIncarnation())) {
+          fenceServer(server, getHistory(server.id).getFinding());
+        }
+      }
+    }
+  }
+
+  private void fenceServer(ObservedServer server, Finding finding) {
+    removeServer(server.getIncarnation());
+    verdicts.add(new Verdict(Action.FENCE, server.id, server.getIncarnation(), finding));
+    NodeHistory history = getHistory(server.id);
+    history.clearRounds();
+    // One failure of a process, or a restart by the operator, says nothing about its host.
+    boolean isHostAtFault =
+        switch (finding.cause()) {
+          case PROCESS_EXITED, PROCESS_HUNG, LOCK_EXPIRED ->
+              history.addProcessFailure() >= CRASH_LOOP_FAILURE_COUNT;
+          default -> true;
+        };
+    if (isHostAtFault || history.isEvicted()) {
+      evictNode(server.id, finding);
+      evictDataNodesOfHost(server, finding);
+    }
+  }
+
+  private void evictNode(NodeId node, Finding finding) {
+    if (!isEvicted(node)) {
+      verdicts.add(new Verdict(Action.EVICT, node, 0, finding));
+    }
+    getHistory(node).evictNode(finding);
+  }
+
+  private void evictDataNodesOfHost(ObservedServer server, Finding finding) {
+    String host = getHost(server);
+    if (!HOST_CAUSES.contains(finding.cause())
+        || servers.stream()
+            .anyMatch(other -> !isEvicted(other.id) && getHost(other).equals(host))) {
+      return;
+    }
+    hostsByDataNode.forEach(
+        (node, nodeHost) -> {
+          if (nodeHost.equals(host) && hasBudget(Role.DATANODE)) {
+            evictNode(node, finding);
+          }
+        });
+  }
+
+  private static String getHost(ObservedServer server) {
+    return HostAndPort.fromString(server.address.getEndpoint()).getHost();
+  }
+
+  private boolean hasBudget(Role role) {
+    long usedCount =
+        historiesByNode.entrySet().stream()
+            .filter(entry -> entry.getKey().role() == role && entry.getValue().isEvicted())
+            .filter(
+                entry ->
+                    role == Role.SERVER
+                        ? BUDGETED_CAUSES.contains(entry.getValue().getFinding().cause())
+                        : hostsByDataNode.containsKey(entry.getKey()))
+            .count();
+    return usedCount < computeBudget(role)
+        && (role != Role.SERVER
+            || countWorkingServers()
+                >= Math.max(MIN_REMAINING_SERVER_COUNT, servers.size() / 2 + 1));
+  }
+
+  private long countWorkingServers() {
+    return reportingServers.stream()
+        .map(historiesByNode::get)
+        .filter(history -> history == null || !(history.isEvicted() || history.isPersistentlyBad()))
+        .count();
+  }
+
+  private int computeBudget(Role role) {
+    return role == Role.SERVER
+        ? IntMath.divide(servers.size(), SERVERS_PER_EVICTION, RoundingMode.UP)
+        : Math.min(
+            hostsByDataNode.size() / DATANODES_PER_EVICTION,
+            hostsByDataNode.size() - FileStore.REPLICA_COUNT);
+  }
+
+  private boolean isEvicted(NodeId node) {
+    NodeHistory history = historiesByNode.get(node);
+    return history != null && history.isEvicted();
+  }
+
+  @CanIgnoreReturnValue
+  private NodeHistory getHistory(NodeId node) {
+    return historiesByNode.computeIfAbsent(node, NodeHistory::new);
+  }
+}

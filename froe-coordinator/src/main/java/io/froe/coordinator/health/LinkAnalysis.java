@@ -1,0 +1,185 @@
+package io.froe.coordinator.health;
+
+import io.froe.protocol.Latency;
+import io.froe.protocol.NodeHealth.Cause;
+import io.froe.protocol.PeerEvidence;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Attributes one round's probes between servers to the servers at fault. A link says the same about
+ * both of its ends, so a faulty witness implicates itself, and no server that it probes.
+ */
+final class LinkAnalysis {
+  private static final double OUTLIER_FACTOR = 4;
+  private static final double MIN_LOSS_PERCENT = 2;
+  private static final double MIN_PING_MILLIS = 25;
+  private static final int MIN_BROKEN_LINK_CONNECT_COUNT = 3;
+
+  /** A sum of measurements, and their number. */
+  private record Total(double sum, long count) {
+    static final Total ZERO = new Total(0, 0);
+
+    Total addTotal(Total other) {
+      return new Total(sum + other.sum, count + other.count);
+    }
+
+    double getMean() {
+      return sum / Math.max(1, count);
+    }
+  }
+
+  private record DirectedLink(NodeId source, NodeId destination) {}
+
+  private record Outlier(NodeId server, double value, double peerValue) {}
+
+  /** One measurement for each pair of servers. */
+  private static final class Graph {
+    final Map<NodeId, Map<NodeId, Total>> linksByServer = new TreeMap<>();
+
+    void addLink(NodeId first, NodeId second, Total total) {
+      getLinks(first).merge(second, total, Total::addTotal);
+      getLinks(second).merge(first, total, Total::addTotal);
+    }
+
+    Map<NodeId, Total> getLinks(NodeId server) {
+      return linksByServer.computeIfAbsent(server, unused -> new TreeMap<>());
+    }
+
+    void removeServer(NodeId server) {
+      getLinks(server).keySet().forEach(peer -> getLinks(peer).remove(server));
+      linksByServer.remove(server);
+      linksByServer.values().removeIf(Map::isEmpty);
+    }
+
+    /** Returns the mean of {@code links} without the worst, which its other end may explain. */
+    static double computeScore(Collection<Total> links) {
+      return links.stream()
+          .sorted(Comparator.comparingDouble(Total::sum).reversed())
+          .skip(links.size() > 1 ? 1 : 0)
+          .reduce(Total.ZERO, Total::addTotal)
+          .getMean();
+    }
+
+    /**
+     * Consumes the graph. Returns the servers whose score far exceeds the upper quartile of the
+     * others.
+     */
+    List<Outlier> removeOutliers(double minValue, ToDoubleFunction<NodeId> loadFactor) {
+      List<Outlier> outliers = new ArrayList<>();
+      while (true) {
+        Map.Entry<NodeId, Double> worst =
+            linksByServer.entrySet().stream()
+                .filter(entry -> entry.getValue().size() > 1)
+                .map(entry -> Map.entry(entry.getKey(), computeScore(entry.getValue().values())))
+                .max(
+                    Comparator.comparingDouble(
+                        entry -> entry.getValue() / loadFactor.applyAsDouble(entry.getKey())))
+                .orElse(null);
+        if (worst == null) {
+          return outliers;
+        }
+        removeServer(worst.getKey());
+        double[] others =
+            linksByServer.values().stream()
+                .mapToDouble(links -> computeScore(links.values()))
+                .sorted()
+                .toArray();
+        // Without a link between two others, this may be the only server that works.
+        double peerValue =
+            others.length == 0 ? Double.POSITIVE_INFINITY : others[(others.length - 1) * 3 / 4];
+        if (worst.getValue()
+            <= Math.max(minValue, OUTLIER_FACTOR * peerValue)
+                * loadFactor.applyAsDouble(worst.getKey())) {
+          return outliers;
+        }
+        outliers.add(new Outlier(worst.getKey(), worst.getValue(), peerValue));
+      }
+    }
+  }
+
+  private final Graph lossPercents = new Graph();
+  private final Graph pingMillis = new Graph();
+  // By the connecting server, because a firewall may block one direction only.
+  private final Map<DirectedLink, Total> failedConnects = new LinkedHashMap<>();
+
+  void addEvidence(NodeId witness, NodeId peer, PeerEvidence evidence) {
+    if (witness.equals(peer)) {
+      return; // Two incarnations of one server.
+    }
+    failedConnects.merge(
+        new DirectedLink(witness, peer),
+        new Total(evidence.getFailedConnectCount(), evidence.getConnectCount()),
+        Total::addTotal);
+    lossPercents.addLink(
+        witness,
+        peer,
+        new Total(100.0 * evidence.getFailedConnectCount(), evidence.getConnectCount()));
+    if (evidence.hasPings()) {
+      Latency pings = evidence.getPings();
+      pingMillis.addLink(
+          witness, peer, new Total(pings.getTotalMicros() / 1e3, pings.getCompletedCount()));
+    }
+  }
+
+  /** Consumes the evidence. A broken link counts against an end that {@code isEvicted}, if any. */
+  Map<NodeId, Finding> findFaultyServers(LoadRatios loads, Predicate<NodeId> isEvicted) {
+    Map<NodeId, Finding> findings = findPartitionedServers(isEvicted);
+    findings.keySet().forEach(lossPercents::removeServer);
+    for (Outlier outlier : lossPercents.removeOutliers(MIN_LOSS_PERCENT, loads::getRatio)) {
+      findings.put(
+          outlier.server,
+          Finding.formatFinding(
+              Cause.PACKET_LOSS,
+              "%.0f%% of its connection attempts fail, against %.0f%% of its peers'",
+              outlier.value,
+              outlier.peerValue));
+    }
+    findings.keySet().forEach(pingMillis::removeServer);
+    for (Outlier outlier : pingMillis.removeOutliers(MIN_PING_MILLIS, loads::getLatencyFactor)) {
+      findings.put(
+          outlier.server,
+          Finding.formatFinding(
+              Cause.SLOW_RESPONSES,
+              "its pings take %.0f ms, against %.1f ms of its peers",
+              outlier.value,
+              outlier.peerValue));
+    }
+    return findings;
+  }
+
+  /** Returns few servers without which all others reach each other. */
+  private Map<NodeId, Finding> findPartitionedServers(Predicate<NodeId> isEvicted) {
+    Graph broken = new Graph();
+    for (Map.Entry<DirectedLink, Total> link : failedConnects.entrySet()) {
+      Total total = link.getValue();
+      if (total.count >= MIN_BROKEN_LINK_CONNECT_COUNT && total.getMean() >= 1) {
+        broken.addLink(link.getKey().source, link.getKey().destination, total);
+      }
+    }
+    Map<NodeId, Finding> findings = new TreeMap<>();
+    while (!broken.linksByServer.isEmpty()) {
+      NodeId server =
+          Collections.max(
+              broken.linksByServer.keySet(),
+              Comparator.comparing(isEvicted::test)
+                  .thenComparingInt(each -> broken.getLinks(each).size()));
+      findings.put(
+          server,
+          Finding.formatFinding(
+              Cause.PARTITIONED,
+              "it has no connection with peers=%s",
+              broken.getLinks(server).keySet().stream().map(NodeId::name).toList()));
+      broken.removeServer(server);
+    }
+    return findings;
+  }
+}

@@ -1,0 +1,45 @@
+package io.froe.coordinator.health;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Compares each server's load with the median. A busy server may be slower than its peers, whereas
+ * a starved one does less work than they do.
+ */
+final class LoadRatios {
+  // Added to both sides of a ratio, so that differences between nearly idle servers do not count.
+  private static final double BASE_OPERATIONS_PER_SECOND = 200;
+  private static final double BASE_CPU_USAGE = 0.25;
+
+  private final Map<NodeId, Double> ratiosByServer = new TreeMap<>();
+
+  LoadRatios(Collection<ObservedServer> servers) {
+    addRatios(servers, server -> server.operationsPerSecond + BASE_OPERATIONS_PER_SECOND);
+    addRatios(servers, server -> server.cpuUsage + BASE_CPU_USAGE);
+  }
+
+  /** Returns at least 1. */
+  double getRatio(NodeId server) {
+    return Math.max(1, ratiosByServer.getOrDefault(server, 1.0));
+  }
+
+  /**
+   * Returns the multiple of its peers' latency that the load explains. Queues grow faster than
+   * load.
+   */
+  double getLatencyFactor(NodeId server) {
+    return getRatio(server) * getRatio(server);
+  }
+
+  private void addRatios(
+      Collection<ObservedServer> servers, ToDoubleFunction<ObservedServer> load) {
+    double[] loads = servers.stream().mapToDouble(load).sorted().toArray();
+    for (ObservedServer server : servers) {
+      ratiosByServer.merge(
+          server.id, load.applyAsDouble(server) / loads[(loads.length - 1) / 2], Math::max);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.froe.coordinator.health;
+
+import io.froe.protocol.Heartbeat;
+import io.froe.protocol.PeerEvidence;
+import io.froe.protocol.ServerAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The latest evidence from and about one live server. */
+final class ObservedServer {
+  /** One witness's latest probes of this server. */
+  record WitnessReport(ObservedServer witness, PeerEvidence evidence, long receivedNanos) {}
+
+  final ServerAddress address;
+  final NodeId id;
+  final Map<Long, WitnessReport> reportsByWitness = new TreeMap<>();
+
+  long sessionTimeoutNanos;
+  // Null until the server's first message in this term.
+  @Nullable Long lastHeartbeatNanos;
+  // Set from a first registration until the lock is seen: a lock not yet taken has not expired.
+  boolean isTakingLock;
+  // Set from an eviction until the server has no ranges.
+  @Nullable Long drainDeadlineNanos;
+
+  Heartbeat heartbeat = Heartbeat.getDefaultInstance();
+  long nameNodeSilenceMillis;
+  double cpuUsage;
+  double operationsPerSecond;
+
+  ObservedServer(ServerAddress address, Duration sessionTimeout) {
+    this.address = address;
+    id = NodeId.createServerId(address.getName());
+    sessionTimeoutNanos = sessionTimeout.toNanos();
+  }
+
+  long getIncarnation() {
+    return address.getIncarnation();
+  }
+
+  /** Returns for how long the server has been unable to use the file store. */
+  long getStallMillis() {
+    return Math.max(heartbeat.getLogStallMillis(), nameNodeSilenceMillis);
+  }
+}

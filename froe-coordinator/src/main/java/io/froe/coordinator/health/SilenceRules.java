@@ -1,0 +1,184 @@
+package io.froe.coordinator.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.froe.coordinator.health.ObservedServer.WitnessReport;
+import io.froe.protocol.NodeHealth.Cause;
+import io.froe.protocol.PeerEvidence;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/**
+ * Finds the servers to fence because they send no heartbeats. Witnesses that cannot reach a server
+ * either shorten the wait; without them the lock decides. A takeover by itself, or a lost lock by
+ * itself, fences nobody. Part of the {@link HealthView}.
+ */
+final class SilenceRules {
+  private static final int REQUIRED_WITNESS_COUNT = 2;
+
+  private final Collection<ObservedServer> servers;
+  private final long heartbeatNanos;
+  private final long unresponsiveNanos;
+  private final long lockSilenceNanos;
+  private final long graceNanos;
+
+  // Silence counts only while this coordinator has been running and elected.
+  private long observingSinceNanos;
+  private long lastCheckNanos;
+  private long majoritySilentNanos;
+
+  /** {@code servers} is a live view. */
+  SilenceRules(Settings settings, Collection<ObservedServer> servers, long now) {
+    this.servers = servers;
+    heartbeatNanos = settings.get(RuntimeSettings.HEARTBEAT_INTERVAL).toNanos();
+    unresponsiveNanos = settings.get(LivenessSettings.UNRESPONSIVE_TIMEOUT).toNanos();
+    graceNanos = settings.get(LivenessSettings.GRACE_PERIOD).toNanos();
+    // A lock expires after at least two thirds of the session timeout, so this adds no delay.
+    lockSilenceNanos =
+        Math.max(
+            settings.get(RuntimeSettings.LOCK_SESSION_TIMEOUT).toNanos() / 2, 3 * heartbeatNanos);
+    observingSinceNanos = now;
+    lastCheckNanos = now;
+    majoritySilentNanos = now;
+  }
+
+  /**
+   * Returns whether most servers have held their locks for the whole timeout without a heartbeat.
+   */
+  boolean isCoordinatorCutOff(LockView locks, long now) {
+    return isMajority(
+        server ->
+            measureSilence(server, now) >= unresponsiveNanos
+                && locks.holdsLock(server.getIncarnation()));
+  }
+
+  /** A single server is never a majority: there is no mass failure to guard against. */
+  boolean isMajority(Predicate<ObservedServer> condition) {
+    long count = servers.stream().filter(condition).count();
+    return count > 1 && 2 * count > servers.size();
+  }
+
+  Map<ObservedServer, Finding> findSilentServers(LockView locks, boolean isElected, long now) {
+    if (now - lastCheckNanos > lockSilenceNanos / 2 || !isElected) {
+      observingSinceNanos = now;
+    }
+    lastCheckNanos = now;
+    // After a common cause has ended, each server gets the whole timeout again.
+    boolean isMajoritySilent =
+        isMajority(server -> measureSilence(server, now) >= lockSilenceNanos);
+    majoritySilentNanos = isMajoritySilent ? now : majoritySilentNanos;
+    boolean trustsWitnesses = !isMajority(server -> isLate(server, now));
+
+    Map<ObservedServer, Finding> findings = new LinkedHashMap<>();
+    for (ObservedServer server : servers) {
+      server.isTakingLock = server.isTakingLock && !locks.holdsLock(server.getIncarnation());
+      if (isLate(server, now)) {
+        (trustsWitnesses ? checkWitnesses(server, now) : Optional.<Finding>empty())
+            .or(() -> checkLock(server, locks, isMajoritySilent, now))
+            .ifPresent(finding -> findings.put(server, finding));
+      }
+    }
+    return findings;
+  }
+
+  private Optional<Finding> checkWitnesses(ObservedServer server, long now) {
+    long hostTimeoutNanos = Math.max(server.sessionTimeoutNanos / 4, 2 * heartbeatNanos);
+    List<String> witnesses =
+        findAgreeingWitnesses(server, PeerEvidence::getHostSilenceMillis, hostTimeoutNanos, now);
+    if (!witnesses.isEmpty()) {
+      return Optional.of(
+          Finding.formatFinding(
+              Cause.HOST_SILENT,
+              "its host has not answered witnesses=%s for %d ms",
+              witnesses,
+              NANOSECONDS.toMillis(hostTimeoutNanos)));
+    }
+    long processTimeoutNanos = Math.max(server.sessionTimeoutNanos * 2 / 3, 3 * heartbeatNanos);
+    witnesses =
+        findAgreeingWitnesses(
+            server, PeerEvidence::getProcessSilenceMillis, processTimeoutNanos, now);
+    // After an outage of the network, TCP's backoff stalls connections for a while longer.
+    if (!witnesses.isEmpty() && now - majoritySilentNanos >= graceNanos) {
+      return Optional.of(
+          Finding.formatFinding(
+              Cause.PROCESS_HUNG,
+              "its process has not answered witnesses=%s for %d ms",
+              witnesses,
+              NANOSECONDS.toMillis(processTimeoutNanos)));
+    }
+    return Optional.empty();
+  }
+
+  /** Returns no names unless enough witnesses in enough racks agree, and none contradicts them. */
+  private List<String> findAgreeingWitnesses(
+      ObservedServer server,
+      ToLongFunction<PeerEvidence> silenceMillis,
+      long timeoutNanos,
+      long now) {
+    if (server.lastHeartbeatNanos != null && measureSilence(server, now) < timeoutNanos) {
+      return List.of();
+    }
+    List<ObservedServer> agreeing = new ArrayList<>();
+    for (WitnessReport report : server.reportsByWitness.values()) {
+      long silenceNanos = MILLISECONDS.toNanos(silenceMillis.applyAsLong(report.evidence()));
+      long ageNanos = now - report.receivedNanos();
+      if (ageNanos + silenceNanos < timeoutNanos * 3 / 4) {
+        return List.of();
+      }
+      if (silenceNanos >= timeoutNanos && ageNanos < 2 * heartbeatNanos) {
+        agreeing.add(report.witness());
+      }
+    }
+    List<ObservedServer> available = servers.stream().filter(other -> !isLate(other, now)).toList();
+    return agreeing.size() >= Math.min(REQUIRED_WITNESS_COUNT, available.size())
+            && countRacks(agreeing) >= Math.min(REQUIRED_WITNESS_COUNT, countRacks(available))
+        ? agreeing.stream().map(witness -> witness.id.name()).toList()
+        : List.of();
+  }
+
+  private Optional<Finding> checkLock(
+      ObservedServer server, LockView locks, boolean isMajoritySilent, long now) {
+    long silence = measureSilence(server, now);
+    if (silence < lockSilenceNanos) {
+      return Optional.empty();
+    }
+    // A server may have used up its grace period during a slow takeover.
+    boolean hasGraceEnded =
+        silence >= graceNanos
+            || (server.lastHeartbeatNanos == null && now - locks.lastLossNanos() >= graceNanos);
+    if (locks.holders().isPresent()
+        && !locks.holdsLock(server.getIncarnation())
+        && now - locks.reachableSinceNanos() >= graceNanos
+        && (hasGraceEnded || !(isMajoritySilent || server.isTakingLock))) {
+      return Optional.of(new Finding(Cause.LOCK_EXPIRED, "its lock expired"));
+    }
+    return Math.min(silence, now - majoritySilentNanos) >= unresponsiveNanos
+        ? Optional.of(new Finding(Cause.NO_HEARTBEATS, "it sends no heartbeats"))
+        : Optional.empty();
+  }
+
+  private boolean isLate(ObservedServer server, long now) {
+    return server.lastHeartbeatNanos == null || measureSilence(server, now) >= 2 * heartbeatNanos;
+  }
+
+  /** A server that this term has not heard from may have been silent during the takeover too. */
+  private long measureSilence(ObservedServer server, long now) {
+    long observedNanos = now - observingSinceNanos;
+    return server.lastHeartbeatNanos == null
+        ? observedNanos + lockSilenceNanos / 2
+        : Math.min(observedNanos, now - server.lastHeartbeatNanos);
+  }
+
+  private static long countRacks(List<ObservedServer> group) {
+    return group.stream().map(server -> server.address.getRack()).distinct().count();
+  }
+}

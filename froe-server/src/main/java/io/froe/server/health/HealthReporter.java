@@ -1,0 +1,172 @@
+package io.froe.server.health;
+
+import com.google.common.collect.ImmutableSet;
+import io.froe.client.dispatch.Dispatcher;
+import io.froe.protocol.HealthReport;
+import io.froe.protocol.HealthVerdicts;
+import io.froe.protocol.HealthViewServiceGrpc;
+import io.froe.protocol.NodeHealth;
+import io.froe.protocol.PeerServiceGrpc;
+import io.froe.protocol.PingMessage;
+import io.froe.protocol.ServerAddress;
+import io.froe.runtime.Environment;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.server.hosting.CoordinatorLocator;
+import io.froe.storage.wal.LogWriter;
+import io.froe.transport.Transport;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends this server's evidence to the coordinator, and applies the verdicts in the response. It
+ * uses only the timer and the network threads, so no work of the server delays it. Thread-safe.
+ */
+public final class HealthReporter {
+  private static final Logger logger = LoggerFactory.getLogger(HealthReporter.class);
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
+  private static final int INTERVALS_PER_REPORT = 2;
+  private static final int INTERVALS_PER_CPU_SAMPLE = 5;
+
+  private final Environment environment;
+  private final ServerAddress address;
+  private final CoordinatorLocator locator;
+  private final Dispatcher dispatcher;
+  private final LogWriter log;
+  private final Consumer<Boolean> evictionListener;
+  private final PeerProber peers;
+  private final PipelineProber pipelines;
+  private final Duration sessionTimeout;
+  private final AtomicBoolean isReporting = new AtomicBoolean();
+
+  private volatile HealthVerdicts verdicts = HealthVerdicts.getDefaultInstance();
+  private volatile boolean hasReportFailed;
+  private volatile double cpuUsage;
+
+  // Confined to the timer.
+  private long intervalCount;
+  private long cpuSampleNanos;
+  private long sampledCpuNanos;
+
+  public HealthReporter(
+      Environment environment,
+      Settings settings,
+      Transport transport,
+      FileStore fileStore,
+      ServerAddress address,
+      CoordinatorLocator locator,
+      Dispatcher dispatcher,
+      LogWriter log,
+      Consumer<Boolean> evictionListener) {
+    this.environment = environment;
+    this.address = address;
+    this.locator = locator;
+    this.dispatcher = dispatcher;
+    this.log = log;
+    this.evictionListener = evictionListener;
+    peers = new PeerProber(environment, transport, address);
+    pipelines = new PipelineProber(environment, fileStore, log, address.getIncarnation());
+    sessionTimeout = settings.get(RuntimeSettings.LOCK_SESSION_TIMEOUT);
+    cpuSampleNanos = environment.getMonotonicNanos();
+    sampledCpuNanos = environment.getProcessCpuNanos();
+  }
+
+  /** Returns the service that answers the pings of other servers. */
+  public static ServerServiceDefinition createPeerService() {
+    return new PeerServiceGrpc.PeerServiceImplBase() {
+      @Override
+      public void pingPeer(PingMessage message, StreamObserver<PingMessage> observer) {
+        observer.onNext(message);
+        observer.onCompleted();
+      }
+    }.bindService();
+  }
+
+  public void startReports() {
+    environment.scheduleRepeatedly(PeerProbe.INTERVAL, this::runInterval);
+  }
+
+  /** Returns whether clients and load balancers should use other servers. */
+  public boolean isEvicted() {
+    return verdicts.getIsEvicted();
+  }
+
+  private void runInterval() {
+    if (++intervalCount % INTERVALS_PER_CPU_SAMPLE == 0) {
+      sampleCpuUsage();
+    }
+    if ((intervalCount % INTERVALS_PER_REPORT == 0 || peers.hasSilentPeer())
+        && isReporting.compareAndSet(false, true)) {
+      sendReport(/* includesVerdicts= */ false);
+    }
+    peers.setServers(dispatcher.getRoutingTable().getServers());
+    peers.startProbes(
+        dispatcher.findUnresponsiveServers(PeerProbe.INTERVAL.multipliedBy(2)),
+        getEvictedNames(NodeHealth.Role.SERVER));
+  }
+
+  private void sampleCpuUsage() {
+    long now = environment.getMonotonicNanos();
+    long cpuNanos = environment.getProcessCpuNanos();
+    cpuUsage = (double) (cpuNanos - sampledCpuNanos) / (now - cpuSampleNanos);
+    cpuSampleNanos = now;
+    sampledCpuNanos = cpuNanos;
+  }
+
+  private void sendReport(boolean includesVerdicts) {
+    HealthReport.Builder report =
+        HealthReport.newBuilder()
+            .setIncarnation(address.getIncarnation())
+            .setSessionTimeoutMillis(sessionTimeout.toMillis())
+            .setNameNodeSilenceMillis(log.getNameNodeSilence().toMillis())
+            .setCpuUsage(cpuUsage)
+            .addAllPeers(peers.takeEvidence())
+            .addAllPipelines(log.getSyncRecorder().takeEvidence())
+            .addAllEarlierVerdicts(includesVerdicts ? verdicts.getNodesList() : List.of());
+    if (hasReportFailed) {
+      // This report may wait in a stalled connection, and would then describe the past.
+      report.clearPeers().clearPipelines();
+    }
+    locator
+        .callOnce(HealthViewServiceGrpc.getReportHealthMethod(), report.build(), REPORT_TIMEOUT)
+        .whenComplete(
+            (response, failure) -> {
+              hasReportFailed = failure != null;
+              if (failure != null) {
+                pipelines.setProbes(List.of());
+              } else if (response.getTerm() > verdicts.getTerm() && !includesVerdicts) {
+                sendReport(/* includesVerdicts= */ true);
+                return;
+              } else if (response.getTerm() >= verdicts.getTerm()) {
+                applyVerdicts(response);
+              }
+              isReporting.set(false);
+            });
+  }
+
+  private void applyVerdicts(HealthVerdicts response) {
+    if (response.getIsEvicted() != isEvicted()) {
+      logger.warn(
+          "The coordinator has {} this server", response.getIsEvicted() ? "evicted" : "readmitted");
+      evictionListener.accept(response.getIsEvicted());
+    }
+    verdicts = response;
+    log.setUnhealthyNodes(getEvictedNames(NodeHealth.Role.DATANODE));
+    pipelines.setProbes(response.getProbesList());
+  }
+
+  private Set<String> getEvictedNames(NodeHealth.Role role) {
+    return verdicts.getNodesList().stream()
+        .filter(node -> node.getRole() == role && node.getState() == NodeHealth.State.EVICTED)
+        .map(NodeHealth::getName)
+        .collect(ImmutableSet.toImmutableSet());
+  }
+}

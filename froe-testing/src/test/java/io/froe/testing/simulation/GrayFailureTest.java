@@ -1,0 +1,240 @@
+package io.froe.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.google.common.base.Ascii;
+import io.froe.protocol.NodeHealth;
+import io.froe.protocol.NodeHealth.Cause;
+import io.froe.runtime.filestore.StorePaths;
+import io.froe.simulation.LinkQuality;
+import io.froe.simulation.SimulatedHdfs;
+import io.froe.simulation.StorageNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Silent, hung, slow and partitioned nodes are replaced in seconds. All times are simulated. */
+final class GrayFailureTest {
+  private static final long SEED = Long.getLong("froe.seed", 1);
+  private static final String VICTIM = "server-1";
+  private static final Duration DELAY = Duration.ofMillis(100);
+  private static final double HEALTHY_LATENCY_SECONDS = 0.05;
+
+  private enum ServerFault {
+    DELAYED_LINK(Cause.SLOW_RESPONSES),
+    LOSSY_LINK(Cause.PACKET_LOSS),
+    STARVED_PROCESS(Cause.SLOW_RESPONSES),
+    SLOW_FILE_STORE_ACCESS(Cause.SLOW_SYNCS),
+    NO_NAME_NODE(Cause.LOG_STALLED),
+    NO_PEERS(Cause.PARTITIONED);
+
+    final Cause expectedCause;
+
+    ServerFault(Cause expectedCause) {
+      this.expectedCause = expectedCause;
+    }
+
+    Runnable injectFault(LoadedCluster load) {
+      return switch (this) {
+        case DELAYED_LINK -> load.faults.degradeLink(VICTIM, LinkQuality.createDelayed(DELAY));
+        case LOSSY_LINK -> load.faults.degradeLink(VICTIM, LinkQuality.createLossy(0.3));
+        case STARVED_PROCESS -> load.faults.starveProcess(VICTIM, Duration.ofMillis(900));
+        case SLOW_FILE_STORE_ACCESS -> load.faults.delayFileStore(VICTIM, DELAY);
+        case NO_NAME_NODE -> load.faults.cutNameNode(VICTIM);
+        case NO_PEERS -> load.faults.cutPeers(VICTIM, load.cluster.getServerNames());
+      };
+    }
+  }
+
+  static Stream<Arguments> listServerFaults() {
+    return Arrays.stream(ServerFault.values())
+        .flatMap(fault -> Stream.of(Arguments.of(fault, 3), Arguments.of(fault, 8)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 8})
+  void healsSilentHostWithinTwoSeconds(int serverCount) throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, serverCount, 6)) {
+      load.cluster.setNodeIsolated(VICTIM, true);
+
+      assertThat(load.measureMaxLatency(5)).isBetween(1.0, 2.0);
+      assertThat(load.cluster.getAdmin().listRecoveries().get(0).getReason())
+          .startsWith("its host has not answered witnesses=[server-");
+    }
+  }
+
+  @Test
+  void healsSilentRackWithinTwoSeconds() throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, 9, 6)) {
+      List.of("server-2", "server-5", "server-8")
+          .forEach(name -> load.cluster.setNodeIsolated(name, true));
+
+      load.runSeconds(1.6);
+
+      assertThat(load.countVerdicts("fence.host-silent")).isEqualTo(3);
+      assertThat(load.measureMaxLatency(12)).isLessThan(2);
+      assertThat(load.countVerdicts("evict")).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void healsHungProcessWithinFourSeconds() throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, 5, 6)) {
+      load.cluster.getProcess(VICTIM).pause();
+
+      assertThat(load.measureMaxLatency(6)).isBetween(2.5, 4.0);
+      assertThat(load.countVerdicts("fence.process-hung")).isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listServerFaults")
+  void evictsDegradedServerUntilItIsRepaired(ServerFault fault, int serverCount)
+      throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, serverCount, 6)) {
+      Runnable repair = fault.injectFault(load);
+      load.runSeconds(10);
+
+      assertThat(load.measureMaxLatency(25)).isLessThan(HEALTHY_LATENCY_SECONDS);
+      assertThat(load.listEvictedNodes()).extracting(NodeHealth::getName).isSubsetOf(VICTIM);
+      assertThat(
+              load.countVerdicts(
+                  "evict." + Ascii.toLowerCase(fault.expectedCause.name()).replace('_', '-')))
+          .isEqualTo(1);
+      assertThat(load.countVerdicts("readmit")).isZero();
+      load.table.routeThrough("server-0").putRow("row-101-forwarded", "value");
+
+      repair.run();
+      load.runSeconds(16);
+
+      assertThat(load.listEvictedNodes()).isEmpty();
+      assertThat(load.countVerdicts("evict")).isEqualTo(1);
+      assertThat(load.cluster.createTable().findOwner("")).isEqualTo(VICTIM);
+    }
+  }
+
+  @Test
+  void evictsOneEndOfBrokenLinkBetweenServersThatAreNotWitnesses() throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, 12, 6)) {
+      load.cluster.setLinkOpen("server-0", "server-6", false);
+      load.runSeconds(30);
+
+      assertThat(load.listEvictedNodes())
+          .extracting(NodeHealth::getEvidence)
+          .containsExactly("it has no connection with peers=[server-6]");
+      assertThat(load.countVerdicts("evict")).isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 4, 60", "3, 4, 5000", "8, 8, 60", "1, 5, 60"})
+  void movesLogsOffSlowDataNodeUntilItIsRepaired(
+      int serverCount, int dataNodeCount, int delayMillis) throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, serverCount, dataNodeCount)) {
+      SimulatedHdfs hdfs = load.cluster.getHdfs();
+      StorageNode node = hdfs.getReplicaNodes(hdfs.listFiles("/logs").get(0)).get(0);
+      node.setDiskDelay(Duration.ofMillis(delayMillis));
+      load.runSeconds(10);
+
+      assertThat(load.measureMaxLatency(20)).isLessThan(HEALTHY_LATENCY_SECONDS);
+      assertThat(load.listEvictedNodes())
+          .extracting(NodeHealth::getName, NodeHealth::getCause)
+          .containsExactly(tuple(node.getHost(), Cause.SLOW_SYNCS));
+
+      node.setDiskDelay(Duration.ZERO);
+      load.runSeconds(25);
+
+      assertThat(load.listEvictedNodes()).isEmpty();
+      assertThat(load.countVerdicts("evict")).isEqualTo(1);
+      assertThat(hdfs.listFiles(StorePaths.PROBE_ROOT)).isEmpty();
+    }
+  }
+
+  @Test
+  void keepsIdleServerEvictedWhileItsBandwidthIsCapped() throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, 4, 6)) {
+      // Under load, the cap shows as the delay of a full queue.
+      load.cluster.getNetwork().setLinkQuality(VICTIM, LinkQuality.createDelayed(DELAY));
+      load.runSeconds(10);
+      load.cluster.getNetwork().setLinkQuality(VICTIM, LinkQuality.createCapped(1_250_000));
+      load.runSeconds(30);
+
+      assertThat(load.countVerdicts("evict")).isEqualTo(1);
+      assertThat(load.countVerdicts("readmit")).isZero();
+    }
+  }
+
+  @Test
+  void keepsFlappingHostEvicted() throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, 4, 6)) {
+      Runnable repair = load.faults.flapHost(VICTIM, Duration.ofSeconds(8));
+      load.runSeconds(12);
+
+      assertThat(load.measureMaxLatency(40)).isLessThan(HEALTHY_LATENCY_SECONDS);
+      assertThat(load.countVerdicts("fence")).isGreaterThan(3);
+      assertThat(load.countVerdicts("readmit")).isZero();
+
+      repair.run();
+      load.cluster.runUntilProbe("health.readmit.none");
+    }
+  }
+
+  @Test
+  void doublesProbationAcrossRestartsOfServerAndCoordinator() throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, 4, 6)) {
+      Runnable repair = ServerFault.DELAYED_LINK.injectFault(load);
+      load.runSeconds(10);
+      repair.run();
+      load.cluster.runUntilProbe("health.readmit.none");
+      repair = ServerFault.DELAYED_LINK.injectFault(load);
+      load.runSeconds(10);
+
+      load.cluster.getProcess(VICTIM).crash();
+      load.cluster.awaitActiveCoordinator().crash();
+      load.runSeconds(15);
+
+      assertThat(load.listEvictedNodes())
+          .extracting(NodeHealth::getName, NodeHealth::getProbationSeconds)
+          .containsExactly(tuple(VICTIM, 20));
+      repair.run();
+      load.cluster.runUntilProbe("health.readmit.none");
+    }
+  }
+
+  @Test
+  void evictsServerInCrashLoop() throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, 4, 6)) {
+      for (int crashCount = 1; crashCount <= 3; crashCount++) {
+        assertThat(load.listEvictedNodes()).isEmpty();
+        load.cluster.getProcess(VICTIM).crash();
+        load.runSeconds(4);
+      }
+
+      assertThat(load.listEvictedNodes())
+          .extracting(NodeHealth::getCause)
+          .containsExactly(Cause.PROCESS_EXITED);
+    }
+  }
+
+  @Test
+  void givesRangesToEvictedServerWhenNoOtherIsLeft() throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, 3, 6)) {
+      load.cluster.getNetwork().setLinkQuality(VICTIM, LinkQuality.createDelayed(DELAY));
+      load.runSeconds(12);
+      load.cluster.getProcess("server-0").pause();
+      load.cluster.getProcess("server-2").pause();
+      load.runSeconds(25);
+
+      assertThat(load.measureMaxLatency(20)).isLessThan(1);
+    }
+  }
+}
