@@ -31,3 +31,16 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Log syncs on {{ $labels.instance }} average over 100 ms"}
+      - alert: FroeReplicaDeficit
+        expr: max(froe_coordinator_replica_deficit_age_seconds) > 300
+        labels: {severity: warning}
+        annotations: {summary: "A file has lacked a replica for {{ $value }} s; see `froe admin check`"}
+      - alert: FroeLastReplica
+        expr: max(froe_coordinator_replica_deficit_largest) >= 2
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A file has one replica or none: stop no DataNode; see `froe admin check`"}
+      - alert: FroeReplicaScanStale
+        expr: max(froe_coordinator_replica_scan_age_seconds) > 900
+        labels: {severity: warning}
+        annotations: {summary: "The coordinator cannot count replicas"}

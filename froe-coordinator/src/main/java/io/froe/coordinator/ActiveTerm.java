@@ -15,6 +15,7 @@ import io.froe.coordinator.assignment.RangeResizer;
 import io.froe.coordinator.assignment.RecoveryAssigner;
 import io.froe.coordinator.assignment.ServerPool;
 import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.durability.ReplicaMonitor;
 import io.froe.coordinator.gc.FileCollector;
 import io.froe.coordinator.health.HealthMonitor;
 import io.froe.coordinator.health.LockView;
@@ -120,6 +121,15 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
     publisher.startClockChecks();
     balancer.startRounds();
     collector.startScans();
+    RangeMaintenance maintenance = new RangeMaintenance(process.transport(), log);
+    ReplicaMonitor replicas =
+        new ReplicaMonitor(
+            environment,
+            process.fileStore(),
+            log,
+            process.durabilityExecutor(),
+            maintenance::flushServer);
+    replicas.startScans();
     log.openBatch();
 
     String name = RuntimeSettings.getNodeName(settings);
@@ -130,7 +140,8 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
             tables,
             new StatusQueries(name, catalog, sessions, pool, loads, timelines, health),
             new OperatorCommands(log, pool, operations, balancer, recoveries),
-            new RangeMaintenance(process.transport(), log),
+            maintenance,
+            replicas,
             new StoreCommands(
                 environment,
                 settings,

@@ -1,5 +1,6 @@
 package io.froe.coordinator;
 
+import io.froe.coordinator.durability.ReplicaMonitor;
 import io.froe.coordinator.split.SplitTaskQueue;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
@@ -18,6 +19,7 @@ record ProcessResources(
     SplitTaskQueue splitQueue,
     Executor sealExecutor,
     Executor gcExecutor,
+    Executor durabilityExecutor,
     Executor adminExecutor) {
   /** A seal mostly waits, and a rack loss or a cold start needs many at once. */
   private static final int SEAL_THREAD_COUNT = 256;
@@ -35,6 +37,7 @@ record ProcessResources(
         new SplitTaskQueue(environment, settings),
         environment.createExecutor("recovery", SEAL_THREAD_COUNT),
         environment.createExecutor("gc", GC_THREAD_COUNT),
+        environment.createExecutor("durability", ReplicaMonitor.THREAD_COUNT),
         environment.createExecutor("admin", 1));
   }
 }

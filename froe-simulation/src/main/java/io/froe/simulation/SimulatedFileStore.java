@@ -6,12 +6,14 @@ import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.ReadableFile;
+import io.froe.runtime.filestore.ReplicaCount;
 import io.froe.runtime.filestore.WritableFile;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /** The client of one process for a {@link SimulatedHdfs}. */
 final class SimulatedFileStore implements FileStore {
@@ -201,6 +203,29 @@ final class SimulatedFileStore implements FileStore {
   @Override
   public boolean isFileClosed(String path) throws IOException {
     return calls.call(FileOperation.IS_CLOSED, path, () -> namespace.getFile(path).isClosed);
+  }
+
+  @Override
+  public void countReplicas(String directory, Consumer<ReplicaCount> consumer) throws IOException {
+    calls
+        .call(
+            FileOperation.GET_REPLICAS,
+            directory,
+            () ->
+                namespace.filesByPath.entrySet().stream()
+                    .filter(entry -> entry.getKey().startsWith(directory + "/"))
+                    .filter(entry -> entry.getValue().reportedLength > 0)
+                    .map(entry -> countFileReplicas(entry.getKey(), entry.getValue()))
+                    .toList())
+        .forEach(consumer);
+  }
+
+  private static ReplicaCount countFileReplicas(String path, StoredFile file) {
+    long usableCount =
+        file.getResponsiveReplicas().stream()
+            .filter(replica -> file.isClosed || replica.length >= replica.notedLength.orElse(0))
+            .count();
+    return new ReplicaCount(path, file.isClosed, (int) usableCount);
   }
 
   @Override

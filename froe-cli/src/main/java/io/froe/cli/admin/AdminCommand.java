@@ -1,5 +1,6 @@
 package io.froe.cli.admin;
 
+import io.froe.protocol.DurabilityReport;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.froe.cli.command.ConnectionOptions;
@@ -276,23 +277,46 @@ public final class AdminCommand {
 
   @Command(
       name = "check",
-      description = "Compare the catalog with the file store. Exits with 1 on any problem.",
+      description = "Check that every needed file exists with three replicas. Exits with 1 if not.",
       footer = "  froe admin check")
   int checkCatalog(@Mixin ConnectionOptions connection, @Mixin OutputOptions output)
       throws IOException {
     CheckReport report =
         runOperation(connection, stub -> stub.checkCatalog(CheckRequest.getDefaultInstance()));
+    DurabilityReport durability =
+        runOperation(connection, stub -> stub.checkReplicas(CheckRequest.getDefaultInstance()));
+    long problemCount = report.getProblemCount() + durability.getDeficitCount();
+    List<String> problems =
+        Stream.concat(
+                report.getProblemsList().stream(),
+                durability.getDeficitsList().stream().map(ReplicaWaiter::describeDeficit))
+            .toList();
     output.printReport(
         new Report()
             .addField("range_count", report.getRangeCount())
             .addField("file_count", report.getFileCount())
             .addField("unreferenced_file_count", report.getUnreferencedFileCount())
-            .addField("problem_count", report.getProblemCount())
-            .addJsonField("problems", List.copyOf(report.getProblemsList())));
+            .addField("replica_deficit_count", durability.getDeficitCount())
+            .addField("replica_deficit_age_seconds", durability.getMaxDeficitAgeSeconds())
+            .addField("problem_count", problemCount)
+            .addJsonField("problems", problems));
     if (!output.isJson()) {
-      report.getProblemsList().forEach(System.out::println);
+      problems.forEach(System.out::println);
     }
-    return report.getProblemCount() == 0 ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
+    return problemCount == 0 ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
+  }
+
+  @Command(
+      name = "await-replicas",
+      description = "Wait until every needed file has three replicas, so that a DataNode may stop.",
+      footer = "  froe admin await-replicas --timeout 10m")
+  void awaitReplicas(@Mixin ConnectionOptions connection) throws IOException {
+    try (AdminClient client =
+        AdminClient.create(connection.getEndpoints(), connection.readSettings())) {
+      ReplicaWaiter.awaitReplicas(
+          client, connection.getTimeout(OPERATION_TIMEOUT), System.err::println);
+    }
+    System.out.println("Every file has three usable replicas.");
   }
 
   @Command(

@@ -1,5 +1,6 @@
 package io.froe.coordinator.admin;
 
+import io.froe.coordinator.durability.ReplicaMonitor;
 import io.froe.coordinator.store.CatalogLog;
 
 /** The objects that answer administrative calls in one term. */
@@ -9,4 +10,5 @@ public record AdminHandlers(
     StatusQueries queries,
     OperatorCommands commands,
     RangeMaintenance maintenance,
+    ReplicaMonitor replicas,
     StoreCommands storeCommands) {}

@@ -16,6 +16,7 @@ import io.froe.protocol.CheckRequest;
 import io.froe.protocol.CoordinatorQuery;
 import io.froe.protocol.CoordinatorStatus;
 import io.froe.protocol.DrainServerRequest;
+import io.froe.protocol.DurabilityReport;
 import io.froe.protocol.FenceServerRequest;
 import io.froe.protocol.LossReport;
 import io.froe.protocol.MoveRangeRequest;
@@ -152,6 +153,11 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
   @Override
   public void checkCatalog(CheckRequest request, StreamObserver<CheckReport> observer) {
     answerCall(observer, term -> term.storeCommands().checkCatalog());
+  }
+
+  @Override
+  public void checkReplicas(CheckRequest request, StreamObserver<DurabilityReport> observer) {
+    answerCall(observer, term -> term.replicas().checkReplicas());
   }
 
   @Override

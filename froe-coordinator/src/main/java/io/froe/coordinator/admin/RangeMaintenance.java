@@ -50,6 +50,11 @@ public final class RangeMaintenance {
     return maintainSpans(ranges, shouldCompact, 1);
   }
 
+  public CompletableFuture<Void> flushServer(CatalogServer server) {
+    List<RangeDescriptor> ranges = server.getRangeIds().stream().map(catalog::getRange).toList();
+    return maintainSpans(ranges, /* shouldCompact= */ false, 1);
+  }
+
   /** Calls the present owners of the keys of {@code spans}, which may be outdated ranges. */
   private CompletableFuture<Void> maintainSpans(
       Collection<RangeDescriptor> spans, boolean shouldCompact, int attemptNumber) {

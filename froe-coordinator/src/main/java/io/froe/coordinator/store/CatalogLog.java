@@ -31,6 +31,7 @@ public final class CatalogLog {
   private final Catalog catalog;
   private final LogWriter writer;
   private final EventLoop loop;
+  private final CatalogFiles files;
   private final SnapshotWriter snapshots;
   private final IndexMark mark;
   private final List<Runnable> batchListeners = new ArrayList<>();
@@ -40,11 +41,17 @@ public final class CatalogLog {
 
   /** Takes over a catalog whose records are all durable. */
   CatalogLog(
-      Catalog catalog, LogWriter writer, EventLoop loop, SnapshotWriter snapshots, IndexMark mark) {
+      Catalog catalog,
+      LogWriter writer,
+      EventLoop loop,
+      CatalogFiles files,
+      SnapshotWriter snapshots,
+      IndexMark mark) {
     this.mark = mark;
     this.catalog = catalog;
     this.writer = writer;
     this.loop = loop;
+    this.files = files;
     this.snapshots = snapshots;
     durableIndex = catalog.getIndex();
     loop.addStopListener(writer::close);
@@ -66,6 +73,20 @@ public final class CatalogLog {
   /** See {@link LogWriter#setUnhealthyNodes}. */
   public void setUnhealthyNodes(Set<String> nodes) {
     writer.setUnhealthyNodes(nodes);
+  }
+
+  public CatalogFiles getFiles() {
+    return files;
+  }
+
+  /** Has a new snapshot replace the last one, and all log files before the current one. */
+  public void requestSnapshot() {
+    appendBarrier();
+    runWhenDurable(
+        () -> {
+          snapshots.markSnapshotDue();
+          openBatch();
+        });
   }
 
   public void appendRecord(CatalogRecord.Builder record) {

@@ -164,6 +164,7 @@ public final class CatalogStore {
         snapshot.catalog,
         writer,
         loop,
+        new CatalogFiles(directory, extents),
         new SnapshotWriter(
             environment, settings, fileStore, executor, directory, writer, inheritedBytes),
         mark);

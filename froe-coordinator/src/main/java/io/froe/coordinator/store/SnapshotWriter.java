@@ -55,6 +55,10 @@ final class SnapshotWriter {
     dueReplayBytes = minLogBytes - inheritedBytes;
   }
 
+  void markSnapshotDue() {
+    dueReplayBytes = 0;
+  }
+
   void startSnapshotIfDue(CatalogLog log) {
     long replayBytes =
         writer.getAppendPosition()

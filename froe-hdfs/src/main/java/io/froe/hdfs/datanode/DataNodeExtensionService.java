@@ -136,8 +136,8 @@ public final class DataNodeExtensionService implements BlockingService {
 
   private GuardedDataset getDataset() throws RetriableException {
     FsDatasetSpi<?> dataset = dataNode.getFSDataset();
-    if (dataset == null) {
-      throw new RetriableException("the DataNode has not loaded its replicas yet");
+    if (dataset == null || !dataNode.isDatanodeFullyStarted()) {
+      throw new RetriableException("the DataNode has not loaded its replicas and registered yet");
     }
     return GuardedDatasetFactory.DATASET_OVERRIDES.getOverrides(dataset);
   }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * The replicated file store. Paths are absolute within the cluster's root directory.
@@ -117,6 +118,12 @@ public interface FileStore {
 
   /** Returns the names of the closed files in a directory, at about the cost of one call. */
   Set<String> listClosedFiles(String path) throws IOException;
+
+  /**
+   * Gives {@code consumer}, on the calling thread, each file under {@code directory} that has
+   * synced bytes. Files that are created, renamed or deleted meanwhile may be left out.
+   */
+  void countReplicas(String directory, Consumer<ReplicaCount> consumer) throws IOException;
 
   /** Returns the host of each replica of the file's first block; a host may repeat. */
   List<String> getReplicaHosts(String path) throws IOException;

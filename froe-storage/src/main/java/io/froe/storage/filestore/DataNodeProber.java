@@ -17,6 +17,7 @@ import java.util.concurrent.Executor;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.ipc.RetriableException;
 
 /**
  * Asks DataNodes directly about themselves and their replicas, and remembers which ones did not
@@ -82,7 +83,7 @@ final class DataNodeProber {
     Environment.submitTask(executor, () -> client.requestSyncDelay(node))
         .whenComplete(
             (syncDelay, failure) -> {
-              boolean hasAnswered = failure == null || failure instanceof RemoteException;
+              boolean hasAnswered = failure == null || isFromRunningNode(failure);
               diskRanking.recordDelay(
                   node.getXferAddr(), failure == null ? syncDelay : null, System.nanoTime());
               if (hasAnswered) {
@@ -131,6 +132,12 @@ final class DataNodeProber {
       throw new IOException("a replica of block=" + block.getBlock() + " has no known length");
     }
     return lengths.getMax();
+  }
+
+  /** A stock DataNode may reject the call. One that is still starting asks for a retry. */
+  private static boolean isFromRunningNode(Throwable failure) {
+    return failure instanceof RemoteException remote
+        && !remote.getClassName().equals(RetriableException.class.getName());
   }
 
   /** Returns the path of the block file on the machine of {@code node}. Blocks. */

@@ -12,6 +12,7 @@ import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.ReadableFile;
+import io.froe.runtime.filestore.ReplicaCount;
 import io.froe.runtime.filestore.WritableFile;
 import java.io.Closeable;
 import java.io.FileNotFoundException;
@@ -33,6 +34,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Consumer;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FileSystem;
@@ -229,7 +231,7 @@ public final class HdfsFileStore implements FileStore, Closeable {
 
   @Override
   public List<FileEntry> listDirectory(String path) throws IOException {
-    return listStatuses(path, /* needsBlocks= */ false).stream()
+    return listStatuses(client, resolvePath(path), /* needsBlocks= */ false).stream()
         .map(status -> new FileEntry(status.getLocalName(), status.isDirectory(), status.getLen()))
         .toList();
   }
@@ -237,7 +239,7 @@ public final class HdfsFileStore implements FileStore, Closeable {
   @Override
   public Set<String> listClosedFiles(String path) throws IOException {
     Set<String> names = new TreeSet<>();
-    for (HdfsFileStatus status : listStatuses(path, /* needsBlocks= */ true)) {
+    for (HdfsFileStatus status : listStatuses(client, resolvePath(path), /* needsBlocks= */ true)) {
       if (status.isFile()
           && !((HdfsLocatedFileStatus) status).getLocatedBlocks().isUnderConstruction()) {
         names.add(status.getLocalName());
@@ -246,13 +248,14 @@ public final class HdfsFileStore implements FileStore, Closeable {
     return names;
   }
 
-  private List<HdfsFileStatus> listStatuses(String path, boolean needsBlocks) throws IOException {
+  static List<HdfsFileStatus> listStatuses(DFSClient client, String path, boolean needsBlocks)
+      throws IOException {
     List<HdfsFileStatus> entries = new ArrayList<>();
     byte[] lastName = HdfsFileStatus.EMPTY_NAME;
     while (true) {
-      DirectoryListing page = client.listPaths(resolvePath(path), lastName, needsBlocks);
+      DirectoryListing page = client.listPaths(path, lastName, needsBlocks);
       if (page == null) {
-        throw new FileNotFoundException("directory=" + resolvePath(path) + " does not exist");
+        throw new FileNotFoundException("directory=" + path + " does not exist");
       }
       entries.addAll(Arrays.asList(page.getPartialListing()));
       if (!page.hasMore()) {
@@ -338,6 +341,12 @@ public final class HdfsFileStore implements FileStore, Closeable {
     return last != null
         && placer.findResponsiveNodes(List.of(last.getLocations()), BUSY_NODE_TIMEOUT).size()
             >= REPLICA_COUNT;
+  }
+
+  @Override
+  public void countReplicas(String directory, Consumer<ReplicaCount> consumer) throws IOException {
+    new ReplicaScan(client, dataNodeClient, prober, probeExecutor, root)
+        .countReplicas(directory, placer.listLiveNodes(), consumer);
   }
 
   @Override

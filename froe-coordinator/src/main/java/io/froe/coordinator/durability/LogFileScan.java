@@ -1,0 +1,105 @@
+package io.froe.coordinator.durability;
+
+import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.coordinator.store.CatalogFiles;
+import io.froe.coordinator.store.CatalogLog;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.ReplicaCount;
+import io.froe.runtime.filestore.StorePaths;
+import io.froe.storage.wal.LogFileNames;
+import io.froe.storage.wal.PrefixCopy;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Counts the replicas of the servers' logs and of the catalog's files. An open log file counts only
+ * until its {@link PrefixCopy} exists.
+ */
+final class LogFileScan implements FileScan {
+  private final CatalogFiles catalogFiles;
+  private final List<ReplicaCount> insufficientCounts = new ArrayList<>();
+  private final Set<PrefixCopy> copies = new HashSet<>();
+  private final Set<String> copiedPaths = new HashSet<>();
+
+  LogFileScan(CatalogFiles catalogFiles) {
+    this.catalogFiles = catalogFiles;
+  }
+
+  static String getParent(String path) {
+    return path.substring(0, path.lastIndexOf('/'));
+  }
+
+  @Override
+  public void countReplicas(FileStore fileStore) throws IOException {
+    fileStore.countReplicas(catalogFiles.getDirectory(), this::addCount);
+    fileStore.countReplicas(StorePaths.LOG_ROOT, this::addCount);
+  }
+
+  @Override
+  public List<ReplicaCount> findDeficits(CatalogLog log) {
+    if (insufficientCounts.isEmpty()) {
+      return List.of();
+    }
+    Set<String> sealedPaths = new HashSet<>();
+    Map<String, Long> firstNumbersByDirectory = new HashMap<>();
+    catalogFiles.listAdoptedExtentPaths().forEach(path -> sealedPaths.add(resolveExtent(path)));
+    firstNumbersByDirectory.put(catalogFiles.getLogDirectory(), LogFileNames.FIRST_FILE_NUMBER);
+    for (CatalogServer server : log.getCatalog().getServers()) {
+      long incarnation = server.getIncarnation();
+      if (!server.isDead()) {
+        long firstNumber = server.getFirstLogFileNumber();
+        firstNumbersByDirectory.put(StorePaths.getLogDirectory(incarnation), firstNumber);
+        firstNumbersByDirectory.put(StorePaths.getSealedLogDirectory(incarnation), firstNumber);
+      } else if (!server.isRetired()) {
+        server
+            .getDeath()
+            .getLog()
+            .getExtentsList()
+            .forEach(extent -> sealedPaths.add(resolveExtent(extent.getPath())));
+      }
+    }
+    return insufficientCounts.stream()
+        .filter(
+            count ->
+                sealedPaths.contains(count.path())
+                    || catalogFiles.isSnapshot(count.path())
+                    || isInUnsealedLog(count.path(), firstNumbersByDirectory))
+        .toList();
+  }
+
+  private void addCount(ReplicaCount count) {
+    PrefixCopy.parsePath(count.path())
+        .ifPresent(
+            copy -> {
+              copies.add(copy);
+              copiedPaths.add(copy.sourcePath());
+            });
+    if (!count.isSufficient()) {
+      insufficientCounts.add(count);
+    }
+  }
+
+  /** Returns the file that a reader of the extent opens. */
+  private String resolveExtent(String extentPath) {
+    return PrefixCopy.parsePath(extentPath)
+        .filter(copy -> !copies.contains(copy))
+        .map(PrefixCopy::sourcePath)
+        .orElse(extentPath);
+  }
+
+  private boolean isInUnsealedLog(String path, Map<String, Long> firstNumbersByDirectory) {
+    String directory = getParent(path);
+    Long firstNumber = firstNumbersByDirectory.get(directory);
+    if (firstNumber == null || copiedPaths.contains(path)) {
+      return false;
+    }
+    String sourcePath = PrefixCopy.parsePath(path).map(PrefixCopy::sourcePath).orElse(path);
+    return LogFileNames.parseFileNumber(sourcePath.substring(directory.length() + 1)).orElse(-1)
+        >= firstNumber;
+  }
+}

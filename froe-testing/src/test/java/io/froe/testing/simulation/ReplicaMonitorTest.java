@@ -1,0 +1,163 @@
+package io.froe.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.CheckRequest;
+import io.froe.protocol.DurabilityReport;
+import io.froe.protocol.ReplicaDeficit;
+import io.froe.runtime.filestore.StorePaths;
+import io.froe.simulation.StorageNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+final class ReplicaMonitorTest {
+  private final SimulatedCluster.Builder builder =
+      SimulatedCluster.createBuilder(5).setDataNodeCount(9);
+  private SimulatedCluster cluster;
+  private SimulatedTable table;
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void reportsEveryKindOfFileWithItsAgeWhileNoRecordCanBeSynced() throws IOException {
+    startCluster(builder.setDataNodeCount(3));
+    table.flushRanges("");
+    assertThat(checkReplicas().getDeficitsList()).isEmpty();
+    StorageNode node = cluster.getHdfs().getNodes().get(0);
+    String coordinator = cluster.awaitActiveCoordinator().getName();
+
+    node.kill();
+    assertThat(checkReplicas().getMaxDeficitAgeSeconds()).isZero();
+    runForSeconds(8);
+
+    DurabilityReport report = checkReplicas();
+    assertThat(report.getDeficitsList())
+        .allMatch(deficit -> deficit.getReplicaCount() == 2)
+        .map(deficit -> deficit.getPath().substring(0, deficit.getPath().indexOf('/', 1)))
+        .contains("/catalog", "/logs", "/data");
+    assertThat(report.getMaxDeficitAgeSeconds()).isBetween(8L, 9L);
+    assertThat(readGauge(coordinator, "deficit.files")).isEqualTo(report.getDeficitCount());
+    assertThat(readGauge(coordinator, "deficit.largest")).isEqualTo(1);
+    assertThat(readGauge(coordinator, "deficit.age.seconds")).isBetween(6L, 9L);
+
+    node.restart();
+    runForSeconds(15);
+    assertThat(readGauge(coordinator, "deficit.files")).isZero();
+  }
+
+  @Test
+  void findsAMissingDataFileWithoutACommand() throws IOException {
+    startCluster(builder);
+    table.flushRanges("");
+    String path = cluster.getHdfs().listFiles("/data/").get(0);
+    cluster.getHdfs().connectDirectly().delete(path);
+
+    runForSeconds(20);
+
+    assertThat(readGauge(cluster.awaitActiveCoordinator().getName(), "deficit.largest"))
+        .isEqualTo(3);
+    assertThat(checkReplicas().getDeficitsList())
+        .map(ReplicaDeficit::getPath)
+        .containsExactly(path);
+  }
+
+  @Test
+  void ignoresOpenFilesThatWereCopiedOrAreNotNeeded() throws IOException {
+    startCluster(builder.setCoordinatorCount(2));
+    cluster.awaitActiveCoordinator().crash();
+    runForSeconds(20);
+
+    for (StorageNode node : cluster.getHdfs().getNodes()) {
+      node.destroyDisk();
+      node.restart();
+      awaitReplicas();
+    }
+
+    table.verifyRowsAcrossPowerLoss();
+  }
+
+  @Test
+  void makesAWriterLeaveAnOpenFileWhoseLossItHasNotNoticed() throws IOException {
+    startCluster(builder.putSetting("log.idle-sync-interval", "1h"));
+    runForSeconds(5);
+    List<StorageNode> nodes = cluster.getHdfs().getReplicaNodes(findOwnersFirstLogFile());
+
+    for (StorageNode node : nodes) {
+      node.destroyDisk();
+      awaitReplicas();
+    }
+
+    assertThat(cluster.getSimulation().getProbeCount("durability.file-fenced")).isPositive();
+    table.verifyRowsAcrossPowerLoss();
+  }
+
+  @Test
+  void flushesAServerWhoseLogFileHasLostAllReplicas() throws IOException {
+    startCluster(builder);
+    destroyAllReplicas(findOwnersFirstLogFile());
+
+    awaitReplicas();
+
+    table.verifyRowsAcrossPowerLoss();
+  }
+
+  @Test
+  void writesASnapshotAfterTheCatalogLogHasLostAllReplicas() throws IOException {
+    startCluster(builder);
+    destroyAllReplicas(cluster.getHdfs().listFiles("/catalog/").get(0));
+
+    awaitReplicas();
+
+    table.verifyRowsAcrossPowerLoss();
+  }
+
+  private void startCluster(SimulatedCluster.Builder configuredBuilder) throws IOException {
+    cluster = configuredBuilder.startCluster();
+    table = cluster.createTable();
+    table.putRows("row", 20);
+  }
+
+  private String findOwnersFirstLogFile() {
+    long incarnation = cluster.getAdmin().findIncarnation(table.findOwner("row-0"));
+    return cluster.getHdfs().listFiles(StorePaths.getLogDirectory(incarnation) + "/").get(0);
+  }
+
+  private void destroyAllReplicas(String path) throws IOException {
+    cluster.getHdfs().getReplicaNodes(path).forEach(StorageNode::destroyDisk);
+    assertThat(checkReplicas().getMinReplicaCount()).isZero();
+  }
+
+  private void awaitReplicas() {
+    for (int second = 0; second < 180 && checkReplicas().getDeficitCount() > 0; second++) {
+      runForSeconds(1);
+    }
+    assertThat(checkReplicas().getDeficitsList()).isEmpty();
+  }
+
+  private DurabilityReport checkReplicas() {
+    return cluster
+        .getAdmin()
+        .call(AdminServiceGrpc.getCheckReplicasMethod(), CheckRequest.getDefaultInstance());
+  }
+
+  private long readGauge(String coordinator, String name) {
+    return (long)
+        cluster
+            .getProcess(coordinator)
+            .getMeterRegistry()
+            .get("froe.coordinator.replica." + name)
+            .gauge()
+            .value();
+  }
+
+  private void runForSeconds(int seconds) {
+    cluster.getSimulation().runFor(Duration.ofSeconds(seconds));
+  }
+}
