@@ -187,7 +187,7 @@ public final class HdfsDaemons {
     setDefault(
         GuardedDatasetFactory.DELETION_PERIOD_MILLIS,
         Long.toString(settings.get(HdfsDaemonSettings.DELETION_PERIOD).toMillis()));
-    // A recovery call may hold its handler while it asks the other DataNodes.
+    // A fence may hold its handler while the replica is verified.
     setDefault("dfs.datanode.handler.count", "32");
     setDefault("dfs.datanode.address", formatAddress(0));
     setDefault("dfs.datanode.http.address", formatAddress(RuntimeSettings.HTTP_PORT_OFFSET));

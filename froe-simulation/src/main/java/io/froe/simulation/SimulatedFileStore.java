@@ -193,14 +193,6 @@ final class SimulatedFileStore implements FileStore {
   }
 
   @Override
-  public boolean areReplicasResponsive(String path) throws IOException {
-    return calls.call(
-        FileOperation.IS_CLOSED,
-        path,
-        () -> namespace.getFile(path).getResponsiveReplicas().size() >= REPLICA_COUNT);
-  }
-
-  @Override
   public boolean isFileClosed(String path) throws IOException {
     return calls.call(FileOperation.IS_CLOSED, path, () -> namespace.getFile(path).isClosed);
   }
@@ -214,7 +206,7 @@ final class SimulatedFileStore implements FileStore {
             () ->
                 namespace.filesByPath.entrySet().stream()
                     .filter(entry -> entry.getKey().startsWith(directory + "/"))
-                    .filter(entry -> entry.getValue().reportedLength > 0)
+                    .filter(entry -> entry.getValue().isClosed || entry.getValue().reportedLength > 0)
                     .map(entry -> countFileReplicas(entry.getKey(), entry.getValue()))
                     .toList())
         .forEach(consumer);
@@ -225,7 +217,7 @@ final class SimulatedFileStore implements FileStore {
         file.getResponsiveReplicas().stream()
             .filter(replica -> file.isClosed || replica.length >= replica.notedLength.orElse(0))
             .count();
-    return new ReplicaCount(path, file.isClosed, (int) usableCount);
+    return new ReplicaCount(path, file.isClosed, file.reportedLength == 0 ? REPLICA_COUNT : (int) usableCount);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.froe.cli.admin;
 
-import io.froe.protocol.DurabilityReport;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.froe.cli.command.ConnectionOptions;
@@ -14,6 +13,7 @@ import io.froe.protocol.CheckReport;
 import io.froe.protocol.CheckRequest;
 import io.froe.protocol.CoordinatorQuery;
 import io.froe.protocol.DrainServerRequest;
+import io.froe.protocol.DurabilityReport;
 import io.froe.protocol.FenceServerRequest;
 import io.froe.protocol.LossReport;
 import io.froe.protocol.MoveRangeRequest;

@@ -1,5 +1,6 @@
 package io.froe.hdfs.datanode;
 
+import io.froe.protocol.ReplicaLengths;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.apache.hadoop.conf.Configuration;
@@ -31,17 +32,14 @@ final class GuardedDataset {
   private final AbandonedReplicaReporter reporter;
   private final GradualDeleter deleter;
   private final ReplicaProxies proxies;
-  private final RecoveryGuard guard;
 
   GuardedDataset(
       FsDatasetSpi<?> dataset,
-      RecoveryGuard guard,
       ReplicaFence fence,
       SyncDelayMonitor delayMonitor,
       AbandonedReplicaReporter reporter,
       GradualDeleter deleter) {
     this.dataset = dataset;
-    this.guard = guard;
     this.fence = fence;
     this.delayMonitor = delayMonitor;
     this.reporter = reporter;
@@ -101,8 +99,16 @@ final class GuardedDataset {
         : proxies.adaptForSender(new ExtendedBlockId(blockId, blockPoolId), replica);
   }
 
+  /** HDFS returns -1 for every restarted replica. Only one that may be incomplete needs that. */
   public long getReplicaVisibleLength(ExtendedBlock block) throws IOException {
-    return guard.getReportedLength(block);
+    long visibleLength = dataset.getReplicaVisibleLength(block);
+    if (visibleLength >= 0) {
+      return visibleLength;
+    }
+    ReplicaLengths lengths = fence.inspectReplica(block);
+    return lengths.hasNotedLength() && lengths.getReadableLength() >= lengths.getNotedLength()
+        ? lengths.getNotedLength()
+        : visibleLength;
   }
 
   public void finalizeBlock(ExtendedBlock block, boolean syncsDirectory) throws IOException {
@@ -120,17 +126,12 @@ final class GuardedDataset {
     dataset.invalidate(blockPoolId, blocks);
   }
 
-  public Replica updateReplicaUnderRecovery(
-      ExtendedBlock block, long recoveryId, long newBlockId, long newLength) throws IOException {
-    Replica replica = dataset.updateReplicaUnderRecovery(block, recoveryId, newBlockId, newLength);
-    guard.forgetReplica(block);
-    fence.forgetReplica(ExtendedBlockId.fromExtendedBlock(block));
-    return replica;
-  }
-
+  /**
+   * Refuses even without a replica. HDFS invalidates the replicas of all nodes that refuse if one
+   * takes part, and empties the file if that one has no replica.
+   */
   public ReplicaRecoveryInfo initReplicaRecovery(RecoveringBlock recovery) throws IOException {
-    guard.checkParticipation(recovery);
-    return dataset.initReplicaRecovery(recovery);
+    throw createRefusal("lease recovery", recovery.getBlock());
   }
 
   public ReplicaHandler recoverRbw(

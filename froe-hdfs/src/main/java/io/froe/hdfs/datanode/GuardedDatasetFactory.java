@@ -34,12 +34,6 @@ public final class GuardedDatasetFactory extends FsDatasetSpi.Factory<FsDatasetS
     SyncedLengths lengths =
         new SyncedLengths(
             Path.of(configuration.get(SYNCED_LENGTH_DIRECTORY)), dataNode.getDatanodeUuid());
-    RecoveryGuard guard =
-        new RecoveryGuard(
-            dataset,
-            lengths,
-            new ReplicaPeers(dataNode, configuration),
-            configuration.getBoolean(TRUSTS_UNVERIFIED_REPLICAS, false));
     ReplicaFence fence =
         new ReplicaFence(
             dataset, lengths, configuration.getBoolean(TRUSTS_UNVERIFIED_REPLICAS, false));
@@ -54,6 +48,6 @@ public final class GuardedDatasetFactory extends FsDatasetSpi.Factory<FsDatasetS
     AbandonedReplicaReporter reporter = new AbandonedReplicaReporter(dataNode, dataset);
     reporter.startReporting();
     return DATASET_OVERRIDES.createProxy(
-        dataset, new GuardedDataset(dataset, guard, fence, delayMonitor, reporter, deleter));
+        dataset, new GuardedDataset(dataset, fence, delayMonitor, reporter, deleter));
   }
 }

@@ -1,5 +1,5 @@
 /**
- * What Froe changes inside its DataNodes: which replicas take part in lease recovery, and how block
- * files are synced and deleted. Depends on Hadoop's server classes only.
+ * What Froe changes inside its DataNodes: the fence of open replicas, the refusal of every recovery
+ * that could invalidate a replica, and how block files are synced, measured and deleted.
  */
 package io.froe.hdfs.datanode;

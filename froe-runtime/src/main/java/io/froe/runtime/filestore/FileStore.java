@@ -106,22 +106,21 @@ public interface FileStore {
   void delete(String path) throws IOException;
 
   /**
-   * Starts, or restarts, lease recovery. Returns whether the file is already closed. Throws instead
-   * while no reachable node holds the synced data, because recovery could then discard it.
+   * Starts, or restarts, lease recovery, which only stock DataNodes perform. Returns whether the
+   * file is already closed. Throws instead while no reachable node holds the synced data, because
+   * recovery could then discard it.
    */
   boolean recoverLease(String path) throws IOException;
 
   boolean isFileClosed(String path) throws IOException;
 
-  /** Returns whether the nodes of all three replicas of a log file answer at once. Only a hint. */
-  boolean areReplicasResponsive(String path) throws IOException;
-
   /** Returns the names of the closed files in a directory, at about the cost of one call. */
   Set<String> listClosedFiles(String path) throws IOException;
 
   /**
-   * Gives {@code consumer}, on the calling thread, each file under {@code directory} that has
-   * synced bytes. Files that are created, renamed or deleted meanwhile may be left out.
+   * Gives {@code consumer}, on the calling thread, each file under {@code directory} that is closed
+   * or has synced bytes. An empty one counts as fully replicated. Files that are created, renamed
+   * or deleted meanwhile may be left out.
    */
   void countReplicas(String directory, Consumer<ReplicaCount> consumer) throws IOException;
 

@@ -24,13 +24,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a DataNode from rejoining with an old disk image. Lease recovery would truncate an open log
- * file to that image's replica once all its DataNodes had restarted.
+ * Keeps a DataNode from rejoining with an old disk image. The stale replica of an open log file
+ * would otherwise count as one of the two that prove its length after a reboot.
  *
  * <p>Each data directory has a counter that grows while the DataNode runs. Invariant: a value is
  * fsynced on the disk before the NameNode stores it, so a disk whose value is below the NameNode's
  * has been rolled back. Such a DataNode sets its replicas of open files aside and takes a new
- * identity, so that lease recovery no longer counts on it.
+ * identity, so that the NameNode no longer counts on its replicas.
  */
 public final class DiskRollbackGuard {
   private static final Logger logger = LoggerFactory.getLogger(DiskRollbackGuard.class);

@@ -67,9 +67,6 @@ public final class HdfsFileStore implements FileStore, Closeable {
   private static final long BLOCK_SIZE_UNIT = 1 << 20;
   private static final long MIN_DATA_BLOCK_SIZE = 64 << 20;
 
-  /** Allows for a DataNode whose cores are saturated by a recovery. */
-  private static final Duration BUSY_NODE_TIMEOUT = Duration.ofMillis(500);
-
   private final Closer closer = Closer.create();
   private final String root;
   private final String writerHost;
@@ -333,14 +330,6 @@ public final class HdfsFileStore implements FileStore, Closeable {
   @Override
   public boolean isFileClosed(String path) throws IOException {
     return client.isFileClosed(resolvePath(path));
-  }
-
-  @Override
-  public boolean areReplicasResponsive(String path) throws IOException {
-    LocatedBlock last = client.getLocatedBlocks(resolvePath(path), 0, 1).getLastLocatedBlock();
-    return last != null
-        && placer.findResponsiveNodes(List.of(last.getLocations()), BUSY_NODE_TIMEOUT).size()
-            >= REPLICA_COUNT;
   }
 
   @Override

@@ -21,7 +21,7 @@ import org.apache.hadoop.security.UserGroupInformation;
  * polls its queue with that timeout. Each unanswered call then occupies a core, and the calls of a
  * cold start stall the coordinator for seconds. See {@code journal/cold-start.md}. Thread-safe.
  */
-public final class ReplicaLengthClient {
+final class ReplicaLengthClient {
   /** No other call can use the connection, so it need not stay open. */
   private static final int IDLE_TIMEOUT_MILLIS = 100;
 
@@ -29,7 +29,7 @@ public final class ReplicaLengthClient {
   private final int timeoutMillis;
   private final boolean usesHostName;
 
-  public ReplicaLengthClient(Configuration configuration, int timeoutMillis, boolean usesHostName) {
+  ReplicaLengthClient(Configuration configuration, int timeoutMillis, boolean usesHostName) {
     this.configuration = new Configuration(configuration);
     this.configuration.setInt(IPC_CLIENT_CONNECTION_MAXIDLETIME_KEY, IDLE_TIMEOUT_MILLIS);
     this.timeoutMillis = timeoutMillis;
@@ -37,7 +37,7 @@ public final class ReplicaLengthClient {
   }
 
   /** Blocks until {@code node} answers, or for the timeout. */
-  public long requestVisibleLength(DatanodeID node, LocatedBlock block) throws IOException {
+  long requestVisibleLength(DatanodeID node, LocatedBlock block) throws IOException {
     UserGroupInformation user =
         UserGroupInformation.createRemoteUser(block.getBlock().getLocalBlock().toString());
     // Even an empty token would add a SASL negotiation to the connection.

@@ -112,7 +112,7 @@ final class ReplicaPlacer {
   }
 
   /** Returns as soon as three of {@code nodes} have answered. */
-  List<DatanodeInfo> findResponsiveNodes(List<DatanodeInfo> nodes, Duration timeout) {
+  private List<DatanodeInfo> findResponsiveNodes(List<DatanodeInfo> nodes, Duration timeout) {
     return findResponsiveNodes(nodes, timeout, FileStore.REPLICA_COUNT);
   }
 

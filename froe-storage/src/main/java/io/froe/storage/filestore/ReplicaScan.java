@@ -92,6 +92,8 @@ final class ReplicaScan {
         } else {
           consumer.accept(count);
         }
+      } else if (!((HdfsLocatedFileStatus) entry).getLocatedBlocks().isUnderConstruction()) {
+        consumer.accept(new ReplicaCount(path, /* isClosed= */ true, FileStore.REPLICA_COUNT));
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.froe.testing.simulation;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -233,6 +234,7 @@ public final class SimulatedCluster implements AutoCloseable {
           lockService.connect(process),
           network.connect(process));
     } else {
+      process.setMeterRegistry(new SimpleMeterRegistry());
       coordinator = startCoordinator(process, nodeSettings);
     }
     nodesByName.put(name, new Node(process, scratch, coordinator));

@@ -74,9 +74,9 @@ class BlockTokenIT {
     output.abort();
   }
 
-  /** Without its synced length, a replica joins a recovery only if a peer answers. */
+  /** Without its synced length, a replica counts only if a second one responds. */
   @Test
-  void sealsALogWhoseDataNodesMustAskEachOther() throws IOException {
+  void sealsALogAfterARebootOfAllDataNodes() throws IOException {
     CountingLog log = hdfs.startLog("/log");
     log.writeRecords(100);
     log.stopWriterTasks();

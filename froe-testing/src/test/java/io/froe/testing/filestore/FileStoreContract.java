@@ -8,12 +8,14 @@ import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.ReadableFile;
+import io.froe.runtime.filestore.ReplicaCount;
 import io.froe.runtime.filestore.ReplicaReport;
 import io.froe.runtime.filestore.WritableFile;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
@@ -176,34 +178,6 @@ abstract class FileStoreContract {
   }
 
   @Test
-  void stopsAWriterByLeaseRecoveryAndNotByARename() throws IOException {
-    WritableFile file = writeLogFile(path, 512);
-    store.rename(directory, directory + "-renamed");
-    String renamedPath = directory + "-renamed/file";
-    file.write(createBytes(512), 0, 512);
-    file.sync();
-
-    assertThat(store.recoverLease(renamedPath)).isFalse();
-    for (int pollCount = 0; !store.isFileClosed(renamedPath); pollCount++) {
-      assertThat(pollCount).isLessThan(3000);
-      getEnvironment().sleep(Duration.ofMillis(20));
-      if (pollCount % 500 == 499) {
-        // HDFS does not repeat an attempt that has timed out.
-        store.recoverLease(renamedPath);
-      }
-    }
-    assertThatThrownBy(
-            () -> {
-              file.write(createBytes(512), 0, 512);
-              file.sync();
-            })
-        .isInstanceOf(IOException.class);
-    assertThatThrownBy(file::sync).isInstanceOf(IOException.class);
-    file.abort();
-    assertThat(readFile(renamedPath)).hasSize(1024);
-  }
-
-  @Test
   void stopsAWriterByAFenceOnAnyOneReplicaAndNotByARename() throws IOException {
     for (int replicaIndex = 0; replicaIndex < 3; replicaIndex++) {
       String renamedPath = path + replicaIndex;
@@ -249,6 +223,27 @@ abstract class FileStoreContract {
     file.close();
     assertThatThrownBy(() -> store.listLogReplicas(path + "2"))
         .isInstanceOf(FileNotFoundException.class);
+  }
+
+  @Test
+  void countsTheReplicasOfEveryClosedOrSyncedFile() throws IOException {
+    store.createDirectories(directory + "/nested");
+    writeLogFile(directory + "/nested/closed", 512).close();
+    waitForThreeReplicas(directory + "/nested/closed");
+    WritableFile open = writeLogFile(directory + "/open", 512);
+    store.createDataFile(directory + "/empty").close();
+    WritableFile unsynced = store.createLogFile(directory + "/unsynced", 512, Set.of());
+
+    List<ReplicaCount> counts = new ArrayList<>();
+    store.countReplicas(directory, counts::add);
+    store.countReplicas(directory + "/missing", counts::add);
+    assertThat(counts)
+        .containsExactlyInAnyOrder(
+            new ReplicaCount(directory + "/nested/closed", /* isClosed= */ true, 3),
+            new ReplicaCount(directory + "/empty", /* isClosed= */ true, 3),
+            new ReplicaCount(directory + "/open", /* isClosed= */ false, 3));
+    open.close();
+    unsynced.close();
   }
 
   @Test

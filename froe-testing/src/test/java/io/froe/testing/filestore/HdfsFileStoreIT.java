@@ -16,6 +16,7 @@ import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReadableFile;
+import io.froe.runtime.filestore.ReplicaCount;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.runtime.process.Polling;
 import io.froe.storage.filestore.HdfsFileStore;
@@ -27,6 +28,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -114,8 +116,9 @@ class HdfsFileStoreIT extends FileStoreContract {
   @Test
   @Tag("full")
   void findsARestartedDataNodeResponsive() throws IOException {
-    writeDataFile("/restarted");
-    List<Node> nodes = hdfs.findReplicaNodes("/restarted").subList(0, 1);
+    hdfs.store.createDirectories("/restarted");
+    writeDataFile("/restarted/file");
+    List<Node> nodes = hdfs.findReplicaNodes("/restarted/file").subList(0, 1);
     hdfs.killNodes(nodes);
     hdfs.startNodes(nodes);
     // A client with another timeout has its own connection, and loads the node's code.
@@ -127,11 +130,17 @@ class HdfsFileStoreIT extends FileStoreContract {
                 "hdfs.dfs.client.socket-timeout",
                 "3000"));
     try (HdfsFileStore otherStore = HdfsFileStore.connect(settings)) {
+      List<ReplicaCount> counts = new ArrayList<>();
       Polling.waitUntil(
-          "the replicas respond", TIMEOUT, () -> otherStore.areReplicasResponsive("/restarted"));
+          "the replicas respond",
+          TIMEOUT,
+          () -> {
+            otherStore.countReplicas("/restarted", counts::add);
+            return counts.stream().anyMatch(ReplicaCount::isSufficient);
+          });
     }
 
-    assertThat(hdfs.store.areReplicasResponsive("/restarted")).isTrue();
+    assertThat(hdfs.countReplicas("/restarted")).containsEntry("/restarted/file", 3);
   }
 
   @Test

@@ -32,6 +32,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -42,12 +43,9 @@ import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.DFSUtilClient;
 import org.apache.hadoop.hdfs.protocol.ClientDatanodeProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
-import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
-import org.apache.hadoop.hdfs.protocolPB.InterDatanodeProtocolTranslatorPB;
 import org.apache.hadoop.hdfs.security.token.block.BlockTokenSelector;
-import org.apache.hadoop.hdfs.server.protocol.BlockRecoveryCommand.RecoveringBlock;
 import org.apache.hadoop.ipc.ProtobufRpcEngine2;
 import org.apache.hadoop.ipc.ProtocolInfo;
 import org.apache.hadoop.ipc.RPC;
@@ -121,38 +119,18 @@ final class HdfsFixture implements AutoCloseable {
     }
   }
 
-  /** Starts a recovery without Froe's client, as the NameNode does when a lease expires. */
+  /** Starts a recovery without Froe's client, as a stock NameNode does when a lease expires. */
   void forceLeaseRecovery(String path) throws IOException {
     inspector
         .getNamenode()
         .recoverLease(settings.get(HdfsSettings.ROOT) + path, inspector.getClientName());
   }
 
-  /**
-   * Does the part of a recovery that changes the replicas on {@code nodes}, and omits its commit.
-   */
-  void finalizeReplicas(List<Node> nodes, String path) throws IOException {
-    LocatedBlock last = getLastBlock(path);
-    long recoveryId = last.getBlock().getGenerationStamp() + 1;
-    Configuration configuration = HdfsDefaults.createConfiguration(settings);
-    for (Node node : nodes) {
-      try (InterDatanodeProtocolTranslatorPB dataNode =
-          new InterDatanodeProtocolTranslatorPB(
-              new InetSocketAddress(node.host(), node.port() + 2),
-              UserGroupInformation.getCurrentUser(),
-              configuration,
-              NetUtils.getDefaultSocketFactory(configuration),
-              (int) TIMEOUT.toMillis())) {
-        long length =
-            dataNode
-                .initReplicaRecovery(
-                    new RecoveringBlock(last.getBlock(), last.getLocations(), recoveryId))
-                .getNumBytes();
-        ExtendedBlock block = new ExtendedBlock(last.getBlock());
-        block.setNumBytes(length);
-        dataNode.updateReplicaUnderRecovery(block, recoveryId, block.getBlockId(), length);
-      }
-    }
+  /** Returns the count of each file under {@code directory}, by its path. */
+  Map<String, Integer> countReplicas(String directory) throws IOException {
+    Map<String, Integer> counts = new TreeMap<>();
+    store.countReplicas(directory, count -> counts.put(count.path(), count.usableCount()));
+    return counts;
   }
 
   /** Has {@code node} announce a restart to its writers, which then try to recover the pipeline. */

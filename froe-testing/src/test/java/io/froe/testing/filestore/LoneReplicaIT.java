@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.cli.cluster.Node;
 import io.froe.hdfs.HdfsDaemonSettings;
+import io.froe.protocol.SealedLog;
 import io.froe.testing.filestore.HdfsFixture.CountingLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,7 +23,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Lease recovery of a log file while only some of its replicas answer. */
+/** The seal of a log file while only some of its replicas answer. */
 @Tag("full")
 class LoneReplicaIT {
   private HdfsFixture hdfs;
@@ -54,9 +56,11 @@ class LoneReplicaIT {
     truncateReplica(nodes.get(1));
     hdfs.startNodes(nodes.subList(0, 2));
 
-    assertFileStaysOpen();
+    CompletableFuture<SealedLog> seal = log.startSeal();
+    hdfs.environment.sleep(Duration.ofSeconds(10));
+    assertThat(seal).isNotDone();
     hdfs.startNodes(nodes);
-    log.assertRecovered(log.startSeal());
+    log.assertRecovered(seal);
   }
 
   @Test
@@ -66,9 +70,11 @@ class LoneReplicaIT {
       block.write(ByteBuffer.allocate(100), oldLength);
     }
 
-    assertFileStaysOpen();
+    CompletableFuture<SealedLog> seal = log.startSeal();
+    hdfs.environment.sleep(Duration.ofSeconds(10));
+    assertThat(seal).isNotDone();
     hdfs.startNodes(nodes);
-    log.assertRecovered(log.startSeal());
+    log.assertRecovered(seal);
   }
 
   @Test
@@ -77,9 +83,11 @@ class LoneReplicaIT {
     truncateReplica(nodes.get(0));
     hdfs.startNodes(nodes.subList(0, 1));
 
-    assertFileStaysOpen();
+    CompletableFuture<SealedLog> seal = log.startSeal();
+    hdfs.environment.sleep(Duration.ofSeconds(10));
+    assertThat(seal).isNotDone();
     hdfs.startNodes(nodes.subList(0, 2));
-    log.assertRecovered(log.startSeal());
+    log.assertRecovered(seal);
   }
 
   @Test
@@ -105,15 +113,13 @@ class LoneReplicaIT {
   }
 
   @Test
-  void closesAFileWhoseFirstRecoveryWasSupersededWhileAPeerIsDown() throws IOException {
+  void keepsTheReplicasOfStoppedNodesThroughLeaseRecoveryRequests() throws IOException {
     hdfs.killNodes(nodes.subList(2, 3));
-    hdfs.finalizeReplicas(nodes.subList(0, 2), path);
 
-    for (int attemptCount = 0; !hdfs.store.isFileClosed(path); attemptCount++) {
-      assertThat(attemptCount).isLessThan(10);
-      hdfs.forceLeaseRecovery(path);
-      hdfs.environment.sleep(Duration.ofSeconds(3));
-    }
+    assertFileStaysOpen();
+    hdfs.cluster.destroyNode(nodes.get(0).name());
+    hdfs.cluster.destroyNode(nodes.get(1).name());
+    hdfs.startNodes(nodes);
     log.assertRecovered(log.startSeal());
   }
 
@@ -132,9 +138,8 @@ class LoneReplicaIT {
     }
   }
 
-  /** Requests recoveries for longer than any replica waits for a silent peer. */
   private void assertFileStaysOpen() throws IOException {
-    for (int attemptCount = 0; attemptCount < 6; attemptCount++) {
+    for (int attemptCount = 0; attemptCount < 2; attemptCount++) {
       hdfs.forceLeaseRecovery(path);
       hdfs.environment.sleep(Duration.ofSeconds(3));
       assertThat(hdfs.store.isFileClosed(path)).isFalse();

@@ -147,6 +147,22 @@ class ReplicaFenceIT {
   }
 
   @Test
+  void countsOnlyReplicasThatRespondWithTheirSyncedBytes() throws IOException {
+    String path = "/counted/file";
+    hdfs.store.createDirectories("/counted");
+    WritableFile file = writeLogFile(path);
+    try (FileChannel truncated = FileChannel.open(findBlockFiles(path).get(0), WRITE)) {
+      truncated.truncate(4096);
+    }
+    assertThat(hdfs.countReplicas("/counted")).containsEntry(path, 2);
+
+    hdfs.killNodes(getDataNodes().subList(1, 2));
+    assertThat(hdfs.store.listLogReplicas(path)).hasSize(3);
+    assertThat(hdfs.countReplicas("/counted")).containsEntry(path, 1);
+    file.abort();
+  }
+
+  @Test
   void failsAWriterWhoseFencedDataNodeRestartsForAnUpgrade() throws IOException {
     WritableFile file = writeLogFile("/upgrade");
     assertThat(fenceReplica("/upgrade", 1).isFenced()).isTrue();

@@ -48,7 +48,7 @@ class ReplicationIT {
       log.writeRecords(100);
       String logPath = log.getCurrentPath();
       List<Node> killedNodes = hdfs.findReplicaNodes(logPath).subList(0, 2);
-      List<String> paths = new ArrayList<>(List.of(logPath));
+      List<String> paths = new ArrayList<>();
       for (int index = 0; index < 20; index++) {
         String path = "/data-" + index;
         WritableFile file = hdfs.store.createDataFile(path);
@@ -59,6 +59,15 @@ class ReplicationIT {
 
       hdfs.killNodes(killedNodes);
       log.writeRecords(100);
+      Polling.waitUntil(
+          "the open log file is copied",
+          TIMEOUT,
+          () ->
+              paths.addAll(
+                  hdfs.store.listClosedFiles("/log").stream()
+                      .map(name -> "/log/" + name)
+                      .filter(path -> path.startsWith(logPath + ".prefix-"))
+                      .toList()));
 
       for (String path : paths) {
         Polling.waitUntil(

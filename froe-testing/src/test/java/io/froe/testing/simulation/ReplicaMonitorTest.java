@@ -84,21 +84,6 @@ final class ReplicaMonitorTest {
   }
 
   @Test
-  void makesAWriterLeaveAnOpenFileWhoseLossItHasNotNoticed() throws IOException {
-    startCluster(builder.putSetting("log.idle-sync-interval", "1h"));
-    runForSeconds(5);
-    List<StorageNode> nodes = cluster.getHdfs().getReplicaNodes(findOwnersFirstLogFile());
-
-    for (StorageNode node : nodes) {
-      node.destroyDisk();
-      awaitReplicas();
-    }
-
-    assertThat(cluster.getSimulation().getProbeCount("durability.file-fenced")).isPositive();
-    table.verifyRowsAcrossPowerLoss();
-  }
-
-  @Test
   void flushesAServerWhoseLogFileHasLostAllReplicas() throws IOException {
     startCluster(builder);
     destroyAllReplicas(findOwnersFirstLogFile());
