@@ -95,11 +95,7 @@ short-circuit reads were not run.
 
 ## Not fixed
 
-- A retried `complete` can also return before its sync. If that NameNode then fails, the file stays open.
-  Its data is synced and readable, but HDFS restores no replica of its last block until the lease expires.
-- `dfsadmin -shutdownDatanode HOST upgrade` makes a client recover its pipeline despite
-  `dfs.client.pipeline.recovery.max-retries=0`. The resumed replicas note no synced length.
 - A `RetriableException`, such as an HA NameNode's safe mode, is retried for about 2 s only. The callers repeat the call.
-- `ReplicaPeers` has 32 threads, and a silent peer holds one for up to 2 s. Beyond that, healthy peers
-  count as silent too, which can only postpone a recovery.
 - A new standby NameNode exits if the download of its first image fails. By reading, its next start repeats the download.
+
+A lost close, pipeline recovery during an upgrade and the thread limit of `ReplicaPeers` were on this list until [the replica fence](replica-fence.md).

@@ -45,7 +45,7 @@ public final class HdfsDaemonSettings {
       Setting.defineBoolean(
           "datanode.trust-unverified-replicas",
           false,
-          "Whether lease recovery may use a replica that no peer and no synced length confirms."
+          "Whether a log may be sealed from a replica that no peer and no synced length confirms."
               + " It can lose writes, so turn it on only while the other replicas are gone for"
               + " good.");
   public static final Setting<Duration> DELETION_PERIOD =

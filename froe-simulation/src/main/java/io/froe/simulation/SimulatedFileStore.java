@@ -206,7 +206,8 @@ final class SimulatedFileStore implements FileStore {
             () ->
                 namespace.filesByPath.entrySet().stream()
                     .filter(entry -> entry.getKey().startsWith(directory + "/"))
-                    .filter(entry -> entry.getValue().isClosed || entry.getValue().reportedLength > 0)
+                    .filter(
+                        entry -> entry.getValue().isClosed || entry.getValue().reportedLength > 0)
                     .map(entry -> countFileReplicas(entry.getKey(), entry.getValue()))
                     .toList())
         .forEach(consumer);
@@ -217,7 +218,8 @@ final class SimulatedFileStore implements FileStore {
         file.getResponsiveReplicas().stream()
             .filter(replica -> file.isClosed || replica.length >= replica.notedLength.orElse(0))
             .count();
-    return new ReplicaCount(path, file.isClosed, file.reportedLength == 0 ? REPLICA_COUNT : (int) usableCount);
+    return new ReplicaCount(
+        path, file.isClosed, file.reportedLength == 0 ? REPLICA_COUNT : (int) usableCount);
   }
 
   @Override

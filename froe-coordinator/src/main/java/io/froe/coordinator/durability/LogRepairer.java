@@ -65,7 +65,7 @@ final class LogRepairer {
     ListMultimap<String, ReplicaCount> countsByDirectory =
         MultimapBuilder.treeKeys().arrayListValues().build();
     for (Deficit deficit : deficits) {
-      if (environment.getMonotonicNanos() - deficit.sinceNanos() >= REPAIR_DELAY.toNanos()) {
+      if (deficit.getAge().compareTo(REPAIR_DELAY) >= 0) {
         countsByDirectory.put(LogFileScan.getParent(deficit.count().path()), deficit.count());
       }
     }

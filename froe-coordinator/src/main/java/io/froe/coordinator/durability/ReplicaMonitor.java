@@ -89,11 +89,7 @@ public final class ReplicaMonitor {
                 .min()
                 .orElse(FileStore.REPLICA_COUNT))
         .setMaxDeficitAgeSeconds(
-            NANOSECONDS.toSeconds(
-                streamDeficits()
-                    .mapToLong(deficit -> nowNanos - deficit.sinceNanos())
-                    .max()
-                    .orElse(0)))
+            streamDeficits().mapToLong(deficit -> deficit.getAge().toSeconds()).max().orElse(0))
         .setScanAgeSeconds(
             NANOSECONDS.toSeconds(
                 Math.max(
@@ -132,8 +128,7 @@ public final class ReplicaMonitor {
               .setPath(deficit.count().path())
               .setIsOpen(!deficit.count().isClosed())
               .setReplicaCount(deficit.count().usableCount())
-              .setAgeSeconds(
-                  NANOSECONDS.toSeconds(environment.getMonotonicNanos() - deficit.sinceNanos())));
+              .setAgeSeconds(deficit.getAge().toSeconds()));
     }
     return report.build();
   }

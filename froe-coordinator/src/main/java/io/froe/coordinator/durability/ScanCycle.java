@@ -29,8 +29,14 @@ final class ScanCycle {
   /** Bounds the share of a core that the scans take here and in the NameNode. */
   private static final int INTERVAL_PER_SCAN_DURATION = 10;
 
-  /** {@code sinceNanos} is the start of the first of the consecutive scans that found it. */
-  record Deficit(ReplicaCount count, long sinceNanos) {}
+  private static final int DEFICIT_INTERVAL_PER_SCAN_DURATION = 3;
+
+  /** The times are the ends of the first and the last of the consecutive scans that found it. */
+  record Deficit(ReplicaCount count, long firstNanos, long lastNanos) {
+    Duration getAge() {
+      return Duration.ofNanos(lastNanos - firstNanos);
+    }
+  }
 
   private final Environment environment;
   private final FileStore fileStore;
@@ -112,10 +118,14 @@ final class ScanCycle {
       FileScan scan, long startNanos, @Nullable Throwable failure, CompletableFuture<Void> result) {
     isRunning = false;
     if (failure == null) {
-      replaceDeficits(scan.findDeficits(log), startNanos);
       lastSuccessNanos = environment.getMonotonicNanos();
+      replaceDeficits(scan.findDeficits(log));
       Duration interval =
-          Duration.ofNanos(lastSuccessNanos - startNanos).multipliedBy(INTERVAL_PER_SCAN_DURATION);
+          Duration.ofNanos(lastSuccessNanos - startNanos)
+              .multipliedBy(
+                  deficits.isEmpty()
+                      ? INTERVAL_PER_SCAN_DURATION
+                      : DEFICIT_INTERVAL_PER_SCAN_DURATION);
       scheduleScan(Comparators.min(Comparators.max(interval, MIN_INTERVAL), MAX_INTERVAL));
       listener.accept(deficits);
       result.complete(null);
@@ -129,17 +139,20 @@ final class ScanCycle {
     }
   }
 
-  private void replaceDeficits(List<ReplicaCount> counts, long startNanos) {
-    Map<String, Long> sinceNanosByPath = new HashMap<>();
-    deficits.forEach(deficit -> sinceNanosByPath.put(deficit.count.path(), deficit.sinceNanos));
+  private void replaceDeficits(List<ReplicaCount> counts) {
+    if (counts.size() != deficits.size()) {
+      logger.warn("fileCount={} have fewer than three usable replicas", counts.size());
+    }
+    Map<String, Long> firstNanosByPath = new HashMap<>();
+    deficits.forEach(deficit -> firstNanosByPath.put(deficit.count.path(), deficit.firstNanos));
     deficits =
         counts.stream()
             .map(
                 count ->
-                    new Deficit(count, sinceNanosByPath.getOrDefault(count.path(), startNanos)))
+                    new Deficit(
+                        count,
+                        firstNanosByPath.getOrDefault(count.path(), lastSuccessNanos),
+                        lastSuccessNanos))
             .toList();
-    if (!counts.isEmpty()) {
-      logger.warn("fileCount={} lack replicas, among them {}", counts.size(), counts.get(0));
-    }
   }
 }

@@ -44,7 +44,7 @@ final class DataNodeClient implements Closeable {
   private static final Duration STOCK_NODE_RECHECK_INTERVAL = Duration.ofMinutes(10);
 
   private interface ExtensionCall {
-    BytesValue sendCall(DataNodeExtensionProtocol proxy) throws ServiceException;
+    BytesValue sendCall(DataNodeExtensionProtocol proxy) throws ServiceException, IOException;
   }
 
   private interface NodeCall<T> {

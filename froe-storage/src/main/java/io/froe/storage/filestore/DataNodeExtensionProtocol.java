@@ -1,5 +1,6 @@
 package io.froe.storage.filestore;
 
+import java.io.IOException;
 import org.apache.hadoop.hdfs.client.HdfsClientConfigKeys;
 import org.apache.hadoop.ipc.ProtocolInfo;
 import org.apache.hadoop.security.KerberosInfo;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The Hadoop RPC protocol that Froe's DataNodes serve besides the stock ones. Hadoop uses a
  * relocated copy of Protocol Buffers, so the messages of {@code datanode.proto} travel as bytes.
+ * Hadoop wraps its failures in a ServiceException; {@link ProbingCallHandler} throws IOException.
  */
 @KerberosInfo(serverPrincipal = HdfsClientConfigKeys.DFS_DATANODE_KERBEROS_PRINCIPAL_KEY)
 @ProtocolInfo(
@@ -19,13 +21,13 @@ import org.jspecify.annotations.Nullable;
 public interface DataNodeExtensionProtocol {
   /** Stops the syncs of the {@code ReplicaId}, and returns its {@code ReplicaLengths}. */
   BytesValue fenceReplica(@Nullable RpcController controller, BytesValue request)
-      throws ServiceException;
+      throws ServiceException, IOException;
 
   /** Returns the {@code ReplicaLengths} of the {@code ReplicaId}, without a fence or a scan. */
   BytesValue inspectReplica(@Nullable RpcController controller, BytesValue request)
-      throws ServiceException;
+      throws ServiceException, IOException;
 
   /** Returns the {@code DiskStatus}. The request is empty. */
   BytesValue getDiskStatus(@Nullable RpcController controller, BytesValue request)
-      throws ServiceException;
+      throws ServiceException, IOException;
 }

@@ -72,7 +72,7 @@ class ProbingCallHandler implements RpcInvocationHandler {
     try {
       return sendCall(method, arguments);
     } catch (Throwable e) {
-      failure = e instanceof RemoteException ? null : e;
+      failure = isResponse(e) ? null : e;
       throw e;
     } finally {
       runningProbe.set(null);
@@ -90,12 +90,16 @@ class ProbingCallHandler implements RpcInvocationHandler {
     }
   }
 
+  private static boolean isResponse(Throwable failure) {
+    return failure instanceof RemoteException || failure.getCause() instanceof RemoteException;
+  }
+
   private @Nullable Object sendCall(Method method, Object[] arguments) throws Throwable {
     boolean hasResponded = true;
     try {
       return method.invoke(target, arguments);
     } catch (InvocationTargetException e) {
-      hasResponded = e.getTargetException() instanceof RemoteException;
+      hasResponded = isResponse(e.getTargetException());
       throw e.getTargetException();
     } finally {
       responseExpiryNanos = System.nanoTime() + (hasResponded ? RESPONSE_VALIDITY_NANOS : 0);

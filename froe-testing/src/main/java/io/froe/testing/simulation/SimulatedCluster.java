@@ -1,6 +1,5 @@
 package io.froe.testing.simulation;
 
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -19,6 +18,7 @@ import io.froe.simulation.SimulatedScratchStore;
 import io.froe.simulation.Simulation;
 import io.froe.testing.history.CheckReport;
 import io.froe.transport.Transport;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

@@ -1,7 +1,5 @@
 package io.froe.testing.cluster;
 
-import java.nio.file.Path;
-import java.util.ArrayList;
 import static io.froe.testing.cluster.TestClusters.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +13,9 @@ import io.froe.protocol.DurabilityReport;
 import io.froe.runtime.process.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;

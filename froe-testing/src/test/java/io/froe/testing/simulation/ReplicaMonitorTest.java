@@ -10,7 +10,6 @@ import io.froe.runtime.filestore.StorePaths;
 import io.froe.simulation.StorageNode;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -43,9 +42,10 @@ final class ReplicaMonitorTest {
         .map(deficit -> deficit.getPath().substring(0, deficit.getPath().indexOf('/', 1)))
         .contains("/catalog", "/logs", "/data");
     assertThat(report.getMaxDeficitAgeSeconds()).isBetween(8L, 9L);
+    runForSeconds(2);
     assertThat(readGauge(coordinator, "deficit.files")).isEqualTo(report.getDeficitCount());
     assertThat(readGauge(coordinator, "deficit.largest")).isEqualTo(1);
-    assertThat(readGauge(coordinator, "deficit.age.seconds")).isBetween(6L, 9L);
+    assertThat(readGauge(coordinator, "deficit.age.seconds")).isBetween(8L, 9L);
 
     node.restart();
     runForSeconds(15);

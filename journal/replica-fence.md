@@ -1,0 +1,3 @@
+# The replica fence
+
+See [Sealing without lease recovery](sealing-without-lease-recovery.md).
