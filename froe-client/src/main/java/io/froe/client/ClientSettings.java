@@ -3,7 +3,9 @@ package io.froe.client;
 import io.froe.client.dispatch.DispatchOptions;
 import io.froe.runtime.Setting;
 import io.froe.runtime.Settings;
+import io.froe.runtime.memory.MemoryBudget;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Settings of Froe's Java client. A server's forwarding reads them too, except where noted. */
 public final class ClientSettings {
@@ -73,6 +75,15 @@ public final class ClientSettings {
   /** Returns the configured options, with the given memory limits. */
   public static DispatchOptions createDispatchOptions(
       Settings settings, long bufferBytes, long holdBufferBytes) {
+    return createDispatchOptions(settings, bufferBytes, holdBufferBytes, null);
+  }
+
+  /** Returns the options of a forwarding server. */
+  public static DispatchOptions createDispatchOptions(
+      Settings settings,
+      long bufferBytes,
+      long holdBufferBytes,
+      @Nullable MemoryBudget largePageBudget) {
     return new DispatchOptions(
         settings.get(ATTEMPT_TIMEOUT),
         bufferBytes,
@@ -82,6 +93,7 @@ public final class ClientSettings {
         settings.get(READ_CONNECTIONS),
         settings.get(WRITE_CONNECTIONS),
         settings.get(IDEMPOTENCY_TOKENS),
-        settings.get(UNKNOWN_TABLE_TIMEOUT));
+        settings.get(UNKNOWN_TABLE_TIMEOUT),
+        largePageBudget);
   }
 }

@@ -1,8 +1,13 @@
 package io.froe.client.dispatch;
 
+import io.froe.runtime.memory.MemoryBudget;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
-/** The limits of a {@link Dispatcher}. {@code ClientSettings} describes each of them. */
+/**
+ * The limits of a {@link Dispatcher}. {@code ClientSettings} describes them, except for {@code
+ * largePageBudget}: the memory of large rows that are still arriving, or null for no limit.
+ */
 public record DispatchOptions(
     Duration attemptTimeout,
     long bufferBytes,
@@ -12,4 +17,5 @@ public record DispatchOptions(
     int readConnectionCount,
     int writeConnectionCount,
     boolean usesTokens,
-    Duration unknownTableTimeout) {}
+    Duration unknownTableTimeout,
+    @Nullable MemoryBudget largePageBudget) {}

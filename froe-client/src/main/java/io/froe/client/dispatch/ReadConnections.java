@@ -7,6 +7,7 @@ import io.froe.protocol.NumberedRead;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.ScanRequest;
+import io.froe.runtime.memory.MemoryBudget;
 import io.froe.transport.Transport;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -32,14 +33,18 @@ final class ReadConnections {
 
   private final Transport transport;
   private final String endpoint;
+  private final @Nullable MemoryBudget largePageBudget;
   private final Connection[] connections;
   private volatile int lastScanIndex;
 
-  ReadConnections(Transport transport, String endpoint, int connectionCount) {
+  ReadConnections(Transport transport, String endpoint, DispatchOptions options) {
+    largePageBudget = options.largePageBudget();
     this.transport = transport;
     this.endpoint = endpoint;
     connections =
-        IntStream.range(0, connectionCount).mapToObj(Connection::new).toArray(Connection[]::new);
+        IntStream.range(0, options.readConnectionCount())
+            .mapToObj(Connection::new)
+            .toArray(Connection[]::new);
   }
 
   /** Reads one page. The caller abandons the read by failing the future. */
@@ -156,14 +161,15 @@ final class ReadConnections {
     }
 
     private void startPageCall(int connectionIndex) {
+      PageAssembler assembler = new PageAssembler(largePageBudget);
       CompletableFuture<RangeResponse> call =
           RemoteConnection.startCall(
               () -> transport.getChannel(endpoint, connectionIndex),
               DirectServiceGrpc.getReadPageMethod(),
               request,
-              new PageAssembler()::addMessage);
+              assembler::addMessage);
       pageCall = call;
-      call.whenComplete(this::settle);
+      call.whenComplete(this::settle).whenComplete((unused, failure) -> assembler.discardParts());
     }
 
     void settle(@Nullable RangeResponse response, @Nullable Throwable failure) {

@@ -38,7 +38,7 @@ public final class RemoteConnection implements OwnerConnection {
   RemoteConnection(Transport transport, String endpoint, DispatchOptions options) {
     this.transport = transport;
     this.endpoint = endpoint;
-    reads = new ReadConnections(transport, endpoint, options.readConnectionCount());
+    reads = new ReadConnections(transport, endpoint, options);
     writes = new WriteConnections(transport, endpoint, options.writeConnectionCount());
   }
 

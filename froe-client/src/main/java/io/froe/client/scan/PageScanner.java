@@ -16,6 +16,7 @@ import io.froe.protocol.RangeRoute;
 import io.froe.protocol.ScanPage;
 import io.froe.protocol.ScanRequest;
 import io.froe.runtime.Failures;
+import io.froe.runtime.memory.MemoryBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -62,7 +63,16 @@ public final class PageScanner {
   private final Queue<CompletableFuture<?>> pendingResponses = new ConcurrentLinkedQueue<>();
   private volatile boolean isCancelled;
 
-  private record Segment(List<KeyInterval> intervals, CompletableFuture<RangeResponse> response) {}
+  private final @Nullable MemoryBudget prefetchBudget;
+  private volatile @Nullable PrefetchedPages prefetchedPages;
+  private boolean hasRequestedPage;
+  private boolean hasDroppedPage;
+
+  /** The response of a prefetch has no page if that was dropped, or never requested. */
+  private record Segment(
+      List<KeyInterval> intervals,
+      CompletableFuture<RangeResponse> response,
+      @Nullable PrefetchedPages prefetchMemory) {}
 
   /**
    * Creates a scanner, which sends nothing yet.
@@ -71,6 +81,20 @@ public final class PageScanner {
    */
   public PageScanner(Dispatcher dispatcher, ReadRowsRequest request, LongSupplier deadlineSupplier)
       throws FroeException {
+    this(dispatcher, request, deadlineSupplier, null);
+  }
+
+  /**
+   * Creates a scanner that stops reading ahead once a page does not fit {@code prefetchBudget}. The
+   * caller must read it to its end, or call {@link #cancelPages}.
+   */
+  public PageScanner(
+      Dispatcher dispatcher,
+      ReadRowsRequest request,
+      LongSupplier deadlineSupplier,
+      @Nullable MemoryBudget prefetchBudget)
+      throws FroeException {
+    this.prefetchBudget = prefetchBudget;
     if (request.getRowsLimit() < 0) {
       throw new FroeException(
           Code.INVALID_ARGUMENT, "rows_limit=" + request.getRowsLimit() + " is negative");
@@ -118,6 +142,10 @@ public final class PageScanner {
   public void cancelPages() {
     isCancelled = true;
     pendingResponses.forEach(response -> response.cancel(false));
+    PrefetchedPages pages = prefetchedPages;
+    if (pages != null) {
+      pages.releaseAllPages();
+    }
   }
 
   // A loop for the pages that are ready, since a callback for each could overflow the stack.
@@ -125,11 +153,21 @@ public final class PageScanner {
     try {
       while (hasNextPage()) {
         startSegments();
-        CompletableFuture<RangeResponse> response =
-            (slices.isEmpty() ? segments : slices).element().response;
+        Deque<Segment> queue = slices.isEmpty() ? segments : slices;
+        CompletableFuture<RangeResponse> response = queue.element().response;
         if (!response.isDone()) {
           response.whenComplete((unused, failure) -> continueConsuming(consumer, result));
           return;
+        }
+        PrefetchedPages pages = queue.element().prefetchMemory;
+        if (pages != null) {
+          pages.releasePage(response.join());
+          if (!response.join().hasPage()) {
+            hasDroppedPage = true;
+            List<KeyInterval> intervals = queue.remove().intervals;
+            queue.addFirst(new Segment(intervals, sendRequest(intervals), null));
+            continue;
+          }
         }
         if (!consumer.test(advanceScan(response.join().getPage()))) {
           break;
@@ -221,6 +259,24 @@ public final class PageScanner {
   }
 
   private Segment requestPage(List<KeyInterval> intervals) {
+    if (prefetchBudget == null || !hasRequestedPage) {
+      hasRequestedPage = true;
+      return new Segment(intervals, sendRequest(intervals), null);
+    }
+    PrefetchedPages pages = prefetchedPages;
+    if (pages == null) {
+      pages = new PrefetchedPages(prefetchBudget);
+      prefetchedPages = pages;
+    }
+    return new Segment(
+        intervals,
+        hasDroppedPage || isCancelled
+            ? CompletableFuture.completedFuture(RangeResponse.getDefaultInstance())
+            : sendRequest(intervals).thenApply(pages::keepOrDropPage),
+        pages);
+  }
+
+  private CompletableFuture<RangeResponse> sendRequest(List<KeyInterval> intervals) {
     ScanRequest.Builder scan =
         ScanRequest.newBuilder().addAllIntervals(intervals).setIsReversed(request.getReversed());
     if (maxSegmentCount == 1) {
@@ -240,6 +296,6 @@ public final class PageScanner {
         response.cancel(false);
       }
     }
-    return new Segment(intervals, response);
+    return response;
   }
 }

@@ -75,14 +75,16 @@ public final class MemoryPlan {
       case TOKENS -> createElasticShare(0, settings.get(MemorySettings.TOKEN_FRACTION));
       case EARLY_WRITES -> createElasticShare(0, settings.get(MemorySettings.EARLY_WRITE_FRACTION));
       case LOG_BUFFER -> createFixedShare(settings.get(MemorySettings.LOG_BUFFER_FRACTION));
-      case REQUESTS -> createElasticShare(0.015, 0.35);
+      case BATCHES -> createElasticShare(0.015, 0.35);
+      case REQUESTS -> createElasticShare(0.002, 0.35);
       case FORWARDED_REQUESTS -> createFixedShare(settings.get(MemorySettings.FORWARD_FRACTION));
       case HELD_REQUESTS -> createFixedShare(settings.get(MemorySettings.HOLD_FRACTION));
       case WAITING_WRITES ->
-          createElasticShare(0.015, settings.get(MemorySettings.BACK_PRESSURE_FRACTION));
+          createElasticShare(0.013, settings.get(MemorySettings.BACK_PRESSURE_FRACTION));
       case WAITING_READS ->
           createElasticShare(0.002, settings.get(MemorySettings.BACK_PRESSURE_FRACTION));
       case UNSENT_PAGES -> createElasticShare(0, settings.get(MemorySettings.SCAN_FRACTION));
+      case PREFETCHED_PAGES -> createElasticShare(0, 0.04);
       case LARGE_ROWS -> createElasticShare(0.008, 0.35);
       case THREAD_BUFFERS -> createFixedShare(0.03);
     };
@@ -175,9 +177,14 @@ public final class MemoryPlan {
     return Math.max(plannedBytes, MIN_HEAP_BYTES / 2) / 17;
   }
 
-  /** Returns what one read or compaction may hold of each kind of buffer without a reservation. */
+  /** Returns what one read may hold without a reservation: once of a row, and twice of blocks. */
   public int getThreadBufferBytes() {
     return (int) Longs.constrainToRange(heapBytes / 2048, 64 << 10, 2 << 20);
+  }
+
+  /** Returns the blocks that the input files of one compaction may hold together. */
+  public int getCompactionBufferBytes() {
+    return 8 * getThreadBufferBytes();
   }
 
   /** Returns the limits outside the heap of any process, whose JVM allows as much as its heap. */

@@ -18,7 +18,9 @@ public enum MemoryUse {
   EARLY_WRITES,
   /** Edits that are not yet synced. */
   LOG_BUFFER,
-  /** Large requests, from before they are parsed, with the copies that a write makes. */
+  /** Batches of writes, while a network thread parses and applies them. */
+  BATCHES,
+  /** Other large requests, from before they are parsed until their calls end. */
   REQUESTS,
   /** Requests that await another server's answer. */
   FORWARDED_REQUESTS,
@@ -30,6 +32,8 @@ public enum MemoryUse {
   WAITING_READS,
   /** Pages that wait for their clients. */
   UNSENT_PAGES,
+  /** Pages that were read ahead of a scan, and parts of pages that wait for a thread. */
+  PREFETCHED_PAGES,
   /** What running reads and compactions need beyond their threads' buffers. */
   LARGE_ROWS,
   /** The pages, blocks and read-ahead of the threads that read, flush and compact. */

@@ -66,7 +66,8 @@ public final class DataApi {
             ClientSettings.createDispatchOptions(
                 settings,
                 memory.getPlan().getMaxBytes(MemoryUse.FORWARDED_REQUESTS),
-                memory.getPlan().getMaxBytes(MemoryUse.HELD_REQUESTS)),
+                memory.getPlan().getMaxBytes(MemoryUse.HELD_REQUESTS),
+                memory.getBudget(MemoryUse.LARGE_ROWS)),
             transport,
             routingTable,
             routes,
@@ -76,7 +77,12 @@ public final class DataApi {
                     : new ForwardingConnection(connection, host.getRangeContext().getLog()));
     CallDeadlines deadlines = new CallDeadlines(environment, settings.get(ClientSettings.TIMEOUT));
     BigtableService bigtableService =
-        new BigtableService(environment, dispatcher, deadlines, stalledScans);
+        new BigtableService(
+            environment,
+            dispatcher,
+            deadlines,
+            stalledScans,
+            memory.getBudget(MemoryUse.PREFETCHED_PAGES));
     RoutingService routingService = new RoutingService(environment, routingTable, routes);
     routingService.start();
     registerGauge(environment, "froe.api.forwarded.bytes", dispatcher::getBufferedBytes);

@@ -2,6 +2,7 @@ package io.froe.server.filter;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
@@ -22,13 +23,20 @@ final class BytePattern {
   /** A class such as {@code \pL} has hundreds of intervals, which case folding expands. */
   private static final int UNICODE_CLASS_STEPS = 1 << 15;
 
+  /** Two instructions, with their syntax nodes and their slots in the matcher. */
+  private static final int BYTES_PER_ELEMENT = 320;
+
+  private static final int UNICODE_CLASS_BYTES = 16 << 10;
   private static final int MAX_UNINTERRUPTED_STEPS = 1 << 14;
 
-  /** Quoted text, an escape, a character class, flags, a counted repetition, or one character. */
+  /**
+   * Quoted text, an escape, a character class, flags, a group name, a counted repetition, or one
+   * character.
+   */
   private static final Pattern TOKEN =
       Pattern.compile(
           "(?s)\\\\Q.*?(?:\\\\E|$)|\\\\[xpP]\\{[^}]*\\}|\\\\.|\\[\\^?\\]?(?:\\[:[^\\]]*:\\]|\\\\.|[^\\]])*\\]"
-              + "|\\(\\?[a-zA-Z-]*\\)|\\{(?:[0-9]+,)?([0-9]{1,9}),?\\}|.");
+              + "|\\(\\?[a-zA-Z-]*\\)|\\(\\?P?<\\w+>|\\{(?:[0-9]+,)?([0-9]{1,9}),?\\}|.");
 
   /**
    * A token with an escape above 255. RE2 rejects those in Latin-1, and RE2/J never finishes
@@ -41,6 +49,19 @@ final class BytePattern {
   private final Pattern pattern;
   private final FilterMeter meter;
   private final int stepsPerByte;
+
+  /** The size of an expression after its repetitions are expanded. */
+  private record Size(long elementCount, long groupCount) {
+    static final Size EMPTY = new Size(0, 0);
+
+    Size add(Size other) {
+      return new Size(elementCount + other.elementCount, groupCount + other.groupCount);
+    }
+
+    Size multiply(long factor) {
+      return new Size(elementCount * factor, groupCount * factor);
+    }
+  }
 
   private BytePattern(String field, Pattern pattern, FilterMeter meter) {
     this.field = field;
@@ -84,9 +105,10 @@ final class BytePattern {
   /** Rewrites {@code \C}, which RE2/J lacks, and rejects an expression that expands too far. */
   private static String translateRegex(String field, String regex, FilterMeter meter) {
     StringBuilder output = new StringBuilder();
-    Deque<Long> outerSizes = new ArrayDeque<>();
-    long size = 0;
-    long lastAtomSize = 0;
+    Deque<Size> outerSizes = new ArrayDeque<>();
+    Size size = Size.EMPTY;
+    Size lastAtomSize = Size.EMPTY;
+    int groupCount = 0;
     for (Matcher tokens = TOKEN.matcher(new MeteredText(regex, meter, COMPILE_STEPS_PER_ELEMENT));
         tokens.find(); ) {
       String token = tokens.group();
@@ -96,31 +118,40 @@ final class BytePattern {
       }
       if (token.contains("\\p") || token.contains("\\P")) {
         meter.consumeSteps(UNICODE_CLASS_STEPS);
+        meter.addProgram(0, (long) UNICODE_CLASS_BYTES * CharMatcher.is('\\').countIn(token));
       }
+      boolean startsGroup =
+          token.equals("(") || token.startsWith("(?P<") || token.startsWith("(?<");
       output.append(token.equals("\\C") ? "(?s:.)" : token);
       if (tokens.group(1) != null) {
         long count = Math.max(1, Long.parseLong(tokens.group(1)));
-        size += lastAtomSize * (count - 1);
-        lastAtomSize *= count;
-      } else if (token.equals("(")) {
+        size = size.add(lastAtomSize.multiply(count - 1));
+        lastAtomSize = lastAtomSize.multiply(count);
+      } else if (startsGroup) {
         outerSizes.push(size);
-        size = 0;
+        size = Size.EMPTY;
+        groupCount++;
       } else if (token.equals(")") && !outerSizes.isEmpty()) {
-        lastAtomSize = Math.max(1, size);
-        size = lastAtomSize + outerSizes.pop();
+        lastAtomSize = new Size(Math.max(1, size.elementCount), size.groupCount + 1);
+        size = lastAtomSize.add(outerSizes.pop());
       } else if (!token.startsWith("(?") && !token.equals("\\Q\\E")) {
         // A repetition after flags or empty quoted text applies to the atom before them.
-        lastAtomSize = 1;
-        size += token.startsWith("\\Q") ? token.length() : 1;
+        lastAtomSize = new Size(1, 0);
+        size = size.add(lastAtomSize.multiply(token.startsWith("\\Q") ? token.length() : 1));
       }
       FilterCompiler.checkFilter(
-          size <= MAX_EXPANDED_SIZE && outerSizes.size() <= MAX_GROUP_DEPTH,
+          size.elementCount <= MAX_EXPANDED_SIZE && outerSizes.size() <= MAX_GROUP_DEPTH,
           "%s exceeds the limit of %s elements after repetition, or of %s nested groups",
           field,
           MAX_EXPANDED_SIZE,
           MAX_GROUP_DEPTH);
     }
-    meter.consumeSteps(size * COMPILE_STEPS_PER_ELEMENT);
+    // The matcher can have a thread at each element, with the bounds of every group.
+    meter.addProgram(
+        size.elementCount + size.groupCount,
+        (size.elementCount + size.groupCount) * BYTES_PER_ELEMENT
+            + size.elementCount * groupCount * 2 * Integer.BYTES);
+    meter.consumeSteps((size.elementCount + size.groupCount) * COMPILE_STEPS_PER_ELEMENT);
     return output.toString();
   }
 }

@@ -72,7 +72,10 @@ final class FilterCompiler {
     FilterStep step = compileNode(filter, depth, isInCondition);
     return (row, cells, sink) -> {
       meter.consumeSteps(1 + cells.size() / CELLS_PER_STEP);
-      return step.applyStep(row, cells, sink);
+      meter.holdCells(cells.size());
+      List<Cell> output = step.applyStep(row, cells, sink);
+      meter.holdCells(-cells.size());
+      return output;
     };
   }
 
@@ -90,6 +93,7 @@ final class FilterCompiler {
             "sink",
             filter.getSink(),
             (row, cells, sink) -> {
+              meter.holdCells(cells.size());
               sink.addAll(cells);
               checkCellCount(sink, row.cells());
               return List.of();
@@ -175,7 +179,8 @@ final class FilterCompiler {
             label.matches("[a-z0-9-]{1,15}"),
             "apply_label_transformer=%s must have 1 to 15 characters from [a-z0-9-]",
             label);
-        yield transformCells(cell -> copyCell(cell, cell.value(), List.of(label)));
+        List<String> labels = List.of(label);
+        yield transformCells(cell -> copyCell(cell, cell.value(), labels));
       }
     };
   }
@@ -202,10 +207,13 @@ final class FilterCompiler {
     return (row, cells, sink) -> {
       List<Cell> output = new ArrayList<>();
       for (FilterStep step : steps) {
-        output.addAll(step.applyStep(row, cells, sink));
+        List<Cell> branchOutput = step.applyStep(row, cells, sink);
+        meter.holdCells(branchOutput.size());
+        output.addAll(branchOutput);
         checkCellCount(output, row.cells());
       }
       output.sort(cellOrder);
+      meter.holdCells(-output.size());
       return output;
     };
   }

@@ -26,6 +26,11 @@ final class FilterMeter {
   /** A longer time between two checks is a pause of the process, and is not charged. */
   private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
+  private static final int MAX_TOTAL_ELEMENTS = 250_000;
+
+  /** A slot in a list, and the object that a transformer creates. */
+  private static final int INTERMEDIATE_CELL_BYTES = 48;
+
   private final LongSupplier clock;
   private ReadBudget budget;
   private List<Cell> rowCells = List.of();
@@ -34,6 +39,7 @@ final class FilterMeter {
   private long lastCheckNanos;
   private long elapsedNanos;
   private long limitNanos;
+  private long totalElementCount;
 
   /** {@code clock} returns monotonic nanoseconds. */
   FilterMeter(LongSupplier clock, ReadBudget budget) {
@@ -68,6 +74,29 @@ final class FilterMeter {
         uncheckedStepCount = 0;
         checkElapsedTime();
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Counts a regular expression before it is compiled. */
+  void addProgram(long elementCount, long byteCount) {
+    totalElementCount += elementCount;
+    FilterCompiler.checkFilter(
+        totalElementCount <= MAX_TOTAL_ELEMENTS,
+        "its regular expressions together exceed the limit of %s elements and groups after repetition",
+        MAX_TOTAL_ELEMENTS);
+    try {
+      budget.holdFilterBytes(byteCount);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Counts the cells of an intermediate result, or frees them if negative. */
+  void holdCells(int cellCount) {
+    try {
+      budget.holdBytes((long) INTERMEDIATE_CELL_BYTES * cellCount);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

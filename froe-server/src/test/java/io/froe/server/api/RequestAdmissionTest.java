@@ -46,6 +46,15 @@ final class RequestAdmissionTest {
     cluster.simulation.runFor(Duration.ofSeconds(1));
     cluster.close();
     assertThat(budget.getUsedBytes()).isZero();
+    assertThat(
+            cluster
+                .servers
+                .get(0)
+                .context
+                .getMemoryPool()
+                .getBudget(MemoryUse.BATCHES)
+                .getUsedBytes())
+        .isZero();
   }
 
   @Test
@@ -111,12 +120,12 @@ final class RequestAdmissionTest {
     FroeClient client = cluster.createClient(1);
     budget.addUsedBytes(budget.getMaxBytes());
 
-    CompletableFuture<?> largeWrite = client.mutateRow(createWrite(1, 100_000));
-    cluster.simulation.await(client.mutateRow(ApiCluster.createWrite("b")));
+    CompletableFuture<?> largeWrite = client.mutateRow(createWrite(1, 2_000_000));
+    cluster.simulation.await(client.mutateRow(createWrite(1, 500_000)));
     cluster.simulation.runFor(Duration.ofSeconds(1));
 
     assertThat(largeWrite).isNotDone();
-    assertThat(sendWrite(createWrite(1, 100_000)).getCode()).isEqualTo(Status.Code.UNAVAILABLE);
+    assertThat(sendWrite(createWrite(1, 2_000_000)).getCode()).isEqualTo(Status.Code.UNAVAILABLE);
     budget.releaseBytes(budget.getMaxBytes());
     cluster.simulation.await(largeWrite);
   }

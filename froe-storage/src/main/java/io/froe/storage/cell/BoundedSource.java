@@ -118,6 +118,11 @@ public final class BoundedSource implements CellSource {
     }
 
     @Override
+    public void setBufferLimit(int byteCount) {
+      cursor.setBufferLimit(byteCount);
+    }
+
+    @Override
     public void close() {
       cursor.close();
     }

@@ -27,4 +27,10 @@ public interface CellCursor extends EntryStream {
    * not load a large neighbor of the rows that the caller reads. An empty key is unbounded.
    */
   default void setEndHint(byte[] endKey) {}
+
+  /**
+   * Limits the blocks that the cursor holds. An entry that exceeds the limit comes with a {@link
+   * DeferredValue}, which only {@link Entry#moveTo} and {@link Entry#duplicate} pass on.
+   */
+  default void setBufferLimit(int byteCount) {}
 }

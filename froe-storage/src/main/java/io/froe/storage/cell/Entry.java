@@ -5,6 +5,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A movable view of one encoded entry; {@link Entries} gives the layout and the order.
@@ -23,6 +24,8 @@ public final class Entry {
   private int timestampOffset;
   private int valueOffset;
 
+  private @Nullable DeferredValue deferredValue;
+
   public static Entry of(byte[] buffer, int offset) {
     return new Entry().wrap(buffer, offset);
   }
@@ -38,7 +41,22 @@ public final class Entry {
     rowEnd = 0;
     timestampOffset = 0;
     valueOffset = 0;
+    if (deferredValue != null) {
+      deferredValue = null;
+    }
     return this;
+  }
+
+  /** Moves this view to an entry of which {@code key} holds all but the value. */
+  public Entry wrapKey(byte[] key, DeferredValue value) {
+    wrap(key, 0);
+    deferredValue = value;
+    return this;
+  }
+
+  /** Returns the source of a value that is not in the buffer, or null if it is. */
+  public @Nullable DeferredValue getDeferredValue() {
+    return deferredValue;
   }
 
   /** Moves this view to the entry that {@code other} shows. */
@@ -46,15 +64,23 @@ public final class Entry {
     wrap(other.buffer, other.offset);
     rowEnd = other.rowEnd;
     timestampOffset = other.timestampOffset;
+    if (other.deferredValue != null) {
+      deferredValue = other.deferredValue;
+    }
   }
 
   /** Returns a second view of the same bytes. */
   public Entry duplicate() {
-    return of(buffer, offset);
+    Entry view = new Entry();
+    view.moveTo(this);
+    return view;
   }
 
   /** Returns a view of a private copy of the bytes. */
   public Entry copy() {
+    if (deferredValue != null) {
+      return duplicate();
+    }
     return of(Arrays.copyOfRange(buffer, offset, offset + getLength()), 0);
   }
 
@@ -237,7 +263,7 @@ public final class Entry {
         getFamilyId(),
         hex.encode(buffer, getQualifierOffset(), getQualifierLength()),
         getTimestamp(),
-        getValue().size(),
+        offset + getLength() - getValueOffset(),
         getSequence());
   }
 }

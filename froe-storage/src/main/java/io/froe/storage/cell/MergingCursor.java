@@ -30,7 +30,7 @@ public final class MergingCursor implements CellCursor {
       if (next == null) {
         return false;
       }
-      entry.wrap(next.getBuffer(), next.getOffset());
+      entry.moveTo(next);
       int rowOffset = next.getRowOffset();
       int rowLength = next.getRowLength();
       firstWord = Bytes.getPrefix(next.getBuffer(), rowOffset, rowLength);
@@ -120,6 +120,13 @@ public final class MergingCursor implements CellCursor {
   public void setEndHint(byte[] endKey) {
     for (Input input : inputs) {
       input.cursor.setEndHint(endKey);
+    }
+  }
+
+  @Override
+  public void setBufferLimit(int byteCount) {
+    for (Input input : inputs) {
+      input.cursor.setBufferLimit(byteCount / inputs.length);
     }
   }
 

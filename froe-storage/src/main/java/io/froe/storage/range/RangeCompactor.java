@@ -163,7 +163,9 @@ final class RangeCompactor {
         new RowResolver(
             inputs.stream().map(FileReference::getSource).toList(), schema, readPoint, timeMicros);
     try (EntryStream entries =
-        isFull ? resolver.openFullCompaction() : resolver.openPartialCompaction()) {
+        isFull
+            ? resolver.openFullCompaction(context.memory.getPlan().getCompactionBufferBytes())
+            : resolver.openPartialCompaction(context.memory.getPlan().getCompactionBufferBytes())) {
       List<DataFile> outputs =
           new DataFileWriter(core, schema, isFull, "compaction", () -> rateLimit)
               .writeFile(attempt, entries, tokens, lastSequence);

@@ -173,7 +173,8 @@ final class RangeFlusher {
             schema,
             Sequence.afterEdit(lastSequence.getEpoch(), lastSequence.getCounter()),
             context.environment.getWallMicros());
-    try (EntryStream entries = resolver.openPartialCompaction()) {
+    try (EntryStream entries =
+        resolver.openPartialCompaction(context.memory.getPlan().getCompactionBufferBytes())) {
       return new DataFileWriter(
               core, schema, /* isFullCompaction= */ false, "flush", () -> bytesPerSecond)
           .writeFile(attempt, entries, savedTokens, lastSequence);

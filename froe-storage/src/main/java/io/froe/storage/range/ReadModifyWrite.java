@@ -42,6 +42,9 @@ final class ReadModifyWrite implements ConditionalOperation<ReadModifyWriteRowRe
       Comparator.<Column>comparingInt(column -> column.family().id())
           .thenComparing(Column::qualifier, ByteString.unsignedLexicographicalComparator());
 
+  /** The copies of a value in the edit, the log, the memtable, the token and the reply. */
+  private static final int COPY_COUNT = 9;
+
   private final ByteString rowKey;
   private final long maxEditBytes;
   private final @Nullable WriteToken token;
@@ -72,6 +75,7 @@ final class ReadModifyWrite implements ConditionalOperation<ReadModifyWriteRowRe
   @Override
   public void readRow(RowResolver resolver, ReadBudget budget) throws IOException {
     byte[] key = rowKey.toByteArray();
+    long readBytes = 0;
     for (var entry : updatesByColumn.entrySet()) {
       ReadHints hints =
           ReadHints.ALL
@@ -80,7 +84,10 @@ final class ReadModifyWrite implements ConditionalOperation<ReadModifyWriteRowRe
               .withMaxVersions(1);
       Row row = resolver.readRow(key, hints, budget);
       entry.getValue().newestCell = row == null ? null : findNewestCell(row, entry.getKey());
+      readBytes += row == null ? 0 : Cell.sumBytes(row.cells());
     }
+    // A larger edit is refused before it is encoded.
+    budget.holdBytes(2 * readBytes > maxEditBytes ? 0 : COPY_COUNT * readBytes);
   }
 
   @Override

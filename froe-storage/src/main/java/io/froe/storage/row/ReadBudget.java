@@ -1,13 +1,22 @@
 package io.froe.storage.row;
 
+import com.google.common.primitives.Ints;
+import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemoryPool;
+import io.froe.runtime.memory.MemoryUse;
+import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The work that one attempt of a request may do. Every loop whose length a request or a stored row
- * controls counts its steps here; a step is about one move of a cursor. Not thread-safe.
+ * The work and the memory that one attempt of a request may use. Every loop whose length a request
+ * or a stored row controls counts its steps here; a step is about one move of a cursor. Every such
+ * allocation is counted too, and reserved once it exceeds a thread's buffer. Not thread-safe.
  */
 public final class ReadBudget {
   /** The limit of a whole attempt on a network thread: about a millisecond. */
@@ -18,14 +27,22 @@ public final class ReadBudget {
 
   private static final long CHECK_INTERVAL_STEPS = 1 << 12;
   private static final int BYTES_PER_STEP = 128;
+  private static final Duration MEMORY_WAIT_INTERVAL = Duration.ofMillis(100);
+  private static final int MAX_MEMORY_WAIT_COUNT = 100;
 
   private final ReadMode mode;
   private final BooleanSupplier isAbandoned;
+  private final @Nullable MemoryPool memory;
+  private final long unreservedBytes;
   private long stepCount;
   private long nextCheckStepCount = CHECK_INTERVAL_STEPS;
   private long rowStartStepCount;
+  private long filterBytes;
+  private long heldBytes;
+  private long reservedBytes;
+  private @Nullable Entry row;
 
-  /** Creates the budget of a read that nobody can abandon. */
+  /** Creates the budget of a read that nobody can abandon, and whose memory is unlimited. */
   public ReadBudget(ReadMode mode) {
     this(mode, () -> false);
   }
@@ -36,6 +53,13 @@ public final class ReadBudget {
    * @param isAbandoned returns whether the request was cancelled or has passed its deadline
    */
   public ReadBudget(ReadMode mode, BooleanSupplier isAbandoned) {
+    this(mode, isAbandoned, null);
+  }
+
+  /** Creates a budget that reserves from {@code memory} until {@link #releaseMemory}. */
+  public ReadBudget(ReadMode mode, BooleanSupplier isAbandoned, @Nullable MemoryPool memory) {
+    this.memory = memory;
+    unreservedBytes = memory == null ? Long.MAX_VALUE / 4 : memory.getPlan().getThreadBufferBytes();
     this.mode = mode;
     this.isAbandoned = isAbandoned;
   }
@@ -81,9 +105,93 @@ public final class ReadBudget {
     }
   }
 
-  /** Starts the limit of the next row. */
+  /** Starts the limits of the next row. The memory of the last one is free again. */
   public void startRow() {
     rowStartStepCount = stepCount;
+    heldBytes = filterBytes;
+  }
+
+  /**
+   * Counts memory of the current row before it is allocated, or frees it if negative.
+   *
+   * @throws WouldBlockException if the mode does not allow that much now
+   * @throws MemoryShortageException if the attempt must start again after {@link #awaitMemory}
+   * @throws RowTooLargeException if no attempt can have that much
+   */
+  public void holdBytes(long byteCount) throws IOException {
+    heldBytes += byteCount;
+    if (heldBytes > unreservedBytes + reservedBytes) {
+      growReservation();
+    }
+  }
+
+  /** Like {@link #holdBytes}, for a compiled filter, which outlives the rows. */
+  public void holdFilterBytes(long byteCount) throws IOException {
+    filterBytes += byteCount;
+    holdBytes(byteCount);
+  }
+
+  public long getFilterBytes() {
+    return filterBytes;
+  }
+
+  /**
+   * Blocks until twice the memory that the attempt lacked is reserved. It holds none meanwhile, so
+   * two reads cannot wait for each other.
+   */
+  public void awaitMemory() throws IOException {
+    MemoryBudget budget = getMemoryBudget();
+    long byteCount = Math.min(2 * heldBytes, budget.getMaxBytes());
+    releaseMemory();
+    for (int round = 0; !budget.reserveBytes(byteCount, MEMORY_WAIT_INTERVAL); round++) {
+      checkNotAbandoned();
+      if (round == MAX_MEMORY_WAIT_COUNT) {
+        throw new MemoryShortageException(budget, byteCount);
+      }
+    }
+    reservedBytes = byteCount;
+  }
+
+  public void releaseMemory() {
+    if (reservedBytes > 0) {
+      getMemoryBudget().releaseBytes(reservedBytes);
+    }
+    reservedBytes = 0;
+    filterBytes = 0;
+    heldBytes = 0;
+    row = null;
+  }
+
+  /** Sets the view by which an error names the current row. */
+  void setRow(Entry rowView) {
+    row = rowView;
+  }
+
+  int getCursorBufferBytes() {
+    return Ints.saturatedCast(2 * unreservedBytes);
+  }
+
+  private void growReservation() throws IOException {
+    if (mode == ReadMode.CACHED_ONLY) {
+      throw new WouldBlockException();
+    }
+    MemoryBudget budget = getMemoryBudget();
+    long requiredBytes = heldBytes - unreservedBytes;
+    if (requiredBytes > budget.getMaxBytes()) {
+      throw RowTooLargeException.createForMemory(row, budget.getMaxBytes());
+    }
+    long addedBytes =
+        Math.min(requiredBytes + unreservedBytes, budget.getMaxBytes()) - reservedBytes;
+    if (!budget.tryReserveBytes(addedBytes)) {
+      throw mode == ReadMode.BLOCKING
+          ? new MemoryShortageException(budget, addedBytes)
+          : new WouldBlockException();
+    }
+    reservedBytes += addedBytes;
+  }
+
+  private MemoryBudget getMemoryBudget() {
+    return Objects.requireNonNull(memory).getBudget(MemoryUse.LARGE_ROWS);
   }
 
   private void checkLimits() throws IOException {

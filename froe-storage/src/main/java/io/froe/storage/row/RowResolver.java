@@ -83,10 +83,9 @@ public final class RowResolver {
    * Returns the content of a file that replaces the sources, which may be any of the range's: this
    * is a flush or a partial compaction. Entries after the read point are kept and mask nothing.
    */
-  public EntryStream openPartialCompaction() throws IOException {
+  public EntryStream openPartialCompaction(int bufferBytes) throws IOException {
     RangeEditIndex rangeEdits = indexRangeEdits(new ReadBudget(ReadMode.SEQUENTIAL));
-    return new PartialCompactionStream(
-        MergingCursor.open(sources, ReadMode.SEQUENTIAL), rangeEdits, readPoint);
+    return new PartialCompactionStream(openCompactionCursor(bufferBytes), rangeEdits, readPoint);
   }
 
   /**
@@ -96,13 +95,20 @@ public final class RowResolver {
    * must not be after the time at which any later edit was applied: a time range delete can keep a
    * version that an intersection rule would otherwise remove once it is old.
    */
-  public EntryStream openFullCompaction() throws IOException {
+  public EntryStream openFullCompaction(int bufferBytes) throws IOException {
     ReadBudget budget = new ReadBudget(ReadMode.SEQUENTIAL);
     RangeEditIndex rangeEdits = indexRangeEdits(budget);
-    EntryWalker walker = new EntryWalker(MergingCursor.open(sources, ReadMode.SEQUENTIAL), budget);
+    EntryWalker walker = new EntryWalker(openCompactionCursor(bufferBytes), budget);
     return new FullCompactionStream(
         walker,
         new CellResolver(walker, rangeEdits, schema, ReadHints.ALL, readPoint, nowMicros, true));
+  }
+
+  /** See {@link CellCursor#setBufferLimit} for {@code bufferBytes}. */
+  private CellCursor openCompactionCursor(int bufferBytes) {
+    CellCursor cursor = MergingCursor.open(sources, ReadMode.SEQUENTIAL);
+    cursor.setBufferLimit(bufferBytes);
+    return cursor;
   }
 
   private RowCursor openScanner(
@@ -116,6 +122,7 @@ public final class RowResolver {
     RangeEditIndex rangeEdits = indexRangeEdits(budget);
     CellCursor cursor = MergingCursor.open(candidates, budget.getMode());
     cursor.setEndHint(endKey);
+    cursor.setBufferLimit(budget.getCursorBufferBytes());
     EntryWalker walker = new EntryWalker(cursor, budget);
     CellResolver resolver =
         new CellResolver(walker, rangeEdits, schema, hints, readPoint, nowMicros, false);

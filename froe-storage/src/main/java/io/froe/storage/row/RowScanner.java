@@ -1,6 +1,7 @@
 package io.froe.storage.row;
 
 import com.google.protobuf.ByteString;
+import io.froe.storage.cell.DeferredValue;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.SeekKeys;
@@ -15,6 +16,9 @@ final class RowScanner implements RowCursor {
 
   /** Counted per cell besides its qualifier and value, so that tiny cells are bounded too. */
   private static final int CELL_OVERHEAD_BYTES = 64;
+
+  /** The objects of a {@link Cell}. */
+  private static final int CELL_OBJECT_BYTES = 128;
 
   /** A larger row takes too long to encode on a network thread. */
   private static final long MAX_CACHED_ONLY_ROW_BYTES = 1 << 20;
@@ -94,6 +98,8 @@ final class RowScanner implements RowCursor {
   private boolean visitCells(CellSink sink) throws IOException {
     int cellCount = 0;
     long rowBytes = 0;
+    int maxValueLength = 0;
+    budget.setRow(resolver.getRow());
     for (Entry cell; cellCount < maxCells && (cell = resolver.nextCell()) != null; cellCount++) {
       int valueLength = cell.getOffset() + cell.getLength() - cell.getValueOffset();
       rowBytes += CELL_OVERHEAD_BYTES + cell.getQualifierLength() + valueLength;
@@ -104,7 +110,18 @@ final class RowScanner implements RowCursor {
         throw new RowTooLargeException(cell.copyRow(), MAX_ROW_BYTES);
       }
       budget.consumeBytes(valueLength);
-      sink.addCell(resolver.getFamily(), cell, resolver.isFirstOfColumn());
+      // One value at a time exists twice: as it is decoded, or as the text of a regular expression.
+      budget.holdBytes(
+          (long) CELL_OBJECT_BYTES
+              + cell.getQualifierLength()
+              + valueLength
+              + Math.max(0, valueLength - maxValueLength));
+      maxValueLength = Math.max(maxValueLength, valueLength);
+      DeferredValue deferredValue = cell.getDeferredValue();
+      sink.addCell(
+          resolver.getFamily(),
+          deferredValue == null ? cell : deferredValue.loadEntry(),
+          resolver.isFirstOfColumn());
     }
     return cellCount > 0;
   }

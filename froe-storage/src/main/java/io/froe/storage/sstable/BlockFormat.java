@@ -36,7 +36,8 @@ final class BlockFormat {
   }
 
   /** Verifies the block that starts at {@code stored[offset]}, and returns its content. */
-  static byte[] decode(byte[] stored, int offset, BlockHandle handle) throws CorruptBlockException {
+  static byte[] decode(byte[] stored, int offset, BlockHandle handle, int maxContentLength)
+      throws CorruptBlockException, OversizedBlockException {
     int checkedLength = handle.length() - Integer.BYTES;
     int expectedChecksum = Bytes.getInt(stored, offset + checkedLength);
     int actualChecksum = computeChecksum(stored, offset, checkedLength, handle.offset());
@@ -51,6 +52,9 @@ final class BlockFormat {
     if (contentLength < 0 || contentLength > MAX_CONTENT_LENGTH) {
       throw new CorruptBlockException("contentLength=" + contentLength + " is out of range");
     }
+    if (contentLength > maxContentLength) {
+      throw new OversizedBlockException(maxContentLength);
+    }
     byte[] content = new byte[contentLength];
     codec.decompress(stored, offset, payloadLength, content);
     return content;
@@ -59,6 +63,10 @@ final class BlockFormat {
   private static int computeChecksum(byte[] bytes, int offset, int length, long fileOffset) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes, offset, length);
+    return finishChecksum(checksum, fileOffset);
+  }
+
+  static int finishChecksum(CRC32C checksum, long fileOffset) {
     return (int) checksum.getValue() ^ Long.hashCode(fileOffset);
   }
 }

@@ -14,6 +14,8 @@ import org.slf4j.LoggerFactory;
  * again from each replica. Thread-safe; the lock guards only the file reference.
  */
 final class BlockReader {
+  static final int ANY_REPLICA = -1;
+
   private static final Logger logger = LoggerFactory.getLogger(BlockReader.class);
   private static final int MAX_STORED_LENGTH =
       BlockFormat.getMaxStoredLength(BlockFormat.MAX_CONTENT_LENGTH);
@@ -28,6 +30,11 @@ final class BlockReader {
   /** Turns a block's content into an object. */
   interface Parser<T> {
     T parse(byte[] content) throws CorruptBlockException;
+
+    /** A longer block is not decoded, and causes an {@link OversizedBlockException}. */
+    default int getMaxContentLength() {
+      return BlockFormat.MAX_CONTENT_LENGTH;
+    }
   }
 
   BlockReader(BlockCache cache, FileStore fileStore, String path, long fileLength) {
@@ -68,8 +75,13 @@ final class BlockReader {
 
   /** Returns a data or index block, through the cache unless the mode is sequential. */
   EntryBlock getEntries(BlockHandle handle, ReadMode readMode) throws IOException {
+    return getEntries(handle, readMode, BlockReader::parseNonEmptyEntries);
+  }
+
+  EntryBlock getEntries(BlockHandle handle, ReadMode readMode, Parser<EntryBlock> parser)
+      throws IOException {
     EntryBlock block = readMode == ReadMode.SEQUENTIAL ? null : findCachedEntries(handle);
-    return block != null ? block : loadBlock(handle, readMode, BlockReader::parseNonEmptyEntries);
+    return block != null ? block : loadBlock(handle, readMode, parser);
   }
 
   BloomFilter getFilter(BlockHandle handle, ReadMode readMode) throws IOException {
@@ -100,6 +112,9 @@ final class BlockReader {
   /** Reads a block from the file. */
   <T> T readBlock(BlockHandle handle, Parser<T> parser) throws IOException {
     checkHandle(handle);
+    if (handle.length() > BlockFormat.getMaxStoredLength(parser.getMaxContentLength())) {
+      throw new OversizedBlockException(parser.getMaxContentLength());
+    }
     byte[] stored = new byte[handle.length()];
     readBytes(handle.offset(), stored, stored.length);
     return decodeBlock(stored, 0, handle, parser);
@@ -121,11 +136,25 @@ final class BlockReader {
     getFile().readFully(position, buffer, 0, length);
   }
 
+  /** Reads from one replica, or from {@link #ANY_REPLICA}. */
+  void readBytes(int replicaIndex, long position, byte[] buffer, int length) throws IOException {
+    if (replicaIndex == ANY_REPLICA) {
+      readBytes(position, buffer, length);
+    } else {
+      getFile().readFullyFromReplica(replicaIndex, position, buffer, 0, length);
+    }
+  }
+
+  String describeBlock(BlockHandle handle) {
+    return String.format(
+        "block in sstable=%s at offset=%d, length=%d", path, handle.offset(), handle.length());
+  }
+
   /** Decodes the block at {@code stored[offset]}, and turns to the replicas if it is damaged. */
   <T> T decodeBlock(byte[] stored, int offset, BlockHandle handle, Parser<T> parser)
       throws IOException {
     try {
-      return parser.parse(BlockFormat.decode(stored, offset, handle));
+      return parser.parse(BlockFormat.decode(stored, offset, handle, parser.getMaxContentLength()));
     } catch (CorruptBlockException e) {
       return readFromReplicas(handle, parser, e);
     }
@@ -134,19 +163,18 @@ final class BlockReader {
   private <T> T readFromReplicas(BlockHandle handle, Parser<T> parser, CorruptBlockException damage)
       throws IOException {
     cache.getEnvironment().reachProbe("sstable.retry-damaged-block");
-    String description =
-        String.format(
-            "corrupt block in sstable=%s at offset=%d, length=%d: %s",
-            path, handle.offset(), handle.length(), damage.getMessage());
+    String description = "corrupt " + describeBlock(handle) + ": " + damage.getMessage();
     IOException failure =
         new IOException(description + "; no reachable replica is intact, so the read fails");
     byte[] stored = new byte[handle.length()];
     for (int replicaIndex = 0; replicaIndex < FileStore.REPLICA_COUNT; replicaIndex++) {
       try {
         getFile().readFullyFromReplica(replicaIndex, handle.offset(), stored, 0, stored.length);
-        T block = parser.parse(BlockFormat.decode(stored, 0, handle));
+        T block = parser.parse(BlockFormat.decode(stored, 0, handle, parser.getMaxContentLength()));
         logger.warn("Found a {}; replicaIndex={} is intact", description, replicaIndex);
         return block;
+      } catch (OversizedBlockException e) {
+        throw e;
       } catch (IOException e) {
         failure.addSuppressed(e);
       }

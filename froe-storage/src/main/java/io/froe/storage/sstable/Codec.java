@@ -1,7 +1,12 @@
 package io.froe.storage.sstable;
 
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import io.froe.storage.cell.Bytes;
 import io.froe.storage.compression.Zstandard;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
@@ -51,6 +56,28 @@ public enum Codec {
       case LZ4 -> LZ4_COMPRESSOR.compress(input, offset, length, output, 0, output.length);
       case ZSTD -> Zstandard.compressBytes(Zstandard.FAST_LEVEL, input, offset, length, output, 0);
     };
+  }
+
+  /** Returns the first four bytes of the content that starts with {@code head}, or else -1. */
+  int decodeFirstInt(byte[] head) throws IOException {
+    byte[] content = head;
+    int offset = 0;
+    if (this == ZSTD) {
+      try (InputStream input = new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(head))) {
+        content = input.readNBytes(Integer.BYTES);
+      }
+    } else if (this == LZ4) {
+      // The content starts with literals. A count of 15 continues up to a byte other than 255.
+      int literalCount = head.length == 0 ? 0 : Byte.toUnsignedInt(head[offset++]) >> 4;
+      if (literalCount < Integer.BYTES) {
+        return -1;
+      }
+      boolean isContinued = literalCount == 15;
+      while (isContinued && offset < head.length) {
+        isContinued = head[offset++] == -1;
+      }
+    }
+    return content.length - offset < Integer.BYTES ? -1 : Bytes.getInt(content, offset);
   }
 
   /** Fills all of {@code output}, or throws. */

@@ -1,5 +1,8 @@
 package io.froe.storage.sstable;
 
+import com.google.common.primitives.Ints;
+import io.froe.storage.cell.Entry;
+import io.froe.storage.cell.EntryType;
 import io.froe.storage.cell.ReadMode;
 import java.io.IOException;
 
@@ -7,7 +10,7 @@ import java.io.IOException;
  * Loads the data blocks of one cursor. The longer the cursor has moved through consecutive blocks,
  * the further this reads ahead, up to the configured limit. Not thread-safe.
  */
-final class DataBlockLoader {
+final class DataBlockLoader implements BlockReader.Parser<EntryBlock> {
   /** Up to this many consecutive blocks are read singly, which suits point reads. */
   private static final int MAX_SINGLE_BLOCKS = 2;
 
@@ -15,10 +18,12 @@ final class DataBlockLoader {
   private static final int MAX_CACHED_BLOCKS = 32;
 
   private static final int READ_AHEAD_GROWTH = 4;
+  private static final int MIN_BLOCK_LIMIT_BYTES = 64 << 10;
   private static final byte[] EMPTY = {};
 
   private final BlockReader reader;
   private final ReadMode readMode;
+  private int maxBlockBytes = BlockFormat.MAX_CONTENT_LENGTH;
 
   /** Stored bytes of the file extent {@code [windowStart, windowEnd)}. */
   private byte[] window = EMPTY;
@@ -33,20 +38,54 @@ final class DataBlockLoader {
     this.readMode = readMode;
   }
 
+  void setMaxBlockBytes(int byteCount) {
+    maxBlockBytes =
+        Ints.constrainToRange(byteCount, MIN_BLOCK_LIMIT_BYTES, BlockFormat.MAX_CONTENT_LENGTH);
+  }
+
+  @Override
+  public int getMaxContentLength() {
+    return maxBlockBytes;
+  }
+
+  @Override
+  public EntryBlock parse(byte[] content) throws CorruptBlockException {
+    return BlockReader.parseNonEmptyEntries(content);
+  }
+
   /**
-   * Returns a data block.
+   * Returns a data block, or only the key of its entry if that exceeds the limit.
    *
    * @param isConsecutive whether the block follows the one loaded before
    */
-  EntryBlock loadBlock(BlockHandle handle, boolean isConsecutive) throws IOException {
+  EntryBlock loadBlock(EntryBlock partition, int blockIndex, boolean isConsecutive)
+      throws IOException {
+    BlockHandle handle = partition.getChildHandle(blockIndex);
+    try {
+      return loadWithinLimit(handle, isConsecutive);
+    } catch (OversizedBlockException e) {
+      Entry lastKey = partition.wrapEntry(blockIndex, new Entry());
+      LargeBlock block =
+          lastKey.getType() == EntryType.PUT
+              ? LargeBlock.findSingleEntry(reader, handle, lastKey, readMode)
+              : null;
+      return block == null ? reader.getEntries(handle, readMode) : new EntryBlock(block);
+    }
+  }
+
+  private int getMaxWindowBytes() {
+    return Math.min(reader.getReadAheadBytes(), 2 * maxBlockBytes);
+  }
+
+  private EntryBlock loadWithinLimit(BlockHandle handle, boolean isConsecutive) throws IOException {
     consecutiveBlockCount = isConsecutive ? consecutiveBlockCount + 1 : 1;
     consecutiveBytes = (isConsecutive ? consecutiveBytes : 0) + handle.length();
     boolean isSequential = readMode == ReadMode.SEQUENTIAL;
     boolean isInWindow = handle.offset() >= windowStart && handle.getEnd() <= windowEnd;
     if (readMode == ReadMode.CACHED_ONLY
-        || handle.length() > reader.getReadAheadBytes()
+        || handle.length() > getMaxWindowBytes()
         || !(isSequential || isInWindow || consecutiveBlockCount > MAX_SINGLE_BLOCKS)) {
-      return reader.getEntries(handle, readMode);
+      return reader.getEntries(handle, readMode, this);
     }
     EntryBlock block = isSequential ? null : reader.findCachedEntries(handle);
     if (block != null) {
@@ -57,12 +96,7 @@ final class DataBlockLoader {
       fillWindow(
           handle.offset(), isSequential ? Long.MAX_VALUE : READ_AHEAD_GROWTH * consecutiveBytes);
     }
-    block =
-        reader.decodeBlock(
-            window,
-            (int) (handle.offset() - windowStart),
-            handle,
-            BlockReader::parseNonEmptyEntries);
+    block = reader.decodeBlock(window, (int) (handle.offset() - windowStart), handle, this);
     if (!isSequential && consecutiveBlockCount <= MAX_CACHED_BLOCKS) {
       reader.cacheBlock(handle, block);
     }
@@ -71,8 +105,7 @@ final class DataBlockLoader {
 
   private void fillWindow(long start, long requestedBytes) throws IOException {
     long remainingBytes = reader.getFileLength() - start;
-    int length =
-        (int) Math.min(Math.min(requestedBytes, reader.getReadAheadBytes()), remainingBytes);
+    int length = (int) Math.min(Math.min(requestedBytes, getMaxWindowBytes()), remainingBytes);
     if (window.length < length) {
       window = new byte[length];
     }

@@ -3,12 +3,14 @@ package io.froe.storage.sstable;
 import io.froe.storage.cell.Entries;
 import io.froe.storage.cell.Entry;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Sorted entries, end to end: a data block, an index block or a summary. Immutable. */
 final class EntryBlock implements CachedBlock {
   private final byte[] content;
   private final int[] offsets;
   private final int entryCount;
+  private final @Nullable LargeBlock deferredValue;
 
   /** Checks the framing of every entry, and finds their offsets. */
   EntryBlock(byte[] content) throws CorruptBlockException {
@@ -26,6 +28,15 @@ final class EntryBlock implements CachedBlock {
     this.content = content;
     offsets = found;
     entryCount = count;
+    deferredValue = null;
+  }
+
+  /** Creates a block whose only entry has a deferred value. */
+  EntryBlock(LargeBlock block) {
+    content = block.getKey();
+    offsets = new int[1];
+    entryCount = 1;
+    deferredValue = block;
   }
 
   int getEntryCount() {
@@ -33,7 +44,9 @@ final class EntryBlock implements CachedBlock {
   }
 
   Entry wrapEntry(int index, Entry view) {
-    return view.wrap(content, offsets[index]);
+    return deferredValue == null
+        ? view.wrap(content, offsets[index])
+        : view.wrapKey(content, deferredValue);
   }
 
   /** Returns the first index from {@code low} whose entry is not below target, or the count. */

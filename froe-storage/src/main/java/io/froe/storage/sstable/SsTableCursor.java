@@ -42,6 +42,11 @@ final class SsTableCursor implements CellCursor {
   }
 
   @Override
+  public void setBufferLimit(int byteCount) {
+    loader.setMaxBlockBytes(byteCount);
+  }
+
+  @Override
   public @Nullable Entry seek(Entry target) throws IOException {
     int newPartitionIndex = getRoot().findLowerBound(0, target);
     if (newPartitionIndex == getRoot().getEntryCount()) {
@@ -162,7 +167,7 @@ final class SsTableCursor implements CellCursor {
           isSamePartition
               ? newBlockIndex == blockIndex + 1
               : newPartitionIndex == partitionIndex + 1 && newBlockIndex == 0;
-      block = loader.loadBlock(newPartition.getChildHandle(newBlockIndex), isConsecutive);
+      block = loader.loadBlock(newPartition, newBlockIndex, isConsecutive);
       partition = newPartition;
       partitionIndex = newPartitionIndex;
       blockIndex = newBlockIndex;

@@ -17,7 +17,12 @@ import java.util.Arrays;
  * aborts the file.
  */
 public final class SsTableWriter {
-  private static final int MAX_BLOCK_BYTES = 16 << 20;
+  /** Only a block of one entry can be larger. */
+  static final int MAX_BLOCK_BYTES = 16 << 20;
+
+  /** A larger entry goes to the file without a copy. */
+  private static final int MAX_BUFFERED_ENTRY_BYTES = 256 << 10;
+
   private static final byte[] EMPTY = {};
 
   private final WritableFile file;
@@ -52,19 +57,27 @@ public final class SsTableWriter {
   public void add(Entry entry) throws IOException {
     boolean startsRow = entryCount == 0 || checkOrder(entry);
     // An entry larger than a block gets its own, so that reads of its neighbors do not load it.
-    if (data.getLength() > 0 && (long) data.getLength() + entry.getLength() > blockBytes) {
-      writeDataBlock();
-      if (fileLength - syncedLength >= syncBytes) {
-        file.sync();
-        syncedLength = fileLength;
-      }
+    boolean isStreamed =
+        entry.getDeferredValue() != null || entry.getLength() > MAX_BUFFERED_ENTRY_BYTES;
+    if (data.getLength() > 0
+        && (isStreamed || (long) data.getLength() + entry.getLength() > blockBytes)) {
+      finishDataBlock(writeBlock(data));
+    }
+    if (fileLength - syncedLength >= Math.max(1, syncBytes)) {
+      file.sync();
+      syncedLength = fileLength;
     }
     if (entry.isRangeEdit()) {
       summary.addEntry(entry);
     } else if (startsRow) {
       addRow(entry);
     }
-    data.addEntry(entry);
+    if (isStreamed) {
+      data.addKey(entry, EMPTY);
+      finishDataBlock(writeLargeBlock(entry));
+    } else {
+      data.addEntry(entry);
+    }
     entryCount++;
   }
 
@@ -87,7 +100,7 @@ public final class SsTableWriter {
   /** Writes the rest, syncs and closes the file, and returns its length. */
   public long finish(byte[] metadata) throws IOException {
     if (data.getLength() > 0) {
-      writeDataBlock();
+      finishDataBlock(writeBlock(data));
     }
     if (partition.getLength() > 0) {
       writePartition();
@@ -127,10 +140,22 @@ public final class SsTableWriter {
         Entries.hashRow(entry.getBuffer(), entry.getRowOffset(), entry.getRowLength());
   }
 
-  private void writeDataBlock() throws IOException {
+  private BlockHandle writeLargeBlock(Entry entry) throws IOException {
+    return addBlock(
+        entry.getDeferredValue() instanceof LargeBlock block
+            ? block.copyTo(file, fileLength)
+            : BlockOutputStream.writeBlock(file, fileLength, codec, entry));
+  }
+
+  private BlockHandle addBlock(int storedLength) {
+    fileLength += storedLength;
+    return new BlockHandle(fileLength - storedLength, storedLength);
+  }
+
+  private void finishDataBlock(BlockHandle handle) throws IOException {
     byte[] indexValue = new byte[1 + BlockHandle.ENCODED_LENGTH];
     indexValue[0] = (byte) (data.isSingleRow() ? 1 : 0);
-    writeBlock(data).encode(indexValue, 1);
+    handle.encode(indexValue, 1);
     partition.addKey(data.wrapLastEntry(lastEntry), indexValue);
     data.clear();
     if (partition.getEntryCount() == blocksPerPartition) {
@@ -164,8 +189,6 @@ public final class SsTableWriter {
     }
     int storedLength = BlockFormat.encode(blockCodec, content, 0, length, fileLength, stored);
     file.write(stored, 0, storedLength);
-    BlockHandle handle = new BlockHandle(fileLength, storedLength);
-    fileLength += storedLength;
-    return handle;
+    return addBlock(storedLength);
   }
 }

@@ -99,7 +99,7 @@ public final class SsTableBenchmark {
     }
     long startNanos = getCpuNanos();
     SsTableWriter writer = new SsTableWriter(settings, fileStore.createDataFile("/" + fileIndex));
-    writer.addAll(createResolver(List.of(memtable)).openPartialCompaction());
+    writer.addAll(createResolver(List.of(memtable)).openPartialCompaction(Integer.MAX_VALUE));
     fileLengths[fileIndex] = writer.finish(new byte[0]);
     return (getCpuNanos() - startNanos) / ENTRIES_PER_FILE;
   }

@@ -242,7 +242,8 @@ class RowResolverPropertyTest {
       flushedSequence = Sequence.afterEdit(epoch, counter);
       flushMicros = nowMicros;
       addFile(
-          createResolver(List.of(memtable), flushedSequence, nowMicros).openPartialCompaction());
+          createResolver(List.of(memtable), flushedSequence, nowMicros)
+              .openPartialCompaction(Integer.MAX_VALUE));
       if (random.nextInt(5) == 0) {
         // Sources may overlap, as after a range merge.
         files.add(memtable);
@@ -259,7 +260,10 @@ class RowResolverPropertyTest {
           createResolver(
               List.copyOf(inputs), flushedSequence, memtable.isEmpty() ? nowMicros : flushMicros);
       inputs.clear();
-      addFile(isFull ? resolver.openFullCompaction() : resolver.openPartialCompaction());
+      addFile(
+          isFull
+              ? resolver.openFullCompaction(Integer.MAX_VALUE)
+              : resolver.openPartialCompaction(Integer.MAX_VALUE));
     }
 
     private ReadHints createHints() {

@@ -174,9 +174,10 @@ class RowResolverTest {
     putCell("", 2, EMPTY);
 
     RowResolver resolver = createResolver(Sequence.MAX);
-    assertThat(readTypes(resolver.openPartialCompaction()))
+    assertThat(readTypes(resolver.openPartialCompaction(Integer.MAX_VALUE)))
         .containsExactly(EntryType.DELETE_ROW, EntryType.PUT, EntryType.PUT);
-    assertThat(readTypes(resolver.openFullCompaction())).containsExactly(EntryType.PUT);
+    assertThat(readTypes(resolver.openFullCompaction(Integer.MAX_VALUE)))
+        .containsExactly(EntryType.PUT);
   }
 
   @Test
@@ -192,7 +193,7 @@ class RowResolverTest {
     RowResolver resolver =
         new RowResolver(List.of(memtable), schema, Sequence.afterEdit(1, counter), 1000);
 
-    EntryStream entries = resolver.openFullCompaction();
+    EntryStream entries = resolver.openFullCompaction(Integer.MAX_VALUE);
     assertThat(entries.next().getTimestamp()).isEqualTo(100);
     assertThat(entries.next()).isNull();
   }
@@ -200,13 +201,15 @@ class RowResolverTest {
   @Test
   void refusesFullCompactionThatWouldLoseEntries() {
     putCell("", 1, EMPTY);
-    assertThatThrownBy(() -> readTypes(createResolver(Sequence.MIN).openFullCompaction()))
+    assertThatThrownBy(
+            () -> readTypes(createResolver(Sequence.MIN).openFullCompaction(Integer.MAX_VALUE)))
         .hasMessageContaining("is after readPoint");
 
     EntryEncoder encoder = createEncoder();
     encoder.addEntry(EntryType.PUT, 2, EMPTY, 0, 0, 0, EMPTY, 0, 0);
     memtable.add(encoder.getBuffer(), 0);
-    assertThatThrownBy(() -> readTypes(createResolver(Sequence.MAX).openFullCompaction()))
+    assertThatThrownBy(
+            () -> readTypes(createResolver(Sequence.MAX).openFullCompaction(Integer.MAX_VALUE)))
         .hasMessageContaining("lastFamilyId=1");
   }
 }

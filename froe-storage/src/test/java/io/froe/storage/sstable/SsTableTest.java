@@ -239,7 +239,7 @@ class SsTableTest {
   }
 
   private static byte[] decodeBlock(byte[] file, BlockHandle handle) throws IOException {
-    return BlockFormat.decode(file, (int) handle.offset(), handle);
+    return BlockFormat.decode(file, (int) handle.offset(), handle, BlockFormat.MAX_CONTENT_LENGTH);
   }
 
   private static byte[] damageBytes(byte[] bytes, Random random) {

@@ -11,7 +11,6 @@ import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import java.io.IOException;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +25,6 @@ import org.slf4j.LoggerFactory;
  */
 final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
   private static final Logger logger = LoggerFactory.getLogger(AdmittingListener.class);
-
-  /** Their handlers apply a batch at once, or put it in a queue that has a budget of its own. */
-  private static final Set<String> BATCH_METHODS = Set.of("WriteRows", "MutateRows", "MutateRow");
 
   private final Environment environment;
   private final Executor pool;
@@ -157,9 +153,7 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
     if (!isClosed) {
       service.onHalfClose();
     }
-    if (admittedRequest != null
-        && admittedRequest.isInline()
-        && BATCH_METHODS.contains(call.getMethodDescriptor().getBareMethodName())) {
+    if (admittedRequest != null && admittedRequest.isOrdinaryBatch()) {
       releaseMemory();
     }
   }

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Message;
 import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemoryPool;
+import io.froe.runtime.memory.MemoryUse;
 import io.froe.storage.edit.ApiLimits;
 import io.froe.transport.Refusals;
 import io.grpc.Detachable;
@@ -22,16 +24,28 @@ final class LargeRequest implements Closeable {
   /** A larger request would occupy a network thread for over 10 ms. */
   private static final int MAX_INLINE_BYTES = 1 << 20;
 
-  private static final int MAX_INLINE_OBJECT_BYTES = 16 << 20;
+  private static final int MAX_INLINE_OBJECT_BYTES = 8 << 20;
+
+  /** What a batch may take on a network thread without a reservation. */
+  private static final int UNRESERVED_BYTES = 2 << 20;
+
   private static final int INFLATION_STEP_BYTES = 64 << 10;
 
   /** A write is at once a parsed message, an edit, an entry and a log record. */
   private static final int COPY_COUNT = 4;
 
-  /** What one request may take: serialized, and as objects besides those bytes. */
-  record Limits(MemoryBudget budget, long maxSerializedBytes, long maxObjectBytes) {}
+  /**
+   * What one request may take: serialized, and as objects besides those bytes.
+   *
+   * @param isBatch whether the handler applies the request at once, or puts it in a queue that has
+   *     a budget of its own
+   */
+  record Limits(MemoryPool memory, boolean isBatch, long maxSerializedBytes, long maxObjectBytes) {}
 
   private final Limits limits;
+  private MemoryBudget budget;
+  private boolean isOrdinaryBatch;
+  private long requiredBytes;
   private long reservedBytes;
   private InputStream content = InputStream.nullInputStream();
   private int serializedBytes;
@@ -39,11 +53,17 @@ final class LargeRequest implements Closeable {
 
   LargeRequest(Limits limits) {
     this.limits = limits;
+    budget = limits.memory.getBudget(MemoryUse.REQUESTS);
   }
 
   /** Takes over the bytes of {@code stream}, which gRPC closes when this returns. */
   void takeContent(InputStream stream) throws StatusException, IOException {
     if (stream instanceof KnownLength && stream.markSupported()) {
+      // Long calls can fill the other budget, which must not stop the ingestion.
+      isOrdinaryBatch = limits.isBatch && stream.available() <= MAX_INLINE_BYTES;
+      if (isOrdinaryBatch) {
+        budget = limits.memory.getBudget(MemoryUse.BATCHES);
+      }
       addSerializedBytes(stream.available());
       content = stream instanceof Detachable detachable ? detachable.detach() : stream;
       return;
@@ -64,13 +84,19 @@ final class LargeRequest implements Closeable {
     return serializedBytes <= MAX_INLINE_BYTES && objectBytes <= MAX_INLINE_OBJECT_BYTES;
   }
 
+  /** Returns whether the request needs its memory only until its handler returns. */
+  boolean isOrdinaryBatch() {
+    return isOrdinaryBatch;
+  }
+
   /** Reserves the memory of the parsed request, unless that is done. */
   void reserveObjects(PrototypeMarshaller<?> marshaller) throws StatusException, IOException {
     if (objectBytes >= 0) {
       return;
     }
     long maxObjectBytes =
-        Math.min(limits.maxObjectBytes, limits.budget.getMaxBytes() - reservedBytes);
+        Math.min(
+            limits.maxObjectBytes, budget.getMaxBytes() + getUnreservedBytes() - requiredBytes);
     Descriptor type = ((Message) marshaller.getMessagePrototype()).getDescriptorForType();
     content.mark(Integer.MAX_VALUE);
     objectBytes = ParsedSize.estimateBytes(content, type, maxObjectBytes);
@@ -100,7 +126,7 @@ final class LargeRequest implements Closeable {
   }
 
   void releaseMemory() {
-    limits.budget.releaseBytes(reservedBytes);
+    budget.releaseBytes(reservedBytes);
     reservedBytes = 0;
   }
 
@@ -118,9 +144,15 @@ final class LargeRequest implements Closeable {
     reserveBytes((long) COPY_COUNT * byteCount);
   }
 
-  private void reserveBytes(long byteCount) throws StatusException {
-    if (!limits.budget.tryReserveBytes(byteCount)) {
-      throw Refusals.createOverloaded(limits.budget + " and lacks requiredBytes=" + byteCount)
+  private long getUnreservedBytes() {
+    return isOrdinaryBatch ? UNRESERVED_BYTES : 0;
+  }
+
+  private void reserveBytes(long addedBytes) throws StatusException {
+    requiredBytes += addedBytes;
+    long byteCount = Math.max(0, requiredBytes - getUnreservedBytes()) - reservedBytes;
+    if (byteCount > 0 && !budget.tryReserveBytes(byteCount)) {
+      throw Refusals.createOverloaded(budget + " and lacks requiredBytes=" + byteCount)
           .asException();
     }
     reservedBytes += byteCount;

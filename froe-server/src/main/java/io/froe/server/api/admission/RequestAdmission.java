@@ -2,7 +2,6 @@ package io.froe.server.api.admission;
 
 import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryPool;
-import io.froe.runtime.memory.MemoryUse;
 import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.Marshaller;
@@ -15,6 +14,7 @@ import io.grpc.StatusException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 
 /**
@@ -32,6 +32,8 @@ public final class RequestAdmission {
 
   /** Whatever such a request holds, it takes a few megabytes on one network thread. */
   private static final int MAX_UNCHECKED_BYTES = 16 << 10;
+
+  private static final Set<String> BATCH_METHODS = Set.of("WriteRows", "MutateRows", "MutateRow");
 
   private final Environment environment;
   private final MemoryPool memory;
@@ -55,14 +57,11 @@ public final class RequestAdmission {
 
   private ServerServiceDefinition guardService(
       ServerServiceDefinition service, long maxSerializedBytes, long maxObjectBytes) {
-    LargeRequest.Limits limits =
-        new LargeRequest.Limits(
-            memory.getBudget(MemoryUse.REQUESTS),
-            Math.min(maxSerializedBytes, memory.getPlan().getMaxRequestBytes()),
-            maxObjectBytes);
+    long maxBytes = Math.min(maxSerializedBytes, memory.getPlan().getMaxRequestBytes());
     List<ServerMethodDefinition<?, ?>> methods =
         service.getMethods().stream()
-            .<ServerMethodDefinition<?, ?>>map(method -> guardMethod(method, limits))
+            .<ServerMethodDefinition<?, ?>>map(
+                method -> guardMethod(method, maxBytes, maxObjectBytes))
             .toList();
     ServiceDescriptor.Builder descriptor =
         ServiceDescriptor.newBuilder(service.getServiceDescriptor().getName())
@@ -76,9 +75,15 @@ public final class RequestAdmission {
   // A call uses its request type only for the marshaller, which no handler calls.
   @SuppressWarnings("unchecked")
   private <Q, R> ServerMethodDefinition<Object, R> guardMethod(
-      ServerMethodDefinition<Q, R> definition, LargeRequest.Limits limits) {
+      ServerMethodDefinition<Q, R> definition, long maxSerializedBytes, long maxObjectBytes) {
     MethodDescriptor<Q, R> method = definition.getMethodDescriptor();
     PrototypeMarshaller<Q> marshaller = (PrototypeMarshaller<Q>) method.getRequestMarshaller();
+    LargeRequest.Limits limits =
+        new LargeRequest.Limits(
+            memory,
+            BATCH_METHODS.contains(method.getBareMethodName()),
+            maxSerializedBytes,
+            maxObjectBytes);
     return ServerMethodDefinition.create(
         method.toBuilder(new LazyMarshaller(marshaller, limits), method.getResponseMarshaller())
             .build(),

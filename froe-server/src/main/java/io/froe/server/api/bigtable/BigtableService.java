@@ -27,6 +27,7 @@ import io.froe.client.status.FroeException;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.runtime.Environment;
+import io.froe.runtime.memory.MemoryBudget;
 import io.froe.server.api.stream.PacedStream;
 import io.froe.server.api.stream.StalledScans;
 import io.grpc.ServerServiceDefinition;
@@ -48,16 +49,19 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
   private final Dispatcher dispatcher;
   private final CallDeadlines deadlines;
   private final StalledScans stalledScans;
+  private final MemoryBudget prefetchBudget;
 
   public BigtableService(
       Environment environment,
       Dispatcher dispatcher,
       CallDeadlines deadlines,
-      StalledScans stalledScans) {
+      StalledScans stalledScans,
+      MemoryBudget prefetchBudget) {
     this.environment = environment;
     this.dispatcher = dispatcher;
     this.deadlines = deadlines;
     this.stalledScans = stalledScans;
+    this.prefetchBudget = prefetchBudget;
   }
 
   /** Returns all methods; {@link #bindService} lacks ReadRows. */
@@ -147,7 +151,8 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
       return;
     }
     try {
-      PageScanner scanner = new PageScanner(dispatcher, request, deadlines.createSupplier());
+      PageScanner scanner =
+          new PageScanner(dispatcher, request, deadlines.createSupplier(), prefetchBudget);
       PacedStream.start(
           new ReadRowsSource(scanner),
           (ServerCallStreamObserver<ByteString>) observer,

@@ -32,6 +32,8 @@ final class ChunkWriter implements CellSink {
 
   private static final int MAX_COPIED_VALUE_BYTES = 32 << 10;
   private static final int SLICE_BYTES = 128 << 10;
+  private static final int CHUNK_OVERHEAD_BYTES = 40;
+  private static final int PART_OVERHEAD_BYTES = 160;
   private static final int COMMIT_BYTES = 2;
   private static final int ABSENT = -1;
   private static final byte[] EMPTY = {};
@@ -115,6 +117,22 @@ final class ChunkWriter implements CellSink {
               || !cell.qualifier().equals(previous.qualifier()));
       previous = cell;
     }
+  }
+
+  /** Returns the memory that {@link #addCells} allocates for {@code cells}. */
+  static long estimateCopiedBytes(List<Cell> cells) {
+    long byteCount = 0;
+    for (int index = 0; index < cells.size(); index++) {
+      Cell cell = cells.get(index);
+      int valueBytes = cell.value().size();
+      byteCount +=
+          CHUNK_OVERHEAD_BYTES
+              + cell.qualifier().size()
+              + (valueBytes <= MAX_COPIED_VALUE_BYTES
+                  ? valueBytes
+                  : (1L + valueBytes / SLICE_BYTES) * PART_OVERHEAD_BYTES);
+    }
+    return byteCount;
   }
 
   /** Ends a row that has at least one cell. */

@@ -75,8 +75,12 @@ public final class LocalOwner implements OwnerConnection {
     this.host = host;
     pageLimits =
         new PageReader.Limits(
-            settings.get(ApiSettings.PAGE_SIZE), settings.get(ApiSettings.PAGE_TIMEOUT).toNanos());
-    scheduler = new RequestScheduler(environment, settings, this::rejectAttempt);
+            settings.get(ApiSettings.PAGE_SIZE),
+            settings.get(ApiSettings.PAGE_TIMEOUT).toNanos(),
+            host.getRangeContext().getMemoryPool().getBudget(MemoryUse.PREFETCHED_PAGES));
+    scheduler =
+        new RequestScheduler(
+            environment, settings, host.getRangeContext().getMemoryPool(), this::rejectAttempt);
     leaseWaitBudget = host.getRangeContext().getMemoryPool().getBudget(MemoryUse.WAITING_READS);
     backPressure =
         new BackPressure(environment, host, settings.get(ApiSettings.BACK_PRESSURE_TIMEOUT));
@@ -174,18 +178,21 @@ public final class LocalOwner implements OwnerConnection {
       return reject(Rejections.WRONG_OWNER);
     }
     PageReader reader = new PageReader(environment, pageLimits, range, scan);
-    return scheduler.runRequest(
-        range,
-        request,
-        isCancelled,
-        readsLargeRows,
-        budget -> {
-          if (budget.getMode() == ReadMode.BLOCKING) {
-            stalledScans.awaitCapacity();
-          }
-          return checkReadLease(
-              RangeResponse.newBuilder().setPage(reader.readPage(budget)).build());
-        });
+    CompletableFuture<RangeResponse> response =
+        scheduler.runRequest(
+            range,
+            request,
+            isCancelled,
+            readsLargeRows,
+            budget -> {
+              if (budget.getMode() == ReadMode.BLOCKING) {
+                stalledScans.awaitCapacity();
+              }
+              return checkReadLease(
+                  RangeResponse.newBuilder().setPage(reader.readPage(budget)).build());
+            });
+    reader.releaseMemoryAfter(response);
+    return response;
   }
 
   private CompletableFuture<RangeResponse> dropRows(

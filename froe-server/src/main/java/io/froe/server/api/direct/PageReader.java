@@ -13,6 +13,7 @@ import io.froe.protocol.ScanPage;
 import io.froe.protocol.ScanRequest;
 import io.froe.protocol.keys.RowKeys;
 import io.froe.runtime.Environment;
+import io.froe.runtime.memory.MemoryBudget;
 import io.froe.server.filter.CompiledFilter;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
@@ -20,11 +21,13 @@ import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.Range;
 import io.froe.storage.range.RangeUnavailableException;
 import io.froe.storage.row.Cell;
+import io.froe.storage.row.MemoryShortageException;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.Row;
 import io.froe.storage.row.RowCursor;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +45,11 @@ final class PageReader {
   private static final int ROW_OVERHEAD_BYTES = 100;
   private static final int CLOCK_CHECK_STEPS = 256;
 
-  /** The size and the duration after which a page ends. */
-  record Limits(long pageBytes, long pageNanos) {}
+  /** What a read may keep without a reservation while it waits for a thread. */
+  private static final int MAX_UNRESERVED_BYTES = 4 << 10;
+
+  /** The size and the duration after which a page ends, and the memory for unfinished pages. */
+  record Limits(long pageBytes, long pageNanos, MemoryBudget queueBudget) {}
 
   private final Environment environment;
   private final Limits limits;
@@ -56,6 +62,7 @@ final class PageReader {
   private @Nullable ByteString lastKey;
   private boolean isLastRowRemoved;
   private long examinedBytes;
+  private long queuedBytes;
   private long nextClockCheckStepCount;
   private long deadlineNanos;
 
@@ -74,7 +81,34 @@ final class PageReader {
   /** Reads the page. The caller must check the read lease afterwards. */
   ScanPage readPage(ReadBudget budget)
       throws RangeUnavailableException, InvalidRequestException, IOException {
-    writer.abortRow(); // The previous attempt may have stopped within a row.
+    try {
+      return readIntervals(budget);
+    } catch (WouldBlockException | MemoryShortageException e) {
+      // Until the next attempt, only the finished rows and a small filter stay in memory.
+      writer.abortRow();
+      if (budget.getFilterBytes() > MAX_UNRESERVED_BYTES) {
+        compiledFilter = null;
+      }
+      if (budget.getMode() == ReadMode.CACHED_ONLY
+          && writer.getTotalBytes() > MAX_UNRESERVED_BYTES) {
+        if (!limits.queueBudget.tryReserveBytes(writer.getTotalBytes())) {
+          return createPage(getRemainderBound());
+        }
+        queuedBytes = writer.getTotalBytes();
+      }
+      throw e;
+    }
+  }
+
+  /** Must be called on the thread of the first attempt. */
+  void releaseMemoryAfter(CompletableFuture<?> response) {
+    if (queuedBytes > 0) {
+      response.whenComplete((unused, failure) -> limits.queueBudget.releaseBytes(queuedBytes));
+    }
+  }
+
+  private ScanPage readIntervals(ReadBudget budget)
+      throws RangeUnavailableException, InvalidRequestException, IOException {
     nextClockCheckStepCount = budget.getStepCount() + CLOCK_CHECK_STEPS;
     deadlineNanos = environment.getMonotonicNanos() + limits.pageNanos;
     RangeDescriptor bounds = range.getDescriptor();
@@ -155,6 +189,7 @@ final class PageReader {
     List<Cell> cells = row.cells().isEmpty() ? row.cells() : getFilter(budget).apply(row, budget);
     // Interleaves can make the output far larger than the row.
     budget.consumeBytes(Cell.sumBytes(cells));
+    budget.holdBytes(Math.min(MAX_PAGE_BYTES, ChunkWriter.estimateCopiedBytes(cells)));
     writer.addCells(row.key(), cells, MAX_PAGE_BYTES);
     return finishRow(row.key(), cells.isEmpty(), row.key().size() + Cell.sumBytes(row.cells()));
   }

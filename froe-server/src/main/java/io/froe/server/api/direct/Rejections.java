@@ -7,6 +7,7 @@ import io.froe.runtime.Failures;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.RangeUnavailableException;
 import io.froe.storage.range.WriteOutcome;
+import io.froe.storage.row.MemoryShortageException;
 import io.froe.storage.row.ReadAbandonedException;
 import io.froe.storage.row.RowTooLargeException;
 import io.grpc.StatusRuntimeException;
@@ -74,6 +75,9 @@ final class Rejections {
       return createPermanent(
           invalidFilter.getStatus().getCode().value(),
           String.valueOf(invalidFilter.getStatus().getDescription()));
+    }
+    if (exception instanceof MemoryShortageException) {
+      return createUnavailable(getMessage(exception));
     }
     if (exception instanceof RowTooLargeException) {
       return createPermanent(Code.FAILED_PRECONDITION_VALUE, getMessage(exception));

@@ -6,11 +6,13 @@ import io.froe.protocol.Rejection;
 import io.froe.protocol.ScanRequest;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
+import io.froe.runtime.memory.MemoryPool;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.Range;
 import io.froe.storage.range.RangeUnavailableException;
+import io.froe.storage.row.MemoryShortageException;
 import io.froe.storage.row.ReadAbandonedException;
 import io.froe.storage.row.ReadBudget;
 import java.io.IOException;
@@ -40,6 +42,7 @@ final class RequestScheduler {
 
   private final Environment environment;
   private final Function<Rejection, CompletableFuture<RangeResponse>> rejectionHandler;
+  private final MemoryPool memory;
   private final FairPool rowPool;
   private final FairPool scanPool;
   private final FairPool largeRowPool;
@@ -48,8 +51,10 @@ final class RequestScheduler {
   RequestScheduler(
       Environment environment,
       Settings settings,
+      MemoryPool memory,
       Function<Rejection, CompletableFuture<RangeResponse>> rejectionHandler) {
     this.environment = environment;
+    this.memory = memory;
     this.rejectionHandler = rejectionHandler;
     int threadCount = settings.get(ApiSettings.READ_THREADS);
     int maxQueuedCount = settings.get(ApiSettings.MAX_QUEUED_READS);
@@ -72,7 +77,7 @@ final class RequestScheduler {
       boolean allowsLargeRows,
       Attempt attempt) {
     CompletableFuture<RangeResponse> response =
-        tryAttempt(request, attempt, new ReadBudget(ReadMode.CACHED_ONLY));
+        tryAttempt(request, attempt, new ReadBudget(ReadMode.CACHED_ONLY, () -> false, memory));
     if (response != null) {
       return response;
     }
@@ -86,7 +91,14 @@ final class RequestScheduler {
       RangeRequest request, Attempt attempt, ReadBudget budget) {
     try {
       budget.checkNotAbandoned();
-      return attempt.execute(budget);
+      while (true) {
+        try {
+          return attempt.execute(budget);
+        } catch (MemoryShortageException e) {
+          environment.reachProbe("api.await-read-memory");
+          budget.awaitMemory();
+        }
+      }
     } catch (InvalidRequestException
         | RangeUnavailableException
         | IOException
@@ -99,6 +111,8 @@ final class RequestScheduler {
       }
       return rejectionHandler.apply(
           Rejections.convertException(e, /* isWrite= */ !request.hasScan()));
+    } finally {
+      budget.releaseMemory();
     }
   }
 
@@ -146,7 +160,7 @@ final class RequestScheduler {
         environment.reachProbe("api.large-row-attempt");
       }
       CompletableFuture<RangeResponse> response =
-          tryAttempt(request, attempt, new ReadBudget(mode, this::isAbandoned));
+          tryAttempt(request, attempt, new ReadBudget(mode, this::isAbandoned, memory));
       if (response == null) {
         if (allowsLargeRows) {
           submitAttempt(largeRowPool, ReadMode.BLOCKING);

@@ -1,0 +1,161 @@
+package io.froe.server.api;
+
+import static io.froe.server.api.ApiCluster.TABLE;
+import static io.froe.server.api.ApiCluster.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.ReadRowsResponse;
+import com.google.bigtable.v2.RowFilter;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
+import io.froe.client.FroeClient;
+import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemoryUse;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Server 0 owns the rows, and has 22 MB for reads. Server 1 forwards the scans. */
+final class ReadMemoryTest {
+  private static final int VALUE_BYTES = 3_450_000;
+
+  private ApiCluster cluster;
+  private FroeClient client;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = new ApiCluster(Map.of("server.memory", "64MB"));
+    client = cluster.createClient(1);
+  }
+
+  @AfterEach
+  void checkReleasedMemory() {
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    cluster.close();
+    for (MemoryUse use :
+        List.of(MemoryUse.LARGE_ROWS, MemoryUse.PREFETCHED_PAGES, MemoryUse.UNSENT_PAGES)) {
+      assertThat(getBudget(0, use).getUsedBytes()).as("%s", use).isZero();
+      assertThat(getBudget(1, use).getUsedBytes()).as("%s", use).isZero();
+    }
+  }
+
+  @Test
+  void refusesRowAboveTheBudgetButServesItsCells() throws IOException {
+    writeCells("b", 6, VALUE_BYTES);
+
+    assertThatThrownBy(() -> cluster.simulation.await(startScan("")))
+        .hasMessageContainingAll("FAILED_PRECONDITION", "rowKeyHex=62", "maxReadBytes=");
+    assertThat(cluster.simulation.await(startScan("cells_per_row_limit_filter: 5")))
+        .isEqualTo(5L * VALUE_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void largeRowWaitsForMemoryOnOwnerAndForwarder(int serverIndex) throws IOException {
+    writeCells("a", 1, 10);
+    writeCells("b", 3, VALUE_BYTES);
+    MemoryBudget budget = getBudget(serverIndex, MemoryUse.LARGE_ROWS);
+    budget.addUsedBytes(budget.getMaxBytes());
+
+    CompletableFuture<Long> scan = startScan("");
+    assertThat(cluster.simulation.await(client.readRow(TABLE, toBytes("a")))).isPresent();
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(scan).isNotDone();
+    budget.releaseBytes(budget.getMaxBytes());
+    assertThat(cluster.simulation.await(scan)).isEqualTo(10 + 3L * VALUE_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void scansEveryRowWithAndWithoutMemoryToReadAhead(boolean hasMemory) throws IOException {
+    for (int index = 0; index < 300; index++) {
+      writeCells("" + (char) ('a' + index % 26) + index, 1, 20_000);
+    }
+    long byteCount = hasMemory ? 0 : getBudget(0, MemoryUse.PREFETCHED_PAGES).getMaxBytes();
+    List.of(0, 1)
+        .forEach(index -> getBudget(index, MemoryUse.PREFETCHED_PAGES).addUsedBytes(byteCount));
+
+    assertThat(cluster.simulation.await(startScan(""))).isEqualTo(300 * 20_000);
+
+    List.of(0, 1)
+        .forEach(index -> getBudget(index, MemoryUse.PREFETCHED_PAGES).releaseBytes(byteCount));
+  }
+
+  @Test
+  void refusesFiltersThatWouldExpandPastTheBudget() throws IOException {
+    writeCells("a", 1, 30_000);
+    String nestedGroups = "(".repeat(190) + "a" + ")".repeat(190);
+    Map<String, String> limitsByFilter =
+        Map.of(
+            "interleave {" + "filters {value_regex_filter: '(a{1000}){50}'}".repeat(1000) + "}",
+            "maxReadBytes=",
+            "value_regex_filter: '(" + nestedGroups + "{1000}){100}'",
+            "together exceed the limit",
+            "value_regex_filter: '" + "(.*a)".repeat(4000) + "'",
+            "maxReadBytes=",
+            "chain {" + "filters {interleave {filters {} filters {}}}".repeat(12) + "}",
+            "maxReadBytes=");
+
+    limitsByFilter.forEach(
+        (filter, limit) ->
+            assertThatThrownBy(() -> cluster.simulation.await(startScan(filter)))
+                .hasMessageContaining(limit));
+  }
+
+  private MemoryBudget getBudget(int serverIndex, MemoryUse use) {
+    return cluster.servers.get(serverIndex).context.getMemoryPool().getBudget(use);
+  }
+
+  private void writeCells(String rowKey, int cellCount, int valueBytes) throws IOException {
+    ByteString value = ByteString.copyFrom(new byte[valueBytes]);
+    for (int index = 0; index < cellCount; index++) {
+      cluster.simulation.await(
+          client.mutateRow(
+              ApiCluster.createWrite(rowKey).toBuilder()
+                  .setMutations(0, ApiCluster.createSetCell("f", "q" + index, 0, value))
+                  .build()));
+    }
+  }
+
+  /** Completes with the size of all values that pass {@code filter}. */
+  private CompletableFuture<Long> startScan(String filter) throws IOException {
+    CompletableFuture<Long> result = new CompletableFuture<>();
+    BigtableGrpc.newStub(cluster.callerTransport.getChannel(ApiCluster.getEndpoint(1)))
+        .readRows(
+            ReadRowsRequest.newBuilder()
+                .setTableName(TABLE)
+                .setFilter(TextFormat.parse(filter, RowFilter.class))
+                .build(),
+            new StreamObserver<>() {
+              private long byteCount;
+
+              @Override
+              public void onNext(ReadRowsResponse response) {
+                response.getChunksList().forEach(chunk -> byteCount += chunk.getValue().size());
+              }
+
+              @Override
+              public void onError(Throwable failure) {
+                result.completeExceptionally(failure);
+              }
+
+              @Override
+              public void onCompleted() {
+                result.complete(byteCount);
+              }
+            });
+    return result;
+  }
+}
