@@ -16,3 +16,7 @@ Each range limited how fast its discard time followed the wall clock, but began 
 After a restart of everything, nothing tells an outage from a jump. The lag costs no disk space, because nothing was written during the outage either. File ages had to move to the same time: otherwise no file would have been old enough for a full compaction until the lag had ended.
 
 A rule change during a lag has no right time. The clock may delete everything, and the retention time may bring expired cells back. So it is refused beyond an hour, and `admin accept-time` settles it. A time-range delete is on the data path and cannot wait for days. It records the bounded time, so under an intersection rule it can uncover a version that expired within the lag.
+
+## A bug in the first version
+
+Accepting a recorded time also reset the clock's allowance, and the coordinator did that five times per second. Its retention time stood still, and every test passed, because they all checked that nothing is discarded *early*. The expiry test of backups found it. `RetentionTimeTest` now checks that the time catches up.

@@ -29,7 +29,8 @@ public final class RetentionClock {
 
   /** Advances at once to {@code passedMicros}, which is known to have passed. */
   public synchronized void acceptTime(long passedMicros) {
-    if (followTime(passedMicros) < passedMicros) {
+    if (clockMicros < passedMicros) {
+      updateNanos = environment.getMonotonicNanos();
       clockMicros = passedMicros;
     }
   }

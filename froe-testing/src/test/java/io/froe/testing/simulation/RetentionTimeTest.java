@@ -85,6 +85,22 @@ final class RetentionTimeTest {
     assertThat(table.awaitCode(table.startRuleChange(Duration.ofDays(60)))).isEqualTo(Code.OK);
   }
 
+  @Test
+  void catchesUpWithRightClocksAfterAnOutage() {
+    cluster.getNodeNames().forEach(name -> cluster.getProcess(name).crash());
+    simulation.runFor(Duration.ofSeconds(20));
+    cluster.startStoppedNodes();
+    simulation.runFor(Duration.ofSeconds(40));
+
+    TimeReport report =
+        cluster
+            .getAdmin()
+            .call(AdminServiceGrpc.getAcceptTimeMethod(), AcceptTimeRequest.getDefaultInstance());
+
+    assertThat(report.getClusterTimeMicros() - report.getRetentionTimeMicros())
+        .isLessThan(1_000_000);
+  }
+
   private void injectEvent(Event event) throws IOException {
     switch (event) {
       case NONE -> {}
