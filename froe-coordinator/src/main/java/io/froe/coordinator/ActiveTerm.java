@@ -1,12 +1,14 @@
 package io.froe.coordinator;
 
 import io.froe.coordinator.admin.AdminHandlers;
+import io.froe.coordinator.admin.BackupAdmin;
 import io.froe.coordinator.admin.OperatorCommands;
 import io.froe.coordinator.admin.RangeMaintenance;
 import io.froe.coordinator.admin.SchemaChanges;
 import io.froe.coordinator.admin.StatusQueries;
 import io.froe.coordinator.admin.StoreCommands;
 import io.froe.coordinator.admin.TableAdmin;
+import io.froe.coordinator.admin.TableSaver;
 import io.froe.coordinator.assignment.Assigner;
 import io.froe.coordinator.assignment.Balancer;
 import io.froe.coordinator.assignment.LoadTracker;
@@ -94,7 +96,9 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
         new FileCollector(environment, settings, process.fileStore(), log, process.gcExecutor());
     ServerBarrier barrier = new ServerBarrier(log, sessions, publisher);
     SchemaChanges schemaChanges = new SchemaChanges(environment, log, publisher, barrier);
-    TableAdmin tables = new TableAdmin(log, schemaChanges, publisher);
+    RangeMaintenance maintenance = new RangeMaintenance(process.transport(), log);
+    TableSaver saver = new TableSaver(log, maintenance, publisher.getTime());
+    TableAdmin tables = new TableAdmin(environment, settings, log, schemaChanges, publisher, saver);
 
     List.of(
             sessions,
@@ -105,7 +109,8 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
             recoveries,
             health,
             collector,
-            barrier)
+            barrier,
+            maintenance)
         .forEach(catalog::addListener);
     List.of(publisher, loads, pool, operations, barrier, health).forEach(sessions::addListener);
     loads.addReportListener(timelines::examineRange);
@@ -121,7 +126,6 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
     publisher.startClockChecks();
     balancer.startRounds();
     collector.startScans();
-    RangeMaintenance maintenance = new RangeMaintenance(process.transport(), log);
     ReplicaMonitor replicas =
         new ReplicaMonitor(
             environment,
@@ -130,6 +134,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
             process.durabilityExecutor(),
             maintenance::flushServer);
     replicas.startScans();
+    saver.startChecks();
     log.openBatch();
 
     String name = RuntimeSettings.getNodeName(settings);
@@ -138,6 +143,14 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
         new AdminHandlers(
             log,
             tables,
+            new BackupAdmin(
+                environment,
+                settings,
+                process.fileStore(),
+                log,
+                saver,
+                publisher.getTime(),
+                process.adminExecutor()),
             new StatusQueries(name, catalog, sessions, pool, loads, timelines, health),
             new OperatorCommands(log, pool, operations, balancer, recoveries),
             maintenance,

@@ -12,6 +12,7 @@ import io.froe.runtime.filestore.ScratchStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.runtime.lock.LockService;
 import io.froe.server.admin.AdminProxy;
+import io.froe.server.admin.OperationsService;
 import io.froe.server.admin.TableAdminService;
 import io.froe.server.api.DataApi;
 import io.froe.server.api.admission.RequestAdmission;
@@ -186,6 +187,7 @@ public final class TableServer {
             UnsupportedCalls.bindService(
                 new TableAdminService(adminProxy, dataApi.getRowDropper()))));
     services.add(admission.guardAdminService(adminProxy.createService()));
+    services.add(admission.guardAdminService(OperationsService.createService(adminProxy)));
     services.add(hosting.createMaintenanceService());
     services.add(HealthReporter.createPeerService());
 

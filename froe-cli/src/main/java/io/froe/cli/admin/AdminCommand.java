@@ -27,7 +27,6 @@ import io.froe.protocol.SplitRangeRequest;
 import io.froe.protocol.TimeReport;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -336,12 +335,8 @@ public final class AdminCommand {
     TimeReport report = queryCluster(connection, stub -> stub.acceptTime(request));
     output.printReport(
         new Report()
-            .addField(
-                "cluster_time",
-                Instant.ofEpochMilli(report.getClusterTimeMicros() / 1000).toString())
-            .addField(
-                "retention_time",
-                Instant.ofEpochMilli(report.getRetentionTimeMicros() / 1000).toString())
+            .addTimeField("cluster_time", report.getClusterTimeMicros())
+            .addTimeField("retention_time", report.getRetentionTimeMicros())
             .addField("accepted", isConfirmed));
   }
 

@@ -2,6 +2,7 @@ package io.froe.cli.command;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +27,11 @@ public final class Report {
   public Report addJsonField(String name, @Nullable Object value) {
     jsonFields.put(name, value);
     return this;
+  }
+
+  @CanIgnoreReturnValue
+  public Report addTimeField(String name, long micros) {
+    return addField(name, Instant.ofEpochSecond(micros / 1_000_000).toString());
   }
 
   @CanIgnoreReturnValue

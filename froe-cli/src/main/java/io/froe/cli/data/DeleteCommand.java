@@ -7,6 +7,8 @@ import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.Mutation;
 import com.google.common.primitives.Booleans;
 import com.google.protobuf.ByteString;
+import io.froe.cli.command.ByteText;
+import io.froe.cli.command.ConfirmationOptions;
 import io.froe.cli.command.ExitCodes;
 import io.froe.storage.edit.ApiLimits;
 import java.io.IOException;
@@ -25,6 +27,8 @@ import picocli.CommandLine.Parameters;
     footer = {"  froe delete telemetry device-7", "  froe delete telemetry --prefix device-"})
 public final class DeleteCommand implements Callable<Integer> {
   @Mixin private TableOptions table = new TableOptions();
+
+  @Mixin private ConfirmationOptions confirmation = new ConfirmationOptions();
 
   @Parameters(index = "1..*", paramLabel = "ROW", description = "Row keys.")
   private List<ByteString> rowKeys = List.of();
@@ -68,6 +72,11 @@ public final class DeleteCommand implements Callable<Integer> {
     } else {
       request.setRowKeyPrefix(prefix);
     }
+    confirmation.confirmRemoval(
+        "This deletes every row of "
+            + connection.getTableName()
+            + (prefix == null ? "" : " with the prefix " + ByteText.formatBytes(prefix))
+            + ". Only a backup can restore them.");
     connection.callClient(client -> client.dropRowRange(request.build()));
   }
 }

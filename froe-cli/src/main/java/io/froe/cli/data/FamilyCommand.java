@@ -2,8 +2,11 @@ package io.froe.cli.data;
 
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest.Modification;
+import io.froe.cli.command.ConfirmationOptions;
 import io.froe.cli.command.OutputOptions;
+import io.froe.protocol.FamilyDescriptor;
 import java.io.IOException;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -19,6 +22,25 @@ public final class FamilyCommand {
 
     @Parameters(index = "1", paramLabel = "FAMILY", description = "Name of the column family.")
     String family = "";
+
+    /** Asks before {@code cells} go, if the family exists and {@code losesCells} holds for it. */
+    void confirmRemoval(
+        ConfirmationOptions confirmation, String cells, Predicate<FamilyDescriptor> losesCells)
+        throws IOException {
+      try (TableConnection connection = table.openTable()) {
+        if (connection.getTable().getFamiliesList().stream()
+            .anyMatch(current -> current.getName().equals(family) && losesCells.test(current))) {
+          confirmation.confirmRemoval(
+              "This deletes "
+                  + cells
+                  + " from family "
+                  + family
+                  + " of "
+                  + connection.getTableName()
+                  + ". Only a backup can restore them.");
+        }
+      }
+    }
 
     void modifyFamily(Modification.Builder modification, String result) throws IOException {
       try (TableConnection connection = table.openTable()) {
@@ -59,7 +81,11 @@ public final class FamilyCommand {
       name = "update",
       description = "Replace the limits of a column family. Without options, remove them.",
       footer = "  froe family update telemetry events --max-age 7d")
-  void updateFamily(@Mixin Target target, @Mixin FamilyOptions options) throws IOException {
+  void updateFamily(
+      @Mixin Target target, @Mixin FamilyOptions options, @Mixin ConfirmationOptions confirmation)
+      throws IOException {
+    target.confirmRemoval(
+        confirmation, "the cells with " + options.describeGcRule(), options::isStricterThan);
     target.modifyFamily(Modification.newBuilder().setUpdate(options.buildFamily()), "Updated");
   }
 
@@ -67,7 +93,9 @@ public final class FamilyCommand {
       name = "delete",
       description = "Delete a column family with all its cells.",
       footer = "  froe family delete telemetry events")
-  void deleteFamily(@Mixin Target target) throws IOException {
+  void deleteFamily(@Mixin Target target, @Mixin ConfirmationOptions confirmation)
+      throws IOException {
+    target.confirmRemoval(confirmation, "all cells", family -> true);
     target.modifyFamily(Modification.newBuilder().setDrop(true), "Deleted");
   }
 }

@@ -8,15 +8,18 @@ import com.google.bigtable.admin.v2.Type;
 import com.google.common.base.Ascii;
 import io.froe.cli.command.Report;
 import io.froe.protocol.FamilyDescriptor;
+import io.froe.storage.row.GcPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that define a column family, and the printed form of one. */
-final class FamilyOptions {
+public final class FamilyOptions {
   enum Aggregate {
     SUM,
     MIN,
@@ -75,6 +78,19 @@ final class FamilyOptions {
                 : null);
   }
 
+  String describeGcRule() {
+    return formatGcRule(buildGcRule());
+  }
+
+  /** Returns whether this rule removes some cell that the rule of {@code family} keeps. */
+  boolean isStricterThan(FamilyDescriptor family) {
+    GcPolicy next = GcPolicy.compile(buildGcRule());
+    GcPolicy current = GcPolicy.compile(family.getGcRule());
+    // Cutoffs only grow with the rank, and that of this rule changes at no other rank.
+    return IntStream.of(0, Objects.requireNonNullElse(maxVersions, 0))
+        .anyMatch(rank -> next.getCutoffMicros(rank, 0) > current.getCutoffMicros(rank, 0));
+  }
+
   private GcRule buildGcRule() {
     List<GcRule> rules = new ArrayList<>();
     if (maxVersions != null) {
@@ -98,7 +114,7 @@ final class FamilyOptions {
         : GcRule.newBuilder().setUnion(GcRule.Union.newBuilder().addAllRules(rules)).build();
   }
 
-  private static String formatGcRule(GcRule rule) {
+  public static String formatGcRule(GcRule rule) {
     return switch (rule.getRuleCase()) {
       case MAX_NUM_VERSIONS -> "versions > " + rule.getMaxNumVersions();
       case MAX_AGE -> {

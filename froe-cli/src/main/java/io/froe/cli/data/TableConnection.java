@@ -25,7 +25,6 @@ import java.util.function.Function;
 
 /** A client and the table that a command names. Methods block. */
 public final class TableConnection implements AutoCloseable {
-  static final String TABLE_DESCRIPTION = "projects/P/instances/I/tables/T, or T alone.";
 
   /** Longer than the recovery of a server. */
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(90);
@@ -44,10 +43,14 @@ public final class TableConnection implements AutoCloseable {
   }
 
   /** Connects to the one table whose full name, or the last part of it, is {@code name}. */
-  static TableConnection openTable(ConnectionOptions connection, String name) throws IOException {
+  public static TableConnection openTable(ConnectionOptions connection, String name)
+      throws IOException {
     FroeClient client = createClient(connection);
     try {
-      List<TableDescriptor> matches = findTables(client, name);
+      List<TableDescriptor> matches = findTables(client, name, /* needsConfirmation= */ false);
+      if (matches.isEmpty()) {
+        matches = findTables(client, name, /* needsConfirmation= */ true);
+      }
       if (matches.isEmpty()) {
         throw new FroeException(Code.NOT_FOUND, "table " + name + " does not exist");
       }
@@ -63,16 +66,22 @@ public final class TableConnection implements AutoCloseable {
     }
   }
 
-  static List<TableDescriptor> findTables(FroeClient client, String name) throws IOException {
-    return listTables(client).stream()
+  static List<TableDescriptor> findTables(FroeClient client, String name, boolean needsConfirmation)
+      throws IOException {
+    return listTables(client, needsConfirmation).stream()
         .filter(
             table -> table.getName().equals(name) || table.getName().endsWith("/tables/" + name))
         .toList();
   }
 
   /** Asks a table server for its routes, so that data commands need no coordinator. */
-  static List<TableDescriptor> listTables(FroeClient client) throws IOException {
-    GetRoutesRequest request = GetRoutesRequest.newBuilder().setTimeoutMillis(1000).build();
+  static List<TableDescriptor> listTables(FroeClient client, boolean needsConfirmation)
+      throws IOException {
+    GetRoutesRequest request =
+        GetRoutesRequest.newBuilder()
+            .setTimeoutMillis(1000)
+            .setNeedsConfirmation(needsConfirmation)
+            .build();
     GetRoutesResponse routes =
         Failures.joinFuture(
             client.callServer(

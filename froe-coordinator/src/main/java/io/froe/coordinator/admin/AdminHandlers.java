@@ -7,6 +7,7 @@ import io.froe.coordinator.store.CatalogLog;
 public record AdminHandlers(
     CatalogLog log,
     TableAdmin tables,
+    BackupAdmin backups,
     StatusQueries queries,
     OperatorCommands commands,
     RangeMaintenance maintenance,

@@ -1,8 +1,13 @@
 package io.froe.coordinator.admin;
 
+import com.google.bigtable.admin.v2.CreateBackupRequest;
 import com.google.bigtable.admin.v2.CreateTableRequest;
+import com.google.bigtable.admin.v2.DeleteBackupRequest;
 import com.google.bigtable.admin.v2.DeleteTableRequest;
+import com.google.bigtable.admin.v2.GetBackupRequest;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
+import com.google.bigtable.admin.v2.RestoreTableRequest;
+import com.google.bigtable.admin.v2.UpdateBackupRequest;
 import com.google.bigtable.admin.v2.UpdateTableRequest;
 import com.google.common.base.Suppliers;
 import io.froe.coordinator.catalog.RequestErrors;
@@ -11,13 +16,16 @@ import io.froe.protocol.AcceptLossRequest;
 import io.froe.protocol.AcceptTimeRequest;
 import io.froe.protocol.AdminResponse;
 import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.BackupManifest;
 import io.froe.protocol.CheckReport;
 import io.froe.protocol.CheckRequest;
 import io.froe.protocol.CoordinatorQuery;
 import io.froe.protocol.CoordinatorStatus;
+import io.froe.protocol.DeletedTableSelection;
 import io.froe.protocol.DrainServerRequest;
 import io.froe.protocol.DurabilityReport;
 import io.froe.protocol.FenceServerRequest;
+import io.froe.protocol.ImportBackupRequest;
 import io.froe.protocol.LossReport;
 import io.froe.protocol.MoveRangeRequest;
 import io.froe.protocol.RangeList;
@@ -25,6 +33,8 @@ import io.froe.protocol.RangeQuery;
 import io.froe.protocol.RangeSelection;
 import io.froe.protocol.RecoveryList;
 import io.froe.protocol.RecoveryQuery;
+import io.froe.protocol.SavedTable;
+import io.froe.protocol.SavedTableList;
 import io.froe.protocol.ServerList;
 import io.froe.protocol.ServerQuery;
 import io.froe.protocol.SplitRangeRequest;
@@ -103,6 +113,58 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
   @Override
   public void listTables(TableQuery request, StreamObserver<TableList> observer) {
     runQuery(observer, term -> term.tables().listTables());
+  }
+
+  @Override
+  public void createBackup(CreateBackupRequest request, StreamObserver<SavedTable> observer) {
+    runOperation(observer, term -> term.backups().createBackup(request));
+  }
+
+  @Override
+  public void updateBackup(UpdateBackupRequest request, StreamObserver<SavedTable> observer) {
+    runQuery(observer, term -> term.backups().updateBackup(request));
+  }
+
+  @Override
+  public void deleteBackup(DeleteBackupRequest request, StreamObserver<SavedTable> observer) {
+    runQuery(observer, term -> term.backups().deleteBackup(request));
+  }
+
+  @Override
+  public void getBackup(GetBackupRequest request, StreamObserver<SavedTable> observer) {
+    runQuery(observer, term -> term.backups().getBackup(request));
+  }
+
+  @Override
+  public void listSavedTables(TableQuery request, StreamObserver<SavedTableList> observer) {
+    runQuery(observer, term -> term.backups().listSavedTables());
+  }
+
+  @Override
+  public void restoreTable(RestoreTableRequest request, StreamObserver<TableChange> observer) {
+    runOperation(
+        observer, term -> term.tables().restoreTable(request, watchCancellation(observer)));
+  }
+
+  @Override
+  public void undeleteTable(DeletedTableSelection request, StreamObserver<TableChange> observer) {
+    runOperation(
+        observer, term -> term.tables().undeleteTable(request, watchCancellation(observer)));
+  }
+
+  @Override
+  public void purgeTables(DeletedTableSelection request, StreamObserver<SavedTableList> observer) {
+    runQuery(observer, term -> term.tables().purgeTables(request));
+  }
+
+  @Override
+  public void exportBackup(GetBackupRequest request, StreamObserver<BackupManifest> observer) {
+    runQuery(observer, term -> term.backups().exportBackup(request));
+  }
+
+  @Override
+  public void importBackup(ImportBackupRequest request, StreamObserver<SavedTable> observer) {
+    answerCall(observer, term -> term.backups().importBackup(request));
   }
 
   @Override

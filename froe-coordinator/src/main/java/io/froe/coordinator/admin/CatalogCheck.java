@@ -57,7 +57,7 @@ final class CatalogCheck {
         environment.await(log.submitRequest(log.getCatalog()::createSnapshot));
     CatalogCheck check = new CatalogCheck(fileStore);
     check.checkKeyCoverage(snapshot.ranges());
-    check.checkDataFiles(snapshot.ranges());
+    check.checkDataFiles(snapshot.listAllRanges());
     for (ServerSnapshot server : snapshot.servers()) {
       check.checkSealedLog(server);
     }

@@ -5,6 +5,7 @@ import static io.froe.coordinator.catalog.RequestErrors.createError;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.catalog.CatalogListener;
 import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.catalog.CatalogTable;
 import io.froe.coordinator.catalog.TableDecisions;
@@ -26,7 +27,7 @@ import java.util.function.Function;
  * Has the owners flush or compact ranges, and follows ranges that move or split meanwhile. Confined
  * to the event loop, where its futures complete.
  */
-public final class RangeMaintenance {
+public final class RangeMaintenance implements CatalogListener {
   private static final Duration CALL_TIMEOUT = Duration.ofHours(24);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final int MAX_ATTEMPT_COUNT = 120;
@@ -34,6 +35,8 @@ public final class RangeMaintenance {
   private final Transport transport;
   private final CatalogLog log;
   private final Catalog catalog;
+  private final ListMultimap<Long, CompletableFuture<?>> callsByOwner =
+      MultimapBuilder.treeKeys().arrayListValues().build();
 
   public RangeMaintenance(Transport transport, CatalogLog log) {
     this.transport = transport;
@@ -53,6 +56,22 @@ public final class RangeMaintenance {
   public CompletableFuture<Void> flushServer(CatalogServer server) {
     List<RangeDescriptor> ranges = server.getRangeIds().stream().map(catalog::getRange).toList();
     return maintainSpans(ranges, /* shouldCompact= */ false, 1);
+  }
+
+  /** Completes when every edit that the table's owners had applied at the call is committed. */
+  CompletableFuture<Void> flushTable(CatalogTable table) {
+    return maintainSpans(table.getRanges(), /* shouldCompact= */ false, 1);
+  }
+
+  /** A silent server would hold its calls until their timeout. */
+  @Override
+  public void onServerFencing(CatalogServer server) {
+    callsByOwner
+        .removeAll(server.getIncarnation())
+        .forEach(
+            call ->
+                call.completeExceptionally(
+                    createError(Status.UNAVAILABLE, "%s is fenced", server)));
   }
 
   /** Calls the present owners of the keys of {@code spans}, which may be outdated ranges. */
@@ -76,9 +95,12 @@ public final class RangeMaintenance {
 
   private CompletableFuture<Void> maintainOwner(
       List<RangeDescriptor> ranges, boolean shouldCompact, int attemptNumber) {
-    return callOwner(ranges, shouldCompact)
-        .handleAsync(
+    long owner = ranges.get(0).getOwner();
+    CompletableFuture<?> call = callOwner(ranges, shouldCompact);
+    callsByOwner.put(owner, call);
+    return call.handleAsync(
             (response, failure) -> {
+              callsByOwner.remove(owner, call);
               if (failure == null) {
                 return CompletableFuture.<Void>completedFuture(null);
               }

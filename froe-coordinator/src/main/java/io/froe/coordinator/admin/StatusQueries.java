@@ -72,7 +72,7 @@ public final class StatusQueries {
         .setName(coordinatorName)
         .setIsActive(true)
         .setVersion(catalog.getVersion())
-        .setTableCount(catalog.getTables().size())
+        .setTableCount(catalog.listVisibleTables().size())
         .setLiveServerCount(countServers(ServerState.LIVE))
         .setConnectedServerCount(sessions.getSessions().size())
         .setRangeCount(catalog.getRangeCount())

@@ -1,41 +1,74 @@
 package io.froe.coordinator.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.bigtable.admin.v2.CreateTableRequest;
 import com.google.bigtable.admin.v2.DeleteTableRequest;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
+import com.google.bigtable.admin.v2.RestoreTableRequest;
 import com.google.bigtable.admin.v2.UpdateTableRequest;
+import com.google.common.collect.Iterables;
+import com.google.common.math.LongMath;
 import io.froe.coordinator.admin.SchemaChanges.Decision;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogTable;
+import io.froe.coordinator.catalog.RestoreDecisions;
 import io.froe.coordinator.catalog.TableDecisions;
+import io.froe.coordinator.gc.GcSettings;
 import io.froe.coordinator.session.Publisher;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.protocol.AcceptTimeRequest;
 import io.froe.protocol.CatalogRecord;
+import io.froe.protocol.DeletedTableSelection;
+import io.froe.protocol.SavedTable;
+import io.froe.protocol.SavedTableList;
 import io.froe.protocol.TableChange;
 import io.froe.protocol.TableCreated;
 import io.froe.protocol.TableDescriptor;
 import io.froe.protocol.TableList;
+import io.froe.protocol.TableRestored;
 import io.froe.protocol.TimeReport;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Creates, changes and deletes tables. Confined to the event loop. */
+/** Creates, changes, deletes and restores tables. Confined to the event loop. */
 public final class TableAdmin {
   private static final Logger logger = LoggerFactory.getLogger(TableAdmin.class);
 
+  private static final Duration DELETION_FLUSH_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration UNDELETE_FLUSH_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Environment environment;
   private final CatalogLog log;
   private final Catalog catalog;
   private final SchemaChanges changes;
   private final Publisher publisher;
+  private final TableSaver saver;
+  private final long retentionMicros;
 
-  public TableAdmin(CatalogLog log, SchemaChanges changes, Publisher publisher) {
+  public TableAdmin(
+      Environment environment,
+      Settings settings,
+      CatalogLog log,
+      SchemaChanges changes,
+      Publisher publisher,
+      TableSaver saver) {
+    this.environment = environment;
+    this.saver = saver;
     this.log = log;
     this.changes = changes;
     this.publisher = publisher;
     catalog = log.getCatalog();
+    retentionMicros =
+        TimeUnit.MICROSECONDS.convert(settings.get(GcSettings.DELETED_TABLE_RETENTION));
   }
 
   CompletableFuture<TableChange> createTable(
@@ -51,13 +84,75 @@ public final class TableAdmin {
 
   CompletableFuture<TableChange> deleteTable(
       DeleteTableRequest request, BooleanSupplier isCancelled) {
+    return changes
+        .applyChange(
+            () -> {
+              CatalogTable table = TableDecisions.resolveTable(catalog, request.getName());
+              TableDecisions.checkDeletable(table);
+              return new Decision(table.getDescriptor(), createDeletion(table.getDescriptor()));
+            },
+            isCancelled)
+        .thenCompose(
+            change ->
+                saver
+                    .awaitSave(change.getTable().getId(), DELETION_FLUSH_TIMEOUT)
+                    .thenApply(unused -> change));
+  }
+
+  private CatalogRecord.Builder createDeletion(TableDescriptor table) {
+    if (retentionMicros == 0) {
+      return CatalogRecord.newBuilder().setTableDeleted(table.getId());
+    }
+    // A clock that is behind must not shorten the retention.
+    long clusterMicros = publisher.getTime().getClusterMicros();
+    long nowMicros =
+        Math.max(
+            clusterMicros == 0 ? environment.getWallMicros() : clusterMicros,
+            catalog.getRetentionTimeMicros());
+    return CatalogRecord.newBuilder()
+        .setSaveStarted(
+            SavedTable.newBuilder()
+                .setTable(table)
+                .setStartMicros(nowMicros)
+                .setExpireMicros(LongMath.saturatedAdd(nowMicros, retentionMicros))
+                .setPendingTableId(table.getId()));
+  }
+
+  CompletableFuture<TableChange> undeleteTable(
+      DeletedTableSelection selection, BooleanSupplier isCancelled) {
+    SavedTable saved =
+        requireNonNull(
+            Iterables.getLast(RestoreDecisions.resolveDeletedTables(catalog, selection)));
+    return saver
+        .awaitSave(saved.getTable().getId(), UNDELETE_FLUSH_TIMEOUT)
+        .thenCompose(
+            unused ->
+                applyRestore(
+                    () -> RestoreDecisions.decideUndelete(catalog, selection), isCancelled));
+  }
+
+  SavedTableList purgeTables(DeletedTableSelection selection) {
+    List<SavedTable> tables = RestoreDecisions.resolveDeletedTables(catalog, selection);
+    tables.forEach(saver::removeSavedTable);
+    return SavedTableList.newBuilder().addAllTables(tables).build();
+  }
+
+  CompletableFuture<TableChange> restoreTable(
+      RestoreTableRequest request, BooleanSupplier isCancelled) {
+    return applyRestore(
+        () ->
+            RestoreDecisions.decideRestore(
+                catalog, request, publisher.getTime().requireClusterMicros()),
+        isCancelled);
+  }
+
+  private CompletableFuture<TableChange> applyRestore(
+      Supplier<TableRestored> decider, BooleanSupplier isCancelled) {
     return changes.applyChange(
         () -> {
-          CatalogTable table = TableDecisions.resolveTable(catalog, request.getName());
-          TableDecisions.checkDeletable(table);
+          TableRestored restore = decider.get();
           return new Decision(
-              table.getDescriptor(),
-              CatalogRecord.newBuilder().setTableDeleted(table.getDescriptor().getId()));
+              restore.getTable(), CatalogRecord.newBuilder().setTableRestored(restore));
         },
         isCancelled);
   }
@@ -96,7 +191,7 @@ public final class TableAdmin {
     log.appendBarrier();
     return TableList.newBuilder()
         .setVersion(catalog.getVersion())
-        .addAllTables(catalog.getTables().stream().map(CatalogTable::getDescriptor).toList())
+        .addAllTables(catalog.listVisibleTables())
         .build();
   }
 

@@ -46,6 +46,7 @@ public final class Catalog {
           Comparator.<CatalogServer>comparingLong(server -> server.getDeath().getTimeMicros())
               .thenComparingLong(CatalogServer::getIncarnation));
   final FileReferences fileReferences = new FileReferences();
+  final SavedTables savedTables = new SavedTables(fileReferences);
   final List<CatalogListener> listeners = new ArrayList<>();
   private final RoutingHistory routingHistory;
   private final RecordApplier applier = new RecordApplier(this);
@@ -76,6 +77,8 @@ public final class Catalog {
     }
     snapshot.tables().forEach(this::addTable);
     snapshot.ranges().forEach(this::addRange);
+    snapshot.savedTables().forEach(savedTables::putTable);
+    snapshot.savedRanges().forEach(savedTables::addRange);
     getServers().stream().filter(CatalogServer::isRetired).forEach(retiredServers::add);
   }
 
@@ -110,7 +113,9 @@ public final class Catalog {
         header,
         getServers().stream().map(CatalogServer::createSnapshot).toList(),
         getTables().stream().map(CatalogTable::getDescriptor).toList(),
-        Collections.unmodifiableList(ranges));
+        Collections.unmodifiableList(ranges),
+        List.copyOf(savedTables.getTables()),
+        savedTables.listAllRanges());
   }
 
   public void addListener(CatalogListener listener) {
@@ -148,7 +153,19 @@ public final class Catalog {
     return nextRangeId;
   }
 
-  /** Returns a view of the tables in id order. */
+  public SavedTables getSavedTables() {
+    return savedTables;
+  }
+
+  /** Returns the tables that clients see, in id order. */
+  public List<TableDescriptor> listVisibleTables() {
+    return getTables().stream()
+        .map(CatalogTable::getDescriptor)
+        .filter(table -> !table.getIsDeleted())
+        .toList();
+  }
+
+  /** Returns a view of the tables in id order, with the deleted ones that still have ranges. */
   public Collection<CatalogTable> getTables() {
     return Collections.unmodifiableCollection(tablesById.values());
   }
@@ -225,7 +242,7 @@ public final class Catalog {
     CatalogTable table = new CatalogTable(descriptor);
     tablesById.put(descriptor.getId(), table);
     checkState(
-        tablesByName.put(descriptor.getName(), table) == null,
+        descriptor.getIsDeleted() || tablesByName.put(descriptor.getName(), table) == null,
         "table=%s already exists",
         descriptor.getName());
   }
@@ -257,7 +274,7 @@ public final class Catalog {
         : server.isDead();
   }
 
-  private static <T> T checkPresent(@Nullable T value, String kind, long id) {
+  static <T> T checkPresent(@Nullable T value, String kind, long id) {
     if (value == null) {
       throw new IllegalStateException(kind + "=" + id + " is not in the catalog");
     }

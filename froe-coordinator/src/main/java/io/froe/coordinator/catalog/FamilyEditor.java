@@ -28,7 +28,7 @@ import java.util.regex.Pattern;
 final class FamilyEditor {
   private static final Pattern FAMILY_NAME = Pattern.compile("[-_.a-zA-Z0-9]{1,64}");
   private static final int MAX_FAMILY_COUNT = 1000;
-  private static final int MAX_FAMILY_ID = 65_535;
+  static final int MAX_FAMILY_ID = 65_535;
   private static final int MAX_GC_RULE_BYTES = 500;
   private static final int MAX_GC_RULE_CHANGE_COUNT = 1000;
   private static final long MAX_AGE_SECONDS = 315_576_000_000L;

@@ -31,9 +31,11 @@ final class RecordApplier {
   private static final int MAX_RETIRED_SERVER_COUNT = 200;
 
   private final Catalog catalog;
+  private final SavedTableApplier saves;
 
   RecordApplier(Catalog catalog) {
     this.catalog = catalog;
+    saves = new SavedTableApplier(catalog, this);
   }
 
   void applyRecord(CatalogRecord record) {
@@ -43,6 +45,12 @@ final class RecordApplier {
       case TABLE_CREATED -> createTable(record.getTableCreated());
       case TABLE_CHANGED -> changeTable(record.getTableChanged());
       case TABLE_DELETED -> deleteTable(catalog.getTable(record.getTableDeleted()));
+      case SAVE_STARTED -> saves.startSave(record.getSaveStarted());
+      case SAVE_FINISHED -> saves.finishSave(record.getSaveFinished());
+      case SAVED_TABLE_CHANGED -> catalog.savedTables.putTable(record.getSavedTableChanged());
+      case SAVED_TABLE_REMOVED -> saves.removeSavedTable(record.getSavedTableRemoved());
+      case TABLE_RESTORED -> saves.restoreTable(record.getTableRestored());
+      case BACKUP_IMPORTED -> saves.importBackup(record.getBackupImported());
       case INCARNATION_ALLOCATED -> allocateIncarnation(record.getIncarnationAllocated());
       case INCARNATION_EXPIRED -> removeAllocation(record.getIncarnationExpired());
       case SERVER_REGISTERED -> registerServer(record.getServerRegistered());
@@ -65,12 +73,20 @@ final class RecordApplier {
     }
   }
 
-  private void createTable(TableCreated creation) {
-    TableDescriptor table = creation.getTable();
-    checkState(table.getId() == catalog.nextTableId, "tableId=%s is not the next", table.getId());
+  void allocateTableId(long id) {
+    checkState(id == catalog.nextTableId, "tableId=%s is not the next", id);
     catalog.nextTableId++;
+  }
+
+  void addTable(TableDescriptor table) {
+    allocateTableId(table.getId());
     catalog.addTable(table);
     addRoutingChange(Kind.TABLE, table.getId());
+  }
+
+  private void createTable(TableCreated creation) {
+    TableDescriptor table = creation.getTable();
+    addTable(table);
     int keyCount = creation.getSplitKeysCount();
     for (int i = 0; i <= keyCount; i++) {
       addRange(
@@ -83,12 +99,12 @@ final class RecordApplier {
     }
   }
 
-  private void changeTable(TableDescriptor descriptor) {
+  void changeTable(TableDescriptor descriptor) {
     catalog.getTable(descriptor.getId()).descriptor = descriptor;
     addRoutingChange(Kind.TABLE, descriptor.getId());
   }
 
-  private void deleteTable(CatalogTable table) {
+  void deleteTable(CatalogTable table) {
     for (RangeDescriptor range : table.getRanges()) {
       if (range.getOwner() != 0) {
         releaseRange(range);
@@ -96,7 +112,8 @@ final class RecordApplier {
       removeRange(range);
     }
     catalog.tablesById.remove(table.descriptor.getId());
-    catalog.tablesByName.remove(table.descriptor.getName());
+    catalog.tablesByName.remove(table.descriptor.getName(), table);
+    saves.abortSaves(table.descriptor.getId());
     addRoutingChange(Kind.TABLE, table.descriptor.getId());
   }
 
@@ -253,7 +270,7 @@ final class RecordApplier {
     removeRange(right);
   }
 
-  private void addRange(RangeDescriptor range) {
+  void addRange(RangeDescriptor range) {
     catalog.addRange(range);
     addRoutingChange(Kind.RANGE, range.getId());
   }
@@ -300,7 +317,7 @@ final class RecordApplier {
     }
   }
 
-  private void removeFileReference(FileId file) {
+  void removeFileReference(FileId file) {
     if (catalog.fileReferences.removeReference(file)) {
       catalog.listeners.forEach(listener -> listener.onFileUnreferenced(file));
     }

@@ -3,6 +3,7 @@ package io.froe.coordinator.catalog;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeRoute;
 import io.froe.protocol.RoutingUpdate;
+import io.froe.protocol.TableDescriptor;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -98,13 +99,21 @@ public final class RoutingHistory {
               .map(this::createRoute)
               .toList();
     }
-    catalog.getTables().forEach(table -> update.addTables(table.getDescriptor()));
+    catalog.getTables().forEach(table -> addTable(update, table.getDescriptor()));
     for (CatalogServer server : catalog.getServers()) {
       if (!server.isDead()) {
         update.addServers(server.getAddress());
       }
     }
     return update.setIsSnapshot(true).addAllRoutes(allRoutes);
+  }
+
+  private static void addTable(RoutingUpdate.Builder update, TableDescriptor table) {
+    if (table.getIsDeleted()) {
+      update.addDeletedTableIds(table.getId()).addUnflushedDeletedTables(table);
+    } else {
+      update.addTables(table);
+    }
   }
 
   private void addSubject(RoutingUpdate.Builder update, Subject subject) {
@@ -114,7 +123,7 @@ public final class RoutingHistory {
         if (table == null) {
           update.addDeletedTableIds(subject.id);
         } else {
-          update.addTables(table.getDescriptor());
+          addTable(update, table.getDescriptor());
         }
       }
       case SERVER -> {

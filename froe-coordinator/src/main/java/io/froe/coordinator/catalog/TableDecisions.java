@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 
@@ -29,9 +30,9 @@ import java.util.regex.Pattern;
  * request throws a status exception and changes nothing.
  */
 public final class TableDecisions {
-  private static final Pattern PARENT =
+  static final Pattern PARENT =
       Pattern.compile("projects/[^/\\p{Cntrl}]{1,100}/instances/[^/\\p{Cntrl}]{1,100}");
-  private static final Pattern TABLE_ID = Pattern.compile("[_a-zA-Z0-9][-_.a-zA-Z0-9]{0,49}");
+  static final Pattern TABLE_ID = Pattern.compile("[_a-zA-Z0-9][-_.a-zA-Z0-9]{0,49}");
   private static final int MAX_TABLE_COUNT = 10_000;
   private static final int MAX_SPLIT_COUNT = 1_000_000;
   private static final int MAX_SPLIT_BYTES = 64 << 20;
@@ -42,42 +43,63 @@ public final class TableDecisions {
   /** Returns the table with the full name, or the only table whose last name part is given. */
   public static CatalogTable resolveTable(Catalog catalog, String name) {
     CatalogTable table = catalog.findTable(name);
-    if (table != null) {
-      return table;
-    }
-    List<CatalogTable> matches =
-        catalog.getTables().stream()
-            .filter(candidate -> candidate.getDescriptor().getName().endsWith("/tables/" + name))
-            .toList();
-    checkRequest(!matches.isEmpty(), NOT_FOUND, "table=%s does not exist", shortenName(name));
-    checkRequest(
-        matches.size() == 1,
-        INVALID_ARGUMENT,
-        "table=%s is ambiguous: use one of %s",
-        name,
-        matches.stream().map(match -> match.getDescriptor().getName()).limit(5).toList());
-    return matches.get(0);
+    return table != null
+        ? table
+        : catalog.getTable(
+            resolveName("table", name, catalog.listVisibleTables(), TableDescriptor::getName)
+                .get(0)
+                .getId());
   }
 
-  public static TableCreated decideCreation(Catalog catalog, CreateTableRequest request) {
+  /** Returns the candidates with the one full name that is {@code name}, or ends in that part. */
+  static <T> List<T> resolveName(
+      String kind, String name, List<T> candidates, Function<T, String> getName) {
+    List<T> matches =
+        candidates.stream()
+            .filter(
+                candidate -> {
+                  String fullName = getName.apply(candidate);
+                  return fullName.equals(name)
+                      || fullName.substring(fullName.lastIndexOf('/') + 1).equals(name);
+                })
+            .toList();
+    List<String> fullNames = matches.stream().map(getName).distinct().limit(5).toList();
+    checkRequest(!matches.isEmpty(), NOT_FOUND, "%s=%s does not exist", kind, shortenName(name));
     checkRequest(
-        PARENT.matcher(request.getParent()).matches(),
+        fullNames.size() == 1,
+        INVALID_ARGUMENT,
+        "%s=%s is ambiguous: use one of %s",
+        kind,
+        name,
+        fullNames);
+    return matches;
+  }
+
+  /** Returns the full name for a new table. */
+  static String decideName(Catalog catalog, String parent, String tableId) {
+    checkRequest(
+        PARENT.matcher(parent).matches(),
         INVALID_ARGUMENT,
         "parent='%s' does not have the form projects/P/instances/I",
-        shortenName(request.getParent()));
+        shortenName(parent));
     checkRequest(
-        TABLE_ID.matcher(request.getTableId()).matches(),
+        TABLE_ID.matcher(tableId).matches(),
         INVALID_ARGUMENT,
         "table_id='%s' does not match %s",
-        shortenName(request.getTableId()),
+        shortenName(tableId),
         TABLE_ID);
-    String name = request.getParent() + "/tables/" + request.getTableId();
+    String name = parent + "/tables/" + tableId;
     checkRequest(catalog.findTable(name) == null, ALREADY_EXISTS, "table=%s already exists", name);
     checkRequest(
         catalog.getTables().size() < MAX_TABLE_COUNT,
         FAILED_PRECONDITION,
         "the cluster has reached the limit of %s tables",
         MAX_TABLE_COUNT);
+    return name;
+  }
+
+  public static TableCreated decideCreation(Catalog catalog, CreateTableRequest request) {
+    String name = decideName(catalog, request.getParent(), request.getTableId());
     Table table = request.getTable();
     checkRequest(
         table.getGranularity() != TimestampGranularity.UNRECOGNIZED,

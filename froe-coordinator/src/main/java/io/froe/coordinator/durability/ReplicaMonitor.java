@@ -69,7 +69,7 @@ public final class ReplicaMonitor {
             fileStore,
             log,
             executor,
-            () -> new DataFileScan(log.getCatalog().createSnapshot().ranges()),
+            () -> new DataFileScan(log.getCatalog().createSnapshot().listAllRanges()),
             deficits -> {});
   }
 

@@ -48,6 +48,12 @@ public final class ClusterTime {
         : environment.getMonotonicNanos() / 1000 + offsetMicros.getAsLong();
   }
 
+  /** Returns the cluster's time, or throws a status exception if there is none. */
+  public long requireClusterMicros() {
+    checkConfirmed();
+    return clock.getMicros();
+  }
+
   /** Returns the time by which data may be discarded for good, or 0 without a cluster time. */
   public long getRetentionMicros() {
     return offsetMicros.isEmpty() ? 0 : clock.getRetentionMicros();
@@ -59,8 +65,7 @@ public final class ClusterTime {
    * status exception while the time is in doubt.
    */
   public long decideRuleEndMicros() {
-    checkConfirmed();
-    long nowMicros = clock.getMicros();
+    long nowMicros = requireClusterMicros();
     Duration lag = Duration.ofMillis((nowMicros - getRetentionMicros()) / 1000);
     checkRequest(
         lag.compareTo(ClusterClock.MAX_RETENTION_LAG) <= 0,

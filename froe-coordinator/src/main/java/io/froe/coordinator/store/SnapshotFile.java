@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.froe.coordinator.catalog.CatalogSnapshot;
 import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.SavedTable;
 import io.froe.protocol.ServerSnapshot;
 import io.froe.protocol.SnapshotChunk;
 import io.froe.protocol.SnapshotHeader;
@@ -43,6 +44,13 @@ final class SnapshotFile {
       for (List<RangeDescriptor> part : Lists.partition(snapshot.ranges(), ENTRIES_PER_CHUNK)) {
         length += writeFrame(file, SnapshotChunk.newBuilder().addAllRanges(part));
       }
+      for (List<SavedTable> part : Lists.partition(snapshot.savedTables(), ENTRIES_PER_CHUNK)) {
+        length += writeFrame(file, SnapshotChunk.newBuilder().addAllSavedTables(part));
+      }
+      for (List<RangeDescriptor> part :
+          Lists.partition(snapshot.savedRanges(), ENTRIES_PER_CHUNK)) {
+        length += writeFrame(file, SnapshotChunk.newBuilder().addAllSavedRanges(part));
+      }
       length += writeFrame(file, SnapshotChunk.newBuilder().setIsLast(true));
       file.close();
       return length;
@@ -62,7 +70,9 @@ final class SnapshotFile {
         chunks.get(0).getHeader(),
         chunks.stream().flatMap(chunk -> chunk.getServersList().stream()).toList(),
         chunks.stream().flatMap(chunk -> chunk.getTablesList().stream()).toList(),
-        chunks.stream().flatMap(chunk -> chunk.getRangesList().stream()).toList());
+        chunks.stream().flatMap(chunk -> chunk.getRangesList().stream()).toList(),
+        chunks.stream().flatMap(chunk -> chunk.getSavedTablesList().stream()).toList(),
+        chunks.stream().flatMap(chunk -> chunk.getSavedRangesList().stream()).toList());
   }
 
   private static List<SnapshotChunk> readChunks(FileStore fileStore, String path, int maxCount)

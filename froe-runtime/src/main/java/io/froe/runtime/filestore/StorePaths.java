@@ -9,6 +9,7 @@ public final class StorePaths {
   public static final String LOG_ROOT = "/logs";
   public static final String DATA_ROOT = "/data";
   public static final String PROBE_ROOT = "/probes";
+  public static final String IMPORT_ROOT = "/imports";
   public static final String SEALED_SUFFIX = "-sealed";
 
   private static final Pattern DATA_FILE_NAME = Pattern.compile("([0-9]{1,18})\\.sst");
@@ -36,7 +37,11 @@ public final class StorePaths {
   }
 
   public static String getDataFile(long incarnation, long fileNumber) {
-    return getDataDirectory(incarnation) + "/" + fileNumber + ".sst";
+    return getDataDirectory(incarnation) + "/" + getDataFileName(fileNumber);
+  }
+
+  public static String getDataFileName(long fileNumber) {
+    return fileNumber + ".sst";
   }
 
   /** Returns the number of the data file called {@code name}; empty for any other name. */

@@ -2,27 +2,40 @@ package io.froe.server.admin;
 
 import static io.froe.transport.UnaryCalls.sendResponse;
 
+import com.google.bigtable.admin.v2.Backup;
 import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
 import com.google.bigtable.admin.v2.CheckConsistencyRequest;
 import com.google.bigtable.admin.v2.CheckConsistencyResponse;
 import com.google.bigtable.admin.v2.ColumnFamily;
+import com.google.bigtable.admin.v2.CreateBackupRequest;
 import com.google.bigtable.admin.v2.CreateTableRequest;
+import com.google.bigtable.admin.v2.DeleteBackupRequest;
 import com.google.bigtable.admin.v2.DeleteTableRequest;
 import com.google.bigtable.admin.v2.DropRowRangeRequest;
 import com.google.bigtable.admin.v2.GenerateConsistencyTokenRequest;
 import com.google.bigtable.admin.v2.GenerateConsistencyTokenResponse;
+import com.google.bigtable.admin.v2.GetBackupRequest;
 import com.google.bigtable.admin.v2.GetTableRequest;
+import com.google.bigtable.admin.v2.ListBackupsRequest;
+import com.google.bigtable.admin.v2.ListBackupsResponse;
 import com.google.bigtable.admin.v2.ListTablesRequest;
 import com.google.bigtable.admin.v2.ListTablesResponse;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
+import com.google.bigtable.admin.v2.RestoreTableMetadata;
+import com.google.bigtable.admin.v2.RestoreTableRequest;
 import com.google.bigtable.admin.v2.Table;
+import com.google.bigtable.admin.v2.UndeleteTableMetadata;
+import com.google.bigtable.admin.v2.UndeleteTableRequest;
+import com.google.bigtable.admin.v2.UpdateBackupRequest;
 import com.google.bigtable.admin.v2.UpdateTableMetadata;
 import com.google.bigtable.admin.v2.UpdateTableRequest;
 import com.google.longrunning.Operation;
-import com.google.protobuf.Any;
 import com.google.protobuf.Empty;
+import com.google.protobuf.Message;
 import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.DeletedTableSelection;
 import io.froe.protocol.FamilyDescriptor;
+import io.froe.protocol.TableChange;
 import io.froe.protocol.TableDescriptor;
 import io.froe.protocol.TableList;
 import io.froe.protocol.TableQuery;
@@ -79,17 +92,84 @@ public final class TableAdminService extends BigtableTableAdminGrpc.BigtableTabl
             .forwardCall(AdminServiceGrpc.getUpdateTableMethod(), request)
             .thenApply(
                 change ->
-                    Operation.newBuilder()
-                        .setName("operations/" + change.getTable().getName() + "/update")
-                        .setDone(true)
-                        .setMetadata(
-                            Any.pack(
-                                UpdateTableMetadata.newBuilder()
-                                    .setName(change.getTable().getName())
-                                    .build()))
-                        .setResponse(
-                            Any.pack(convertTable(change.getTable(), Table.View.SCHEMA_VIEW)))
-                        .build()),
+                    createOperation(
+                        change,
+                        "update",
+                        UpdateTableMetadata.newBuilder().setName(change.getTable().getName()))),
+        observer);
+  }
+
+  @Override
+  public void undeleteTable(UndeleteTableRequest request, StreamObserver<Operation> observer) {
+    sendResponse(
+        proxy
+            .forwardCall(
+                AdminServiceGrpc.getUndeleteTableMethod(),
+                DeletedTableSelection.newBuilder().setTable(request.getName()).build())
+            .thenApply(
+                change ->
+                    createOperation(
+                        change,
+                        "undelete",
+                        UndeleteTableMetadata.newBuilder().setName(change.getTable().getName()))),
+        observer);
+  }
+
+  @Override
+  public void restoreTable(RestoreTableRequest request, StreamObserver<Operation> observer) {
+    sendResponse(
+        proxy
+            .forwardCall(AdminServiceGrpc.getRestoreTableMethod(), request)
+            .thenApply(
+                change ->
+                    createOperation(change, "restore", createRestoreMetadata(change.getTable()))),
+        observer);
+  }
+
+  @Override
+  public void createBackup(CreateBackupRequest request, StreamObserver<Operation> observer) {
+    sendResponse(
+        proxy
+            .forwardCall(AdminServiceGrpc.getCreateBackupMethod(), request)
+            .thenApply(OperationsService::createBackupOperation),
+        observer);
+  }
+
+  @Override
+  public void getBackup(GetBackupRequest request, StreamObserver<Backup> observer) {
+    sendResponse(
+        proxy
+            .forwardCall(AdminServiceGrpc.getGetBackupMethod(), request)
+            .thenApply(BackupMessages::convertBackup),
+        observer);
+  }
+
+  @Override
+  public void updateBackup(UpdateBackupRequest request, StreamObserver<Backup> observer) {
+    sendResponse(
+        proxy
+            .forwardCall(AdminServiceGrpc.getUpdateBackupMethod(), request)
+            .thenApply(BackupMessages::convertBackup),
+        observer);
+  }
+
+  @Override
+  public void deleteBackup(DeleteBackupRequest request, StreamObserver<Empty> observer) {
+    sendResponse(
+        proxy
+            .forwardCall(AdminServiceGrpc.getDeleteBackupMethod(), request)
+            .thenApply(backup -> Empty.getDefaultInstance()),
+        observer);
+  }
+
+  @Override
+  public void listBackups(
+      ListBackupsRequest request, StreamObserver<ListBackupsResponse> observer) {
+    sendResponse(
+        proxy
+            .forwardCall(
+                AdminServiceGrpc.getListSavedTablesMethod(), TableQuery.getDefaultInstance())
+            .thenApply(list -> BackupMessages.createPage(request, list.getTablesList())),
         observer);
   }
 
@@ -205,10 +285,29 @@ public final class TableAdminService extends BigtableTableAdminGrpc.BigtableTabl
       }
       table.putColumnFamilies(family.getName(), columnFamily.build());
     }
+    if (descriptor.hasRestoreInfo()) {
+      table.setRestoreInfo(descriptor.getRestoreInfo());
+    }
     return table
         .setGranularity(descriptor.getGranularity())
         .setDeletionProtection(descriptor.getDeletionProtection())
         .build();
+  }
+
+  private static Operation createOperation(
+      TableChange change, String action, Message.Builder metadata) {
+    return OperationsService.createDoneOperation(
+        change.getTable().getName(),
+        action,
+        metadata.build(),
+        convertTable(change.getTable(), Table.View.SCHEMA_VIEW));
+  }
+
+  private static RestoreTableMetadata.Builder createRestoreMetadata(TableDescriptor table) {
+    return RestoreTableMetadata.newBuilder()
+        .setName(table.getName())
+        .setSourceType(table.getRestoreInfo().getSourceType())
+        .setBackupInfo(table.getRestoreInfo().getBackupInfo());
   }
 
   private static String createConsistencyToken(TableDescriptor table) {

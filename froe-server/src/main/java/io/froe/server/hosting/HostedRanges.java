@@ -46,6 +46,9 @@ final class HostedRanges {
       schemasById.put(table.getId(), new TableSchema(table));
     }
     update.getDeletedTableIdsList().forEach(schemasById::remove);
+    for (TableDescriptor table : update.getUnflushedDeletedTablesList()) {
+      schemasById.put(table.getId(), new TableSchema(table));
+    }
     return update.getIsSnapshot() || update.getTablesCount() + update.getDeletedTableIdsCount() > 0;
   }
 
@@ -78,6 +81,7 @@ final class HostedRanges {
     indexesByTableId = indexes;
     schemasByName =
         schemasById.values().stream()
+            .filter(schema -> !schema.getDescriptor().getIsDeleted())
             .collect(ImmutableMap.toImmutableMap(TableSchema::getTableName, schema -> schema));
   }
 }

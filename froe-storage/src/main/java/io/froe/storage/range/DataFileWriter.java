@@ -81,7 +81,10 @@ final class DataFileWriter {
             .setLength(length)
             .setLastSequence(lastSequence)
             .setStatistics(
-                statistics.createStatistics().setLastTokenSeconds(tokens.getLastCreatedSeconds()))
+                statistics
+                    .createStatistics()
+                    .setRandomId(context.environment.nextRandomLong())
+                    .setLastTokenSeconds(tokens.getLastCreatedSeconds()))
             .build());
   }
 }

@@ -108,6 +108,21 @@ final class RangeCore {
     }
   }
 
+  /**
+   * Returns false if the table is suspended or deleted. A write checks it under the range lock, so
+   * that none follows the last flush of a deleted table.
+   */
+  boolean isTableAvailable() {
+    return !context.getSuspendedTableNames().contains(getSchema().getTableName())
+        && !getSchema().getDescriptor().getIsDeleted();
+  }
+
+  void checkTableAvailable() throws RangeUnavailableException {
+    if (!isTableAvailable()) {
+      throw new RangeUnavailableException(this, WriteOutcome.NOT_OWNED);
+    }
+  }
+
   void checkContainsRow(byte[] rowKey) throws RangeUnavailableException {
     if (!bounds.containsKey(rowKey, 0, rowKey.length)) {
       throw new RangeUnavailableException(this, WriteOutcome.NOT_OWNED);
@@ -165,9 +180,7 @@ final class RangeCore {
     checkTime();
     // In this order, a GC rule is never applied at a time after the suspension that ends it.
     long nowMicros = context.clock.getMicros();
-    if (context.getSuspendedTableNames().contains(getSchema().getTableName())) {
-      throw new RangeUnavailableException(this, WriteOutcome.NOT_OWNED);
-    }
+    checkTableAvailable();
     return new RowResolver(
         view.getSources(), getSchema(), Sequence.afterEdit(epoch, counter), nowMicros);
   }

@@ -86,7 +86,7 @@ final class RangeStateMachine {
       throws InvalidRequestException {
     EditEncoder edit = workspace.edit;
     synchronized (lock) {
-      if (core.isStopped()) {
+      if (core.isStopped() || !core.isTableAvailable()) {
         return WriteOutcome.NOT_OWNED;
       }
       if (!writeSuspension.isDone() || !prepareTokenHistory(token)) {
@@ -117,6 +117,7 @@ final class RangeStateMachine {
   boolean dropRows(EditWorkspace workspace, KeyBounds interval) throws RangeUnavailableException {
     synchronized (lock) {
       core.checkServing();
+      core.checkTableAvailable();
       if (interval.isEmpty()) {
         return false;
       }
@@ -364,6 +365,7 @@ final class RangeStateMachine {
       throws InvalidRequestException, RangeUnavailableException {
     boolean hasHistory = core.isStopped() || prepareTokenHistory(token);
     core.checkServing();
+    core.checkTableAvailable();
     if (!hasHistory || !writeSuspension.isDone()) {
       throw new RangeUnavailableException(core, WriteOutcome.NOT_READY);
     }

@@ -78,6 +78,11 @@ public final class SimulatedTable {
     return new SimulatedTable(cluster, name, forwarded, expectedRows);
   }
 
+  /** Returns the table {@code tableName}, which is expected to hold this one's present rows. */
+  public SimulatedTable copyModel(String tableName) {
+    return new SimulatedTable(cluster, tableName, access, new TreeMap<>(expectedRows));
+  }
+
   /** Sends a put. It enters the model when it is acknowledged. */
   public CompletableFuture<Void> startPut(String key, String value) {
     return access

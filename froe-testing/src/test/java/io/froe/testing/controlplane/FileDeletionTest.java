@@ -10,6 +10,7 @@ import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.CheckRequest;
 import io.froe.protocol.CommitRequest;
 import io.froe.protocol.DataFile;
+import io.froe.protocol.DeletedTableSelection;
 import io.froe.protocol.FilesReleased;
 import io.froe.protocol.LogTrimmed;
 import io.froe.protocol.RangeCompacted;
@@ -89,14 +90,17 @@ final class FileDeletionTest {
   }
 
   @Test
-  void deletesFilesOfDeletedTable() {
+  void deletesFilesOfPurgedTable() {
     flushFile();
 
     cluster.callAdmin(
         AdminServiceGrpc.getDeleteTableMethod(),
         DeleteTableRequest.newBuilder().setName("t").build());
+    cluster.callAdmin(
+        AdminServiceGrpc.getPurgeTablesMethod(),
+        DeletedTableSelection.newBuilder().setTable("t").build());
 
-    assertThat(server.getRanges()).isEmpty();
+    cluster.waitUntil(() -> server.getRanges().isEmpty());
     assertDataFiles();
   }
 

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
 import com.google.bigtable.admin.v2.CheckConsistencyRequest;
-import com.google.bigtable.admin.v2.CreateBackupRequest;
 import com.google.bigtable.admin.v2.CreateTableRequest;
 import com.google.bigtable.admin.v2.GenerateConsistencyTokenRequest;
 import com.google.bigtable.admin.v2.ListTablesRequest;
 import com.google.bigtable.admin.v2.ListTablesResponse;
+import com.google.bigtable.admin.v2.SnapshotTableRequest;
 import com.google.bigtable.admin.v2.Table;
 import com.google.bigtable.admin.v2.UpdateTableMetadata;
 import com.google.bigtable.admin.v2.UpdateTableRequest;
@@ -72,9 +72,9 @@ final class TableAdminApiTest {
     assertThatThrownBy(
             () ->
                 callServer(
-                    BigtableTableAdminGrpc.getCreateBackupMethod(),
-                    CreateBackupRequest.getDefaultInstance()))
-        .hasMessageContainingAll("UNIMPLEMENTED", "CreateBackup is a Cloud Bigtable feature");
+                    BigtableTableAdminGrpc.getSnapshotTableMethod(),
+                    SnapshotTableRequest.getDefaultInstance()))
+        .hasMessageContainingAll("UNIMPLEMENTED", "SnapshotTable is a Cloud Bigtable feature");
     assertThat(simulation.await(client.getTable(name)).getDeletionProtection()).isFalse();
   }
 

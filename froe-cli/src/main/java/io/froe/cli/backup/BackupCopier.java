@@ -1,0 +1,276 @@
+package io.froe.cli.backup;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.rpc.Code;
+import io.froe.cli.command.Report;
+import io.froe.client.status.FroeException;
+import io.froe.protocol.BackupManifest;
+import io.froe.protocol.CopiedFile;
+import io.froe.protocol.DataFile;
+import io.froe.protocol.FileId;
+import io.froe.protocol.ImportBackupRequest;
+import io.froe.protocol.RangeDescriptor;
+import io.froe.runtime.Failures;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.ReadableFile;
+import io.froe.runtime.filestore.StorePaths;
+import io.froe.runtime.filestore.WritableFile;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
+
+/** Copies a backup between a cluster's file store and a {@link BackupDirectory}. Blocks. */
+final class BackupCopier {
+  private static final int FORMAT_VERSION = 1;
+  private static final int READ_BYTES = 4 << 20;
+  private static final Pattern FILE_NAME = Pattern.compile("files/[0-9]+/[0-9]+-[0-9a-f]+\\.sst");
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
+
+  private final FileStore fileStore;
+  private final BackupDirectory directory;
+  private final int threadCount;
+  private final AtomicLong copiedFileCount = new AtomicLong();
+  private final AtomicLong copiedBytes = new AtomicLong();
+  private int fileCount;
+
+  BackupCopier(FileStore fileStore, BackupDirectory directory, int threadCount) {
+    this.fileStore = fileStore;
+    this.directory = directory;
+    this.threadCount = threadCount;
+  }
+
+  /**
+   * Copies the files that the directory lacks, and then the manifest.
+   *
+   * @param verifiesCopies whether to read the earlier copies, and to replace the damaged ones
+   */
+  void exportBackup(BackupManifest backup, String backupId, boolean verifiesCopies)
+      throws IOException {
+    String manifestName = getManifestName(backupId);
+    if (directory.findChecksum(manifestName) != null) {
+      checkArgument(
+          readManifest(backupId).getBackup().getStartMicros()
+              == backup.getBackup().getStartMicros(),
+          "%s belongs to another backup of that name",
+          directory.describeFile(manifestName));
+    }
+    Map<FileId, Callable<CopiedFile>> tasksById = new LinkedHashMap<>();
+    for (RangeDescriptor range : backup.getRangesList()) {
+      range
+          .getFilesList()
+          .forEach(
+              file -> tasksById.putIfAbsent(file.getId(), () -> exportFile(file, verifiesCopies)));
+    }
+    List<CopiedFile> files = runTasks(tasksById.values());
+    byte[] bytes =
+        backup.toBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .addAllFiles(files)
+            .build()
+            .toByteArray();
+    if (directory.findChecksum(manifestName) == null) {
+      directory.writeFile(manifestName, target -> target.acceptChunk(bytes, 0, bytes.length));
+    }
+  }
+
+  BackupManifest readManifest(String backupId) throws IOException {
+    String name = getManifestName(backupId);
+    String checksum = directory.findChecksum(name);
+    if (checksum == null) {
+      throw new FroeException(
+          Code.NOT_FOUND,
+          directory.describeFile(name) + " does not exist, or its export did not finish");
+    }
+    ByteString.Output bytes = ByteString.newOutput();
+    readVerified(name, checksum, bytes::write);
+    BackupManifest manifest = BackupManifest.parseFrom(bytes.toByteString());
+    checkArgument(
+        manifest.getFormatVersion() == FORMAT_VERSION,
+        "%s has formatVersion=%s, expected %s",
+        directory.describeFile(name),
+        manifest.getFormatVersion(),
+        FORMAT_VERSION);
+    return manifest;
+  }
+
+  /** Uploads the files that no earlier attempt has, and returns the request that adopts them. */
+  ImportBackupRequest.Builder uploadBackup(BackupManifest manifest) throws IOException {
+    String uploadId = computeDigest(manifest);
+    String uploadDirectory = StorePaths.IMPORT_ROOT + "/" + uploadId;
+    Map<FileId, FileId> newIdsByOldId = new HashMap<>();
+    List<Callable<FileId>> tasks = new ArrayList<>();
+    for (CopiedFile file : manifest.getFilesList()) {
+      checkArgument(
+          FILE_NAME.matcher(file.getName()).matches(),
+          "the manifest has a file name that does not match %s",
+          FILE_NAME);
+      FileId id = FileId.newBuilder().setNumber(tasks.size() + 1L).build();
+      newIdsByOldId.put(file.getId(), id);
+      tasks.add(
+          () -> {
+            uploadFile(file, uploadDirectory + "/" + StorePaths.getDataFileName(id.getNumber()));
+            return id;
+          });
+    }
+    BackupManifest.Builder renumbered = manifest.toBuilder().clearFiles();
+    for (RangeDescriptor.Builder range : renumbered.getRangesBuilderList()) {
+      for (DataFile.Builder file : range.getFilesBuilderList()) {
+        FileId id = newIdsByOldId.get(file.getId());
+        checkArgument(
+            id != null, "the manifest lists no copy of fileNumber=%s", file.getId().getNumber());
+        file.setId(id);
+      }
+    }
+    fileStore.createDirectories(uploadDirectory);
+    runTasks(tasks);
+    return ImportBackupRequest.newBuilder().setManifest(renumbered).setUploadId(uploadId);
+  }
+
+  Report createReport(String backupName) {
+    return new Report()
+        .addField("name", backupName)
+        .addField("file_count", fileCount)
+        .addField("copied_file_count", copiedFileCount.get())
+        .addSizeField("copied", copiedBytes.get());
+  }
+
+  private CopiedFile exportFile(DataFile file, boolean verifiesCopy) throws IOException {
+    FileId id = file.getId();
+    // Other clusters use the same ids, but not with the same creation time and random id.
+    String name =
+        "files/"
+            + id.getIncarnation()
+            + "/"
+            + id.getNumber()
+            + "-"
+            + computeDigest(file.toBuilder().clearStartKey().clearEndKey().build())
+            + ".sst";
+    String checksum = directory.findChecksum(name);
+    if (checksum == null
+        || !directory.hasLength(name, file.getLength())
+        || (verifiesCopy
+            && !checksum.equals(directory.readFile(name, (bytes, offset, length) -> {})))) {
+      try (ReadableFile source =
+          fileStore.openFile(StorePaths.getDataFile(id.getIncarnation(), id.getNumber()))) {
+        checksum =
+            directory.writeFile(
+                name,
+                target -> {
+                  byte[] buffer = new byte[(int) Math.min(READ_BYTES, file.getLength())];
+                  for (long position = 0; position < file.getLength(); position += buffer.length) {
+                    int length = (int) Math.min(buffer.length, file.getLength() - position);
+                    source.readFully(position, buffer, 0, length);
+                    target.acceptChunk(buffer, 0, length);
+                    copiedBytes.addAndGet(length);
+                  }
+                });
+      }
+      copiedFileCount.incrementAndGet();
+    }
+    return CopiedFile.newBuilder().setId(id).setName(name).setSha256(checksum).build();
+  }
+
+  private void uploadFile(CopiedFile file, String path) throws IOException {
+    if (fileStore.exists(path)) {
+      return;
+    }
+    String temporaryPath = path + ".tmp-" + UUID.randomUUID();
+    WritableFile output = fileStore.createDataFile(temporaryPath);
+    try {
+      readVerified(
+          file.getName(),
+          file.getSha256(),
+          (bytes, offset, length) -> {
+            output.write(bytes, offset, length);
+            copiedBytes.addAndGet(length);
+          });
+      output.close();
+    } catch (IOException e) {
+      output.abort();
+      throw e;
+    }
+    fileStore.rename(temporaryPath, path);
+    copiedFileCount.incrementAndGet();
+  }
+
+  private void readVerified(
+      String name, String expectedChecksum, BackupDirectory.ChunkConsumer consumer)
+      throws IOException {
+    String checksum = directory.readFile(name, consumer);
+    if (!checksum.equals(expectedChecksum)) {
+      throw new IOException(
+          directory.describeFile(name)
+              + " is damaged: it has sha256="
+              + checksum
+              + ", expected "
+              + expectedChecksum);
+    }
+  }
+
+  /** Returns the results in the order of their completion, or throws at the first failure. */
+  @CanIgnoreReturnValue
+  private <T> List<T> runTasks(Collection<Callable<T>> tasks) throws IOException {
+    fileCount = tasks.size();
+    ExecutorService executor = Executors.newFixedThreadPool(threadCount);
+    try {
+      CompletionService<T> completions = new ExecutorCompletionService<>(executor);
+      tasks.forEach(completions::submit);
+      List<T> results = new ArrayList<>();
+      Stopwatch sinceReport = Stopwatch.createStarted();
+      while (results.size() < fileCount) {
+        results.add(completions.take().get());
+        if (sinceReport.elapsed().compareTo(PROGRESS_INTERVAL) >= 0) {
+          sinceReport.reset().start();
+          System.err.println(
+              results.size()
+                  + " of "
+                  + fileCount
+                  + " files; "
+                  + Report.formatSize(copiedBytes.get())
+                  + " copied");
+        }
+      }
+      return results;
+    } catch (ExecutionException e) {
+      throw new IOException(Failures.describeFailure(Failures.unwrapFailure(e)), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the copy was interrupted");
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  private static String getManifestName(String backupId) {
+    checkArgument(
+        backupId.matches("[-_.a-zA-Z0-9]+"),
+        "invalid backup %s: expected letters, digits, -, _ and .",
+        backupId);
+    return "backups/" + backupId + ".manifest";
+  }
+
+  private static String computeDigest(MessageLite message) {
+    return Hashing.sha256().hashBytes(message.toByteArray()).toString().substring(0, 32);
+  }
+}

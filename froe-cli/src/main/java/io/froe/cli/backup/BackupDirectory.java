@@ -1,0 +1,141 @@
+package io.froe.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.froe.runtime.Settings;
+import io.froe.storage.filestore.HdfsDefaults;
+import java.io.File;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.UUID;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.StreamCapabilities;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A directory of exported backups on a Hadoop file system. A file counts only once it has a
+ * checksum file beside it, in the format of {@code sha256sum}. Thread-safe; every method blocks.
+ */
+final class BackupDirectory implements AutoCloseable {
+  private static final String CHECKSUM_SUFFIX = ".sha256";
+  private static final int CHECKSUM_LENGTH = 64;
+  private static final int BUFFER_BYTES = 1 << 20;
+
+  /** Receives a file's content in order. */
+  interface ChunkConsumer {
+    void acceptChunk(byte[] bytes, int offset, int length) throws IOException;
+  }
+
+  /** Delivers a file's content in order. */
+  interface ChunkSource {
+    void readChunks(ChunkConsumer consumer) throws IOException;
+  }
+
+  private final FileSystem fileSystem;
+  private final Path root;
+
+  /** Opens {@code location}, which is a URI or a local path. */
+  BackupDirectory(String location, Settings settings) throws IOException {
+    root =
+        new Path(location).toUri().getScheme() == null
+            ? new Path(new File(location).toURI())
+            : new Path(location);
+    Configuration configuration = HdfsDefaults.createConfiguration(settings);
+    FsPermission.setUMask(configuration, new FsPermission("077"));
+    fileSystem = FileSystem.newInstance(root.toUri(), configuration);
+    // Affects only file systems that would add checksum files of their own.
+    fileSystem.setWriteChecksum(false);
+  }
+
+  /** Returns the recorded checksum of a complete file, or null. */
+  @Nullable String findChecksum(String name) throws IOException {
+    try (InputStream input = fileSystem.open(new Path(root, name + CHECKSUM_SUFFIX))) {
+      String checksum = new String(input.readNBytes(CHECKSUM_LENGTH), UTF_8);
+      return checksum.length() == CHECKSUM_LENGTH ? checksum : null;
+    } catch (FileNotFoundException e) {
+      return null;
+    }
+  }
+
+  boolean hasLength(String name, long length) throws IOException {
+    try {
+      return fileSystem.getFileStatus(new Path(root, name)).getLen() == length;
+    } catch (FileNotFoundException e) {
+      return false;
+    }
+  }
+
+  /** Returns the checksum of what {@code consumer} received. */
+  String readFile(String name, ChunkConsumer consumer) throws IOException {
+    try (InputStream input = fileSystem.open(new Path(root, name))) {
+      return copyChunks(
+          target -> {
+            byte[] buffer = new byte[BUFFER_BYTES];
+            for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
+              target.acceptChunk(buffer, 0, length);
+            }
+          },
+          consumer);
+    }
+  }
+
+  /** Creates or replaces a file, and returns its checksum. */
+  @CanIgnoreReturnValue
+  String writeFile(String name, ChunkSource content) throws IOException {
+    Path path = new Path(root, name);
+    String checksum = replaceFile(path, content);
+    byte[] line = (checksum + "  " + path.getName() + "\n").getBytes(UTF_8);
+    replaceFile(path.suffix(CHECKSUM_SUFFIX), target -> target.acceptChunk(line, 0, line.length));
+    return checksum;
+  }
+
+  String describeFile(String name) {
+    return "file=" + new Path(root, name);
+  }
+
+  @Override
+  public void close() throws IOException {
+    fileSystem.close();
+  }
+
+  @CanIgnoreReturnValue
+  private String replaceFile(Path path, ChunkSource content) throws IOException {
+    Path temporaryPath = path.suffix(".tmp-" + UUID.randomUUID());
+    try {
+      String checksum;
+      try (FSDataOutputStream output = fileSystem.create(temporaryPath)) {
+        checksum = copyChunks(content, output::write);
+        // An object store has no sync, and is durable at the close.
+        if (output.hasCapability(StreamCapabilities.HSYNC)) {
+          output.hsync();
+        }
+      }
+      fileSystem.delete(path, /* recursive= */ false);
+      if (!fileSystem.rename(temporaryPath, path)) {
+        throw new IOException("cannot rename file=" + temporaryPath + " to " + path);
+      }
+      return checksum;
+    } catch (IOException e) {
+      fileSystem.deleteOnExit(temporaryPath);
+      throw e;
+    }
+  }
+
+  private static String copyChunks(ChunkSource source, ChunkConsumer consumer) throws IOException {
+    Hasher hasher = Hashing.sha256().newHasher();
+    source.readChunks(
+        (bytes, offset, length) -> {
+          hasher.putBytes(bytes, offset, length);
+          consumer.acceptChunk(bytes, offset, length);
+        });
+    return hasher.hash().toString();
+  }
+}

@@ -1,0 +1,189 @@
+package io.froe.coordinator.admin;
+
+import static io.froe.coordinator.catalog.RequestErrors.checkRequest;
+
+import com.google.bigtable.admin.v2.CreateBackupRequest;
+import com.google.bigtable.admin.v2.DeleteBackupRequest;
+import com.google.bigtable.admin.v2.GetBackupRequest;
+import com.google.bigtable.admin.v2.UpdateBackupRequest;
+import io.froe.coordinator.catalog.BackupDecisions;
+import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.gc.GcSettings;
+import io.froe.coordinator.session.ClusterTime;
+import io.froe.coordinator.store.CatalogLog;
+import io.froe.protocol.BackupManifest;
+import io.froe.protocol.CatalogRecord;
+import io.froe.protocol.DataFile;
+import io.froe.protocol.ImportBackupRequest;
+import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.SavedTable;
+import io.froe.protocol.SavedTableList;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileEntry;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.StorePaths;
+import io.grpc.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
+
+/**
+ * Answers the calls about backups. Confined to the event loop, except for {@link #importBackup}.
+ */
+public final class BackupAdmin {
+  private static final Duration CREATION_WAIT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Pattern UPLOAD_ID = Pattern.compile("[0-9a-f]{1,64}");
+
+  private final Environment environment;
+  private final FileStore fileStore;
+  private final CatalogLog log;
+  private final Catalog catalog;
+  private final TableSaver saver;
+  private final ClusterTime time;
+  private final Executor executor;
+  private final long maxEntryCount;
+
+  public BackupAdmin(
+      Environment environment,
+      Settings settings,
+      FileStore fileStore,
+      CatalogLog log,
+      TableSaver saver,
+      ClusterTime time,
+      Executor executor) {
+    this.environment = environment;
+    this.fileStore = fileStore;
+    this.log = log;
+    this.saver = saver;
+    this.time = time;
+    this.executor = executor;
+    catalog = log.getCatalog();
+    maxEntryCount = settings.get(GcSettings.MAX_BACKUP_ENTRIES);
+  }
+
+  CompletableFuture<SavedTable> createBackup(CreateBackupRequest request) {
+    SavedTable backup =
+        BackupDecisions.decideCreation(
+            catalog, request, time.requireClusterMicros(), maxEntryCount);
+    log.appendRecord(CatalogRecord.newBuilder().setSaveStarted(backup));
+    return saver
+        .awaitSave(backup.getTable().getId(), CREATION_WAIT_TIMEOUT)
+        .thenApply(unused -> BackupDecisions.resolveBackup(catalog, backup.getBackupName()));
+  }
+
+  SavedTable updateBackup(UpdateBackupRequest request) {
+    SavedTable backup = BackupDecisions.decideUpdate(catalog, request, time.requireClusterMicros());
+    log.appendRecord(CatalogRecord.newBuilder().setSavedTableChanged(backup));
+    return backup;
+  }
+
+  SavedTable deleteBackup(DeleteBackupRequest request) {
+    SavedTable backup = BackupDecisions.resolveBackup(catalog, request.getName());
+    saver.removeSavedTable(backup);
+    return backup;
+  }
+
+  SavedTable getBackup(GetBackupRequest request) {
+    log.appendBarrier();
+    return BackupDecisions.resolveBackup(catalog, request.getName());
+  }
+
+  SavedTableList listSavedTables() {
+    log.appendBarrier();
+    return SavedTableList.newBuilder().addAllTables(catalog.getSavedTables().getTables()).build();
+  }
+
+  BackupManifest exportBackup(GetBackupRequest request) {
+    log.appendBarrier();
+    SavedTable backup = BackupDecisions.resolveCompleteBackup(catalog, request.getName());
+    return BackupManifest.newBuilder()
+        .setBackup(backup)
+        .addAllRanges(catalog.getSavedTables().listRanges(backup.getTable().getId()))
+        .build();
+  }
+
+  /**
+   * Makes the uploaded directory the data directory of a new incarnation, which never registers. If
+   * the import fails after that, its files become garbage like those of any such incarnation.
+   */
+  CompletableFuture<SavedTable> importBackup(ImportBackupRequest request) {
+    return Environment.submitTask(
+        executor,
+        () -> {
+          String directory = findUpload(request);
+          long incarnation =
+              environment.await(log.submitRequest(() -> startImport(request.getManifest())));
+          try {
+            fileStore.rename(directory, StorePaths.getDataDirectory(incarnation));
+            return environment.await(
+                log.submitRequest(() -> finishImport(request.getManifest(), incarnation)));
+          } finally {
+            log.getLoop()
+                .execute(
+                    () -> {
+                      if (catalog.getAllocatedIncarnations().contains(incarnation)) {
+                        log.appendRecord(
+                            CatalogRecord.newBuilder().setIncarnationExpired(incarnation));
+                      }
+                    });
+          }
+        });
+  }
+
+  /** Returns the directory of the upload, if it has every file of the manifest. Blocks. */
+  private String findUpload(ImportBackupRequest request) throws IOException {
+    checkRequest(
+        UPLOAD_ID.matcher(request.getUploadId()).matches(),
+        Status.INVALID_ARGUMENT,
+        "upload_id does not match %s",
+        UPLOAD_ID);
+    String directory = StorePaths.IMPORT_ROOT + "/" + request.getUploadId();
+    checkRequest(
+        fileStore.exists(directory), Status.NOT_FOUND, "directory=%s does not exist", directory);
+    Map<Long, Long> lengthsByNumber = new HashMap<>();
+    for (FileEntry entry : fileStore.listDirectory(directory)) {
+      StorePaths.parseDataFileNumber(entry.name())
+          .ifPresent(number -> lengthsByNumber.put(number, entry.length()));
+    }
+    for (RangeDescriptor range : request.getManifest().getRangesList()) {
+      for (DataFile file : range.getFilesList()) {
+        long number = file.getId().getNumber();
+        checkRequest(
+            Objects.equals(lengthsByNumber.get(number), file.getLength()),
+            Status.FAILED_PRECONDITION,
+            "directory=%s has no file with number=%s and length=%s",
+            directory,
+            number,
+            file.getLength());
+      }
+    }
+    return directory;
+  }
+
+  private long startImport(BackupManifest manifest) {
+    long incarnation = catalog.getNextIncarnation();
+    BackupDecisions.decideImport(
+        catalog, manifest, incarnation, time.requireClusterMicros(), maxEntryCount);
+    log.appendRecord(CatalogRecord.newBuilder().setIncarnationAllocated(incarnation));
+    return incarnation;
+  }
+
+  private SavedTable finishImport(BackupManifest manifest, long incarnation) {
+    checkRequest(
+        catalog.getAllocatedIncarnations().contains(incarnation),
+        Status.ABORTED,
+        "incarnation=%s of the import has expired",
+        incarnation);
+    BackupManifest imported =
+        BackupDecisions.decideImport(
+            catalog, manifest, incarnation, time.requireClusterMicros(), maxEntryCount);
+    log.appendRecord(CatalogRecord.newBuilder().setBackupImported(imported));
+    return catalog.getSavedTables().getTable(imported.getBackup().getTable().getId());
+  }
+}

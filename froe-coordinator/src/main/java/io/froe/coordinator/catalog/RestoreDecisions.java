@@ -1,0 +1,106 @@
+package io.froe.coordinator.catalog;
+
+import static io.froe.coordinator.catalog.RequestErrors.checkRequest;
+import static java.util.Objects.requireNonNull;
+
+import com.google.bigtable.admin.v2.RestoreInfo;
+import com.google.bigtable.admin.v2.RestoreSourceType;
+import com.google.bigtable.admin.v2.RestoreTableRequest;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import io.froe.protocol.DeletedTableSelection;
+import io.froe.protocol.FamilyDescriptor;
+import io.froe.protocol.GcRuleChange;
+import io.froe.protocol.SavedTable;
+import io.froe.protocol.TableDescriptor;
+import io.froe.protocol.TableRestored;
+import io.froe.transport.ApiTimes;
+import io.grpc.Status;
+import java.util.List;
+
+/**
+ * Validates requests to restore a backup or a deleted table, and returns what to record. An invalid
+ * request throws a status exception and changes nothing.
+ */
+public final class RestoreDecisions {
+  private RestoreDecisions() {}
+
+  /** Returns the selected deleted tables, at least one, in the order of their deletion. */
+  public static List<SavedTable> resolveDeletedTables(
+      Catalog catalog, DeletedTableSelection selection) {
+    List<SavedTable> candidates =
+        catalog.savedTables.getTables().stream()
+            .filter(saved -> saved.getBackupName().isEmpty())
+            .filter(
+                saved ->
+                    selection.getTableId() == 0
+                        || saved.getTable().getId() == selection.getTableId())
+            .toList();
+    return TableDecisions.resolveName(
+        "deleted table", selection.getTable(), candidates, saved -> saved.getTable().getName());
+  }
+
+  public static TableRestored decideUndelete(Catalog catalog, DeletedTableSelection selection) {
+    SavedTable saved = requireNonNull(Iterables.getLast(resolveDeletedTables(catalog, selection)));
+    List<String> nameParts = Splitter.on('/').splitToList(saved.getTable().getName());
+    String name =
+        TableDecisions.decideName(
+            catalog,
+            String.join("/", nameParts.subList(0, nameParts.size() - 2)),
+            selection.getNewTableId().isEmpty()
+                ? requireNonNull(Iterables.getLast(nameParts))
+                : selection.getNewTableId());
+    checkRequest(
+        saved.getPendingTableId() == 0,
+        Status.UNAVAILABLE,
+        "the ranges of the deleted table=%s are not all flushed yet",
+        saved.getTable().getName());
+    return createRecord(catalog, saved, saved.getTable().toBuilder().setName(name));
+  }
+
+  /**
+   * The new table has no GC rules: they end at the backup's start, so that no more cells expire.
+   */
+  public static TableRestored decideRestore(
+      Catalog catalog, RestoreTableRequest request, long nowMicros) {
+    SavedTable backup = BackupDecisions.resolveCompleteBackup(catalog, request.getBackup());
+    TableDescriptor.Builder table =
+        backup.getTable().toBuilder()
+            .setName(TableDecisions.decideName(catalog, request.getParent(), request.getTableId()))
+            .setSchemaVersion(backup.getTable().getSchemaVersion() + 1)
+            .clearDeletionProtection()
+            .setRestoreInfo(createRestoreInfo(backup));
+    for (FamilyDescriptor.Builder family : table.getFamiliesBuilderList()) {
+      if (family.hasGcRule()) {
+        family
+            .addGcRuleChanges(
+                GcRuleChange.newBuilder()
+                    .setPreviousRule(family.getGcRule())
+                    .setSchemaVersion(table.getSchemaVersion())
+                    .setFirstEpoch(catalog.nextEpoch)
+                    // All clocks may have been ahead at the backup.
+                    .setTimeMicros(Math.min(backup.getStartMicros(), nowMicros)))
+            .clearGcRule();
+      }
+    }
+    return createRecord(catalog, backup, table);
+  }
+
+  private static RestoreInfo createRestoreInfo(SavedTable backup) {
+    RestoreInfo.Builder info = RestoreInfo.newBuilder().setSourceType(RestoreSourceType.BACKUP);
+    info.getBackupInfoBuilder()
+        .setBackup(backup.getBackupName())
+        .setSourceTable(backup.getTable().getName())
+        .setStartTime(ApiTimes.convertToTimestamp(backup.getStartMicros()))
+        .setEndTime(ApiTimes.convertToTimestamp(backup.getEndMicros()));
+    return info.build();
+  }
+
+  private static TableRestored createRecord(
+      Catalog catalog, SavedTable saved, TableDescriptor.Builder table) {
+    return TableRestored.newBuilder()
+        .setSavedTableId(saved.getTable().getId())
+        .setTable(table.setId(catalog.nextTableId))
+        .build();
+  }
+}

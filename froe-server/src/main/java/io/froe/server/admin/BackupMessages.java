@@ -1,0 +1,75 @@
+package io.froe.server.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.bigtable.admin.v2.Backup;
+import com.google.bigtable.admin.v2.ListBackupsRequest;
+import com.google.bigtable.admin.v2.ListBackupsResponse;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import io.froe.protocol.SavedTable;
+import io.froe.transport.ApiTimes;
+import io.grpc.Status;
+import java.util.List;
+
+/** Converts the coordinator's backups to the messages of the Bigtable API. */
+final class BackupMessages {
+  private BackupMessages() {}
+
+  static Backup convertBackup(SavedTable saved) {
+    Backup.Builder backup =
+        Backup.newBuilder()
+            .setName(saved.getBackupName())
+            .setSourceTable(saved.getTable().getName())
+            .setStartTime(ApiTimes.convertToTimestamp(saved.getStartMicros()))
+            .setExpireTime(ApiTimes.convertToTimestamp(saved.getExpireMicros()))
+            .setBackupType(Backup.BackupType.STANDARD);
+    if (saved.getPendingTableId() != 0) {
+      return backup.setState(Backup.State.CREATING).build();
+    }
+    return backup
+        .setState(Backup.State.READY)
+        .setEndTime(ApiTimes.convertToTimestamp(saved.getEndMicros()))
+        .setSizeBytes(saved.getSizeBytes())
+        .build();
+  }
+
+  /** Lists the newest first. A page token is the id of the previous page's last backup. */
+  static ListBackupsResponse createPage(ListBackupsRequest request, List<SavedTable> savedTables) {
+    if (!request.getFilter().isEmpty()
+        || !List.of("", "start_time desc").contains(request.getOrderBy())) {
+      throw Status.UNIMPLEMENTED
+          .withDescription("ListBackups supports no filter, and no order_by but 'start_time desc'")
+          .asRuntimeException();
+    }
+    Long lastId =
+        request.getPageToken().isEmpty()
+            ? Long.valueOf(Long.MAX_VALUE)
+            : Longs.tryParse(request.getPageToken());
+    if (lastId == null || request.getPageSize() < 0) {
+      throw Status.INVALID_ARGUMENT
+          .withDescription("page_token is not from ListBackups, or page_size is negative")
+          .asRuntimeException();
+    }
+    String parent = request.getParent();
+    String prefix =
+        parent.endsWith("/clusters/-")
+            ? parent.substring(0, parent.length() - 1)
+            : parent + "/backups/";
+    List<SavedTable> remaining =
+        Lists.reverse(savedTables).stream()
+            .filter(
+                saved ->
+                    saved.getBackupName().startsWith(prefix) && saved.getTable().getId() < lastId)
+            .toList();
+    ListBackupsResponse.Builder page = ListBackupsResponse.newBuilder();
+    if (request.getPageSize() > 0 && request.getPageSize() < remaining.size()) {
+      remaining = remaining.subList(0, request.getPageSize());
+      page.setNextPageToken(
+          Long.toString(requireNonNull(Iterables.getLast(remaining)).getTable().getId()));
+    }
+    remaining.forEach(saved -> page.addBackups(convertBackup(saved)));
+    return page.build();
+  }
+}

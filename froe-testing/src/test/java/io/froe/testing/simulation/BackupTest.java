@@ -1,0 +1,284 @@
+package io.froe.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.bigtable.admin.v2.Backup;
+import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
+import com.google.bigtable.admin.v2.CreateBackupRequest;
+import com.google.bigtable.admin.v2.DeleteBackupRequest;
+import com.google.bigtable.admin.v2.DeleteTableRequest;
+import com.google.bigtable.admin.v2.GetBackupRequest;
+import com.google.bigtable.admin.v2.ListBackupsRequest;
+import com.google.bigtable.admin.v2.ListBackupsResponse;
+import com.google.bigtable.admin.v2.RestoreTableRequest;
+import com.google.bigtable.admin.v2.UpdateBackupRequest;
+import com.google.longrunning.GetOperationRequest;
+import com.google.longrunning.Operation;
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.DeletedTableSelection;
+import io.froe.protocol.SavedTable;
+import io.froe.server.admin.OperationsService;
+import io.froe.simulation.Breakpoint;
+import io.froe.simulation.Simulation;
+import io.froe.transport.ApiTimes;
+import io.grpc.MethodDescriptor;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+final class BackupTest {
+  private static final String INSTANCE = "projects/p/instances/i";
+  private static final String BACKUP_PREFIX = INSTANCE + "/clusters/c/backups/";
+
+  private enum Event {
+    NONE,
+    OWNER_CRASH,
+    SILENT_OWNER,
+    TAKEOVER,
+    POWER_LOSS,
+    SPLIT,
+    MOVE,
+    TABLE_DELETION
+  }
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.createBuilder(1)
+          .putSetting("catalog.snapshot-log-size", "2KB")
+          .putSetting("backup.max-entries", "18")
+          .startCluster();
+  private final Simulation simulation = cluster.getSimulation();
+  private final SimulatedAdmin admin = cluster.getAdmin();
+  private SimulatedTable table;
+
+  @BeforeEach
+  void writeTable() throws IOException {
+    table = cluster.createTable("m");
+    table.putRows("a", 20);
+    table.flushRanges("");
+    table.putRows("a", 10);
+    table.putRows("z", 10);
+    table.deleteRow("a-15");
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void holdsEveryEarlierWriteDespiteAnEventDuringItsFlush(Event event) throws IOException {
+    SimulatedTable restored = table.copyModel(INSTANCE + "/tables/restored");
+    String owner = table.findOwner("a");
+    admin.startCall(
+        AdminServiceGrpc.getCreateBackupMethod(), createRequest("b", table.getName()).build());
+    cluster.runUntilProbe("flush.snapshot-taken");
+    switch (event) {
+      case NONE -> {}
+      case OWNER_CRASH -> cluster.getProcess(owner).crash();
+      case SILENT_OWNER -> cluster.getProcess(owner).pause();
+      case TAKEOVER -> cluster.awaitActiveCoordinator().crash();
+      case POWER_LOSS -> cluster.restartAfterPowerLoss();
+      case SPLIT -> table.splitRange("a-3");
+      case MOVE -> table.moveRange("a", "");
+      case TABLE_DELETION -> simulation.await(cluster.getClient().deleteTable(table.getName()));
+    }
+    admin.waitUntil("the backup is complete", () -> getBackup("b").getPendingTableId() == 0);
+
+    restoreTable("b", "restored");
+
+    restored.verifyRows();
+  }
+
+  @Test
+  void outlastsItsTableAndFreesItsFilesWhenDeleted() throws IOException {
+    createBackup("b", table.getName());
+    SimulatedTable first = table.copyModel(INSTANCE + "/tables/first");
+    SimulatedTable second = table.copyModel(INSTANCE + "/tables/second");
+    restoreTable("b", "first");
+    for (SimulatedTable changed : List.of(table, first)) {
+      changed.putRows("a", 30);
+      changed.deleteRow("z-1");
+      changed.splitRange("a-3");
+      changed.compactRanges("");
+      changed.verifyRowsAcrossPowerLoss();
+      purgeTable(changed.getName());
+    }
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(simulation.getProbeCount("catalog.snapshot-loaded")).isPositive();
+    assertThat(admin.findCatalogProblems()).isEmpty();
+
+    restoreTable("b", "second");
+    admin.call(
+        AdminServiceGrpc.getDeleteBackupMethod(),
+        DeleteBackupRequest.newBuilder().setName("b").build());
+    simulation.runFor(Duration.ofSeconds(10));
+    second.verifyRows();
+    purgeTable(second.getName());
+
+    cluster.runUntil(() -> cluster.getHdfs().listFiles("/data").isEmpty());
+  }
+
+  @Test
+  void restoresTheCellsThatHaveExpiredSinceButNoEarlierOnes() throws IOException {
+    AgedTable aged = new AgedTable(cluster);
+    aged.createWithRows(Duration.ofSeconds(10));
+    simulation.runFor(Duration.ofSeconds(11));
+    aged.writeCell("server-1", "z", AgedTable.FAMILY);
+    createBackup("b", AgedTable.NAME);
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(aged.readPresence("server-1", "z")).contains(false);
+    purgeTable(AgedTable.NAME);
+
+    restoreTable("b", "aged");
+    assertThat(aged.readPresence("server-1", "a")).contains(false);
+    aged.compactRanges();
+
+    assertThat(aged.readPresence("server-1", "a")).contains(false);
+    assertThat(aged.readPresence("server-1", "z")).contains(true);
+  }
+
+  @Test
+  void reportsASlowCreationThroughItsOperation() throws IOException {
+    Breakpoint flush = simulation.addBreakpoint("flush.before-commit");
+    Operation operation =
+        callServer(
+            BigtableTableAdminGrpc.getCreateBackupMethod(),
+            createRequest("b", table.getName()).build());
+    GetOperationRequest poll =
+        GetOperationRequest.newBuilder().setName(operation.getName()).build();
+    assertThat(callServer(OperationsService.GET_OPERATION, poll).getDone()).isFalse();
+    assertThatThrownBy(() -> restoreTable("b", "early"))
+        .hasMessageContaining("still being created");
+
+    flush.resume();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(
+            callServer(OperationsService.GET_OPERATION, poll)
+                .getResponse()
+                .unpack(Backup.class)
+                .getSizeBytes())
+        .isPositive();
+  }
+
+  @Test
+  void expiresAtItsUpdatedTime() {
+    createBackup("b", table.getName());
+    UpdateBackupRequest.Builder update = UpdateBackupRequest.newBuilder();
+    update.getUpdateMaskBuilder().addPaths("expire_time");
+    update
+        .getBackupBuilder()
+        .setName("b")
+        .setExpireTime(ApiTimes.convertToTimestamp(simulation.getWallMicros() + 10_000_000));
+    admin.call(AdminServiceGrpc.getUpdateBackupMethod(), update.build());
+
+    simulation.runFor(Duration.ofSeconds(9));
+    assertThat(getBackup("b").getSizeBytes()).isPositive();
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThatThrownBy(() -> getBackup("b")).hasMessageContaining("NOT_FOUND");
+  }
+
+  @Test
+  void listsTheNewestFirstInPages() throws IOException {
+    List.of("b", "c", "a").forEach(id -> createBackup(id, table.getName()));
+    ListBackupsRequest.Builder request =
+        ListBackupsRequest.newBuilder().setParent(INSTANCE + "/clusters/-").setPageSize(2);
+
+    ListBackupsResponse first =
+        callServer(BigtableTableAdminGrpc.getListBackupsMethod(), request.build());
+    ListBackupsResponse last =
+        callServer(
+            BigtableTableAdminGrpc.getListBackupsMethod(),
+            request.setPageToken(first.getNextPageToken()).build());
+
+    assertThat(first.getBackupsList())
+        .map(Backup::getName)
+        .containsExactly(BACKUP_PREFIX + "a", BACKUP_PREFIX + "c");
+    assertThat(last.getBackupsList()).map(Backup::getName).containsExactly(BACKUP_PREFIX + "b");
+    assertThat(last.getNextPageToken()).isEmpty();
+  }
+
+  @Test
+  void refusesInvalidRequestsAndBackupsAboveTheLimit() {
+    createBackup("b", table.getName());
+
+    assertThatThrownBy(() -> createBackup("b", table.getName()))
+        .hasMessageContaining("ALREADY_EXISTS");
+    assertThatThrownBy(() -> createBackup("a/b", table.getName()))
+        .hasMessageContaining("INVALID_ARGUMENT");
+    assertThatThrownBy(() -> createBackup("c", "missing")).hasMessageContaining("NOT_FOUND");
+    CreateBackupRequest.Builder request = createRequest("c", table.getName());
+    request.getBackupBuilder().clearExpireTime();
+    assertThatThrownBy(() -> admin.call(AdminServiceGrpc.getCreateBackupMethod(), request.build()))
+        .hasMessageContaining("expire_time");
+    createBackup("c", table.getName());
+    createBackup("d", table.getName());
+    assertThatThrownBy(() -> createBackup("e", table.getName()))
+        .hasMessageContaining("backup.max-entries=18");
+  }
+
+  @Test
+  void checkReportsAMissingFileOfABackup() throws IOException {
+    createBackup("b", table.getName());
+    purgeTable(table.getName());
+    String path = cluster.getHdfs().listFiles("/data").get(0);
+
+    cluster.getHdfs().connectDirectly().delete(path);
+
+    assertThat(admin.findCatalogProblems()).anyMatch(problem -> problem.contains(path));
+  }
+
+  private CreateBackupRequest.Builder createRequest(String id, String tableName) {
+    return CreateBackupRequest.newBuilder()
+        .setParent(INSTANCE + "/clusters/c")
+        .setBackupId(id)
+        .setBackup(
+            Backup.newBuilder()
+                .setSourceTable(tableName)
+                .setExpireTime(
+                    ApiTimes.convertToTimestamp(
+                        simulation.getWallMicros() + TimeUnit.DAYS.toMicros(1))));
+  }
+
+  private void createBackup(String id, String tableName) {
+    admin.call(AdminServiceGrpc.getCreateBackupMethod(), createRequest(id, tableName).build());
+  }
+
+  private SavedTable getBackup(String id) {
+    return admin.call(
+        AdminServiceGrpc.getGetBackupMethod(), GetBackupRequest.newBuilder().setName(id).build());
+  }
+
+  private void restoreTable(String backupId, String tableId) {
+    admin.call(
+        AdminServiceGrpc.getRestoreTableMethod(),
+        RestoreTableRequest.newBuilder()
+            .setParent(INSTANCE)
+            .setTableId(tableId)
+            .setBackup(BACKUP_PREFIX + backupId)
+            .build());
+  }
+
+  private void purgeTable(String name) {
+    admin.call(
+        AdminServiceGrpc.getDeleteTableMethod(),
+        DeleteTableRequest.newBuilder().setName(name).build());
+    admin.call(
+        AdminServiceGrpc.getPurgeTablesMethod(),
+        DeletedTableSelection.newBuilder().setTable(name).build());
+  }
+
+  private <Q, R> R callServer(MethodDescriptor<Q, R> method, Q request) throws IOException {
+    return simulation.await(
+        cluster.getClient().callServer(method, request, /* isIdempotent= */ true));
+  }
+}
