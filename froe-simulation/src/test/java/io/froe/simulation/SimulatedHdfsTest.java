@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +22,8 @@ class SimulatedHdfsTest {
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedHdfs hdfs = new SimulatedHdfs(simulation);
-  private final FileStore store = hdfs.connect(simulation.createProcess("client"));
+  private final SimulatedProcess process = simulation.createProcess("client");
+  private final FileStore store = hdfs.connect(process);
 
   @AfterEach
   void closeSimulation() {
@@ -30,6 +32,7 @@ class SimulatedHdfsTest {
 
   @Test
   void writerSyncsUntilLeaseRecoveryReachesItsPipeline() throws IOException {
+    hdfs.setStockDataNodes(true);
     hdfs.setLeaseRecoveryDelay(Duration.ofSeconds(1));
     WritableFile file = createSyncedFile();
     assertThat(store.recoverLease(PATH)).isFalse();
@@ -43,6 +46,7 @@ class SimulatedHdfsTest {
 
   @Test
   void frequentRecoveryRequestsPreemptEachOther() throws IOException {
+    hdfs.setStockDataNodes(true);
     hdfs.setLeaseRecoveryDelay(Duration.ofSeconds(1));
     createSyncedFile();
     for (int attempt = 0; attempt < 20; attempt++) {
@@ -53,6 +57,7 @@ class SimulatedHdfsTest {
 
   @Test
   void syncedBytesSurvivePowerLossAndTwoDestroyedDisks() throws IOException {
+    hdfs.setStockDataNodes(true);
     createSyncedFile();
     List<StorageNode> pipeline = hdfs.getReplicaNodes(PATH);
     pipeline.get(0).destroyDisk();
@@ -102,10 +107,74 @@ class SimulatedHdfsTest {
   @Test
   void oneFencedReplicaFailsEveryLaterSync() throws IOException {
     WritableFile file = createSyncedFile();
-    assertThat(((SimulatedFileStore) store).listLogReplicas(PATH).get(1).fenceReplica())
+    assertThat(store.listLogReplicas(PATH).get(1).fenceReplica())
         .isEqualTo(new ReplicaReport(true, BATCH_BYTES, OptionalLong.of(BATCH_BYTES)));
     assertThatIOException().isThrownBy(() -> appendBatch(file)).withMessageContaining("fenced");
     assertThat(store.isFileClosed(PATH)).isFalse();
+  }
+
+  @Test
+  void syncSucceedsIfTheFencedReplicaHadFinishedItsFsync() throws IOException {
+    WritableFile file = createSyncedFile();
+    StorageNode slowNode = hdfs.getReplicaNodes(PATH).get(2);
+    slowNode.setDiskStalled(true);
+    CompletableFuture<Boolean> sync =
+        process.startTask(
+            () -> {
+              appendBatch(file);
+              return true;
+            });
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(fenceReplica(0).notedLength()).hasValue(2 * BATCH_BYTES);
+    assertThat(sync).isNotDone();
+    slowNode.setDiskStalled(false);
+    assertThat(simulation.await(sync)).isTrue();
+  }
+
+  @Test
+  void notedLengthSurvivesARestartButNotAReboot() throws IOException {
+    createSyncedFile();
+    List<StorageNode> pipeline = hdfs.getReplicaNodes(PATH);
+    pipeline.get(0).kill();
+    pipeline.get(1).cutPower();
+    pipeline.forEach(StorageNode::restart);
+    assertThat(fenceReplica(0).notedLength()).hasValue(BATCH_BYTES);
+    assertThat(fenceReplica(1))
+        .isEqualTo(new ReplicaReport(true, BATCH_BYTES, OptionalLong.empty()));
+  }
+
+  @Test
+  void restoresNoReplicaOfAnOpenFile() throws IOException {
+    createSyncedFile();
+    hdfs.getReplicaNodes(PATH).get(0).destroyDisk();
+    simulation.runFor(Duration.ofMinutes(5));
+    assertThat(hdfs.countIntactReplicas(PATH, Set.of())).isEqualTo(2);
+  }
+
+  @Test
+  void leaseRecoveryInvalidatesRestartedAndPausedReplicas() throws IOException {
+    hdfs.setStockDataNodes(true);
+    createSyncedFile();
+    List<StorageNode> pipeline = hdfs.getReplicaNodes(PATH);
+    pipeline.get(0).kill();
+    pipeline.get(0).restart();
+    pipeline.get(1).pause();
+    assertThat(hdfs.connectDirectly().recoverLease(PATH)).isTrue();
+    assertThat(hdfs.getReplicaNodes(PATH)).containsExactly(pipeline.get(2));
+    assertThat(hdfs.countStaleReplicas(PATH, Set.of())).isEqualTo(2);
+  }
+
+  @Test
+  void powerLossRevertsTheGenerationStampOfALeaseRecovery() throws IOException {
+    hdfs.setStockDataNodes(true);
+    createSyncedFile();
+    assertThat(hdfs.connectDirectly().recoverLease(PATH)).isTrue();
+    hdfs.getNodes().forEach(StorageNode::cutPower);
+    assertThat(hdfs.countStaleReplicas(PATH, Set.of())).isEqualTo(3);
+  }
+
+  private ReplicaReport fenceReplica(int index) throws IOException {
+    return store.listLogReplicas(PATH).get(index).fenceReplica();
   }
 
   private WritableFile createSyncedFile() throws IOException {
