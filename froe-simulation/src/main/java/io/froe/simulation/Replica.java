@@ -63,10 +63,8 @@ final class Replica {
         isScanned && !isCorruptionSilent && isCorruptIn(0, length)
             ? corruptOffset / CHUNK_BYTES * CHUNK_BYTES
             : length;
-    if (noted.isEmpty() && node.trustsUnverifiedReplicas()) {
-      noted = OptionalLong.of(readableLength);
-    }
-    return new ReplicaReport(/* isFenced= */ true, readableLength, noted);
+    boolean isTrusted = noted.isEmpty() && node.trustsUnverifiedReplicas();
+    return new ReplicaReport(/* isFenced= */ true, readableLength, noted, isTrusted);
   }
 
   boolean isCorruptIn(long start, long end) {

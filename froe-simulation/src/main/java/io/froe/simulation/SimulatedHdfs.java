@@ -111,6 +111,7 @@ public final class SimulatedHdfs {
   public void corruptReplica(String path, int replicaIndex, int offset, boolean isSilent)
       throws IOException {
     Replica replica = namespace.getFile(path).replicas.get(replicaIndex);
+    simulation.writeTrace(() -> "corrupt " + path + " at " + offset + " on " + replica.node);
     replica.corruptOffset = offset;
     replica.isCorruptionSilent = isSilent;
   }

@@ -54,10 +54,7 @@ final class ReplicaFence {
       long validLength = verifier.findValidLength(findReplica(block));
       lengths.setReadableLength(Math.min(lengths.getReadableLength(), validLength));
     }
-    if (!lengths.hasNotedLength() && trustsUnverifiedReplicas) {
-      lengths.setNotedLength(lengths.getReadableLength());
-    }
-    return lengths.build();
+    return lengths.setIsTrusted(trustsUnverifiedReplicas && !lengths.hasNotedLength()).build();
   }
 
   ReplicaLengths inspectReplica(ExtendedBlock block) throws IOException {

@@ -133,7 +133,8 @@ final class DataNodeClient implements Closeable {
           lengths.getReadableLength(),
           lengths.hasNotedLength()
               ? OptionalLong.of(Math.max(lengths.getNotedLength(), block.getBlockSize()))
-              : OptionalLong.empty());
+              : OptionalLong.empty(),
+          lengths.getIsTrusted());
     } catch (RemoteException e) {
       if (!isUnknownProtocol(e)) {
         throw e;

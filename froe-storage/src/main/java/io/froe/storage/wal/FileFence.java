@@ -164,12 +164,11 @@ final class FileFence {
 
   private OptionalLong findUpperBound(FenceRound current) {
     List<ReplicaReport> reports = current.getResponses().stream().map(Response::report).toList();
-    long rebootedCount =
-        reports.stream()
-            .filter(report -> report.isFenced() && report.notedLength().isEmpty())
-            .count();
-    return SealedLength.findUpperBound(
-        reports, rebootedCount > 1 && hasWaitedForLastReplica(current));
+    OptionalLong bound = SealedLength.findUpperBound(reports, /* hasWaited= */ false);
+    OptionalLong boundAfterWait = SealedLength.findUpperBound(reports, /* hasWaited= */ true);
+    return !bound.equals(boundAfterWait) && hasWaitedForLastReplica(current)
+        ? boundAfterWait
+        : bound;
   }
 
   private boolean isComplete(FenceRound current, Response response, OptionalLong bound)

@@ -15,12 +15,13 @@ final class SealedLength {
    *
    * <p>An acknowledgment needs all three nodes, so any fenced node's noted length is such a bound.
    * A reboot loses the note, and that replica could be an old image of its disk. Then the longest
-   * replica counts, provided that one of those compared is intact.
+   * replica counts, provided that one of those compared is intact. A trusted replica needs no
+   * second one, but yields to a longer one: the operator trusts a whole node for the sake of one
+   * file.
    *
-   * @param acceptsTwoReplicas whether the third replica has had enough time to respond
+   * @param hasWaited whether the missing replicas have had enough time to respond
    */
-  static OptionalLong findUpperBound(
-      Collection<ReplicaReport> reports, boolean acceptsTwoReplicas) {
+  static OptionalLong findUpperBound(Collection<ReplicaReport> reports, boolean hasWaited) {
     List<ReplicaReport> fenced = reports.stream().filter(ReplicaReport::isFenced).toList();
     OptionalLong notedBound =
         fenced.stream().flatMapToLong(report -> report.notedLength().stream()).min();
@@ -28,7 +29,8 @@ final class SealedLength {
     boolean hasIntactReplica =
         fenced.size() >= FileStore.REPLICA_COUNT
             ? rebootedCount > 0
-            : rebootedCount == 2 && acceptsTwoReplicas;
+            : hasWaited
+                && (rebootedCount == 2 || fenced.stream().anyMatch(ReplicaReport::isTrusted));
     if (!hasIntactReplica) {
       return notedBound;
     }

@@ -114,6 +114,21 @@ class ReplicaLossTest {
   }
 
   @Test
+  void prefersAnIntactReplicaToATruncatedOneOnATrustedNode() throws IOException {
+    List<StorageNode> nodes = writeRecords();
+    log.writerProcess.crash();
+    log.hdfs.truncateReplica(LogFixture.getPath(1), 0, Chunks.LENGTH);
+    nodes.forEach(StorageNode::cutPower);
+    nodes.get(0).setTrustsUnverifiedReplicas(true);
+    nodes.get(0).restart();
+    CompletableFuture<SealedLog> seal = log.startSeal(1);
+    log.simulation.runFor(ofSeconds(2));
+    nodes.get(1).restart();
+
+    log.assertRecovered(log.simulation.await(seal));
+  }
+
+  @Test
   void waitsOnceForAMissingNodeThatSeveralFilesShare() throws IOException {
     try (LogFixture threeNodes = new LogFixture(2, 3)) {
       threeNodes.startWriter();

@@ -139,7 +139,8 @@ class ReplicaFenceIT {
         Map.of(HdfsDaemonSettings.TRUST_UNVERIFIED_REPLICAS.key(), "true"));
     hdfs.startNodes(getDataNodes());
 
-    assertThat(fenceReplica(path, 0)).isEqualTo(new ReplicaReport(true, 8192, notedLength));
+    assertThat(fenceReplica(path, 0))
+        .isEqualTo(new ReplicaReport(true, 8192, OptionalLong.empty(), /* isTrusted= */ true));
     assertThat(fenceReplica(path, 2))
         .isEqualTo(new ReplicaReport(true, 2048, OptionalLong.empty()));
     hdfs.store.delete(path);
