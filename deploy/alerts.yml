@@ -17,6 +17,10 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} ranges do not serve; see `froe admin recoveries`"}
+      - alert: FroeWorkIsolated
+        expr: max(froe_coordinator_ranges_isolated) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Work that was running when successive servers died is isolated; see `froe admin check`"}
       - alert: FroeRecoveryBlocked
         expr: max(froe_coordinator_recoveries_blocked) > 0
         for: 30s

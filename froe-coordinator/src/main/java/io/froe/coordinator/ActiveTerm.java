@@ -17,10 +17,12 @@ import io.froe.coordinator.assignment.RangeResizer;
 import io.froe.coordinator.assignment.RecoveryAssigner;
 import io.froe.coordinator.assignment.ServerPool;
 import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.catalog.WorkFailures;
 import io.froe.coordinator.durability.ReplicaMonitor;
 import io.froe.coordinator.gc.FileCollector;
 import io.froe.coordinator.health.HealthMonitor;
 import io.froe.coordinator.health.LockView;
+import io.froe.coordinator.isolation.WorkIsolator;
 import io.froe.coordinator.recovery.RecoveryManager;
 import io.froe.coordinator.recovery.RecoveryTimelines;
 import io.froe.coordinator.session.Publisher;
@@ -60,7 +62,11 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
             environment,
             log,
             pool,
-            rangeId -> operations.hasOperation(rangeId) || recoveryAssigner.isWaiting(rangeId));
+            rangeId ->
+                operations.hasOperation(rangeId)
+                    || recoveryAssigner.isWaiting(rangeId)
+                    || WorkFailures.isRangeIsolated(catalog.getRange(rangeId)));
+    WorkIsolator isolator = new WorkIsolator(environment, log, publisher::resendAssignment);
     Balancer balancer = new Balancer(environment, settings, log, pool, loads, operations);
     RangeResizer resizer =
         new RangeResizer(environment, settings, log, sessions, publisher, pool, loads, operations);
@@ -106,6 +112,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
             loads,
             operations,
             timelines,
+            isolator,
             recoveries,
             health,
             collector,
@@ -119,6 +126,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
     log.addBatchListener(assigner::assignRanges);
     log.addBatchListener(publisher::publishChanges);
 
+    isolator.resumeIsolations();
     recoveries.resumeRecoveries();
     timelines.restoreTimelines();
     health.startChecks();
@@ -139,9 +147,10 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
 
     String name = RuntimeSettings.getNodeName(settings);
     return new ActiveTerm(
-        new ServerRequests(environment, log, sessions),
+        new ServerRequests(environment, log, sessions, isolator),
         new AdminHandlers(
             log,
+            isolator,
             tables,
             new BackupAdmin(
                 environment,

@@ -23,6 +23,7 @@ final class CoordinatorGauges {
     addGauge(registry, "servers.fencing", CoordinatorStatus::getFencingServerCount);
     addGauge(registry, "servers.evicted", CoordinatorStatus::getEvictedServerCount);
     addGauge(registry, "datanodes.evicted", CoordinatorStatus::getEvictedDataNodeCount);
+    addGauge(registry, "ranges.isolated", CoordinatorStatus::getIsolatedRangeCount);
     addGauge(registry, "ranges.total", CoordinatorStatus::getRangeCount);
     addGauge(
         registry,

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class SystemEnvironment implements Environment, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(SystemEnvironment.class);
   private static final int HALT_EXIT_CODE = 70;
+  private static final Duration HALT_LOGGING_TIMEOUT = Duration.ofSeconds(2);
 
   private final MeterRegistry meterRegistry;
   private final boolean ownsProcess;
@@ -144,6 +145,16 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public void halt(String reason, @Nullable Throwable cause) {
     try {
+      if (ownsProcess) {
+        // Logging blocks on a stalled disk, on a full pipe, or behind a stuck thread.
+        createThreadFactory("halt", Thread.NORM_PRIORITY)
+            .newThread(
+                () -> {
+                  sleep(HALT_LOGGING_TIMEOUT);
+                  Runtime.getRuntime().halt(HALT_EXIT_CODE);
+                })
+            .start();
+      }
       logger.error("Fatal: {}", reason, cause);
     } finally {
       if (ownsProcess) {

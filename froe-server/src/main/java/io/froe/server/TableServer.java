@@ -21,8 +21,10 @@ import io.froe.server.health.HealthReporter;
 import io.froe.server.hosting.CommitClient;
 import io.froe.server.hosting.CoordinatorLocator;
 import io.froe.server.hosting.CoordinatorSession;
+import io.froe.server.hosting.FenceWatchdog;
 import io.froe.server.hosting.HostingSettings;
 import io.froe.server.hosting.RangeHosting;
+import io.froe.server.hosting.WorkReporter;
 import io.froe.server.recovery.RangeReplayer;
 import io.froe.server.recovery.RecoveryWarmUp;
 import io.froe.server.recovery.SplitWorker;
@@ -194,6 +196,9 @@ public final class TableServer {
     // The coordinator fences a registered server whose port refuses connections.
     transport.listen(address.getEndpoint(), services);
     lockService.holdServerLock(incarnation.id());
+    FenceWatchdog.startChecks(environment, fileStore, incarnation.id());
+    WorkReporter.startReports(
+        environment, locator, session, context.getWorkTracker(), incarnation.id());
     session.addConnectListener(() -> isReady = true);
     HealthReporter health =
         new HealthReporter(

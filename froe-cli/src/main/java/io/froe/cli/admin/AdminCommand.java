@@ -255,6 +255,19 @@ public final class AdminCommand {
   }
 
   @Command(
+      name = "release",
+      description = "Allow the isolated work of a table, or with a key of one range, to run again.",
+      footer = "  froe admin release --table telemetry --key device-7")
+  void releaseRanges(@Mixin ConnectionOptions connection, @Mixin KeyOptions ranges)
+      throws IOException {
+    List<String> isolations =
+        runOperation(connection, stub -> stub.releaseRanges(ranges.buildSelection()))
+            .getIsolationsList();
+    isolations.forEach(isolation -> System.out.println("Released " + isolation));
+    System.out.println("No work of the selected ranges is isolated now.");
+  }
+
+  @Command(
       name = "flush",
       description = "Write a table's unflushed edits, or with a key one range's, to data files.",
       footer = "  froe admin flush --table telemetry")

@@ -54,6 +54,7 @@ final class AdminReports {
         .addField("file_count", range.getFileCount())
         .addField("pending_log_count", range.getPendingLogsCount())
         .addField("operations_per_second", Math.round(range.getOperationsPerSecond()))
+        .addField("isolated_work", Strings.emptyToNull(range.getIsolatedWork()))
         .addField("blocking_error", Strings.emptyToNull(range.getReport().getBlockingError()));
   }
 

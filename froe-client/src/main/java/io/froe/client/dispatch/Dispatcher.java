@@ -249,6 +249,14 @@ public final class Dispatcher implements AutoCloseable {
       handleMissingTable(operation);
       return null;
     }
+    if (route.getIsIsolated()) {
+      operation.fail(
+          Code.UNAVAILABLE_VALUE,
+          "range="
+              + route.getRangeId()
+              + " is isolated, because successive owners died during its recovery; see `froe admin ranges`");
+      return null;
+    }
     if (route.getEpoch() != operation.route.getEpoch()) {
       operation.retryCount = 0; // A new owner may need a moment, and must not get a long backoff.
     }

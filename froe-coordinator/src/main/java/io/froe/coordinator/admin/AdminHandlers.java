@@ -1,11 +1,13 @@
 package io.froe.coordinator.admin;
 
 import io.froe.coordinator.durability.ReplicaMonitor;
+import io.froe.coordinator.isolation.WorkIsolator;
 import io.froe.coordinator.store.CatalogLog;
 
 /** The objects that answer administrative calls in one term. */
 public record AdminHandlers(
     CatalogLog log,
+    WorkIsolator isolator,
     TableAdmin tables,
     BackupAdmin backups,
     StatusQueries queries,

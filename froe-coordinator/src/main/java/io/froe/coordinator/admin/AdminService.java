@@ -33,6 +33,7 @@ import io.froe.protocol.RangeQuery;
 import io.froe.protocol.RangeSelection;
 import io.froe.protocol.RecoveryList;
 import io.froe.protocol.RecoveryQuery;
+import io.froe.protocol.ReleaseReport;
 import io.froe.protocol.SavedTable;
 import io.froe.protocol.SavedTableList;
 import io.froe.protocol.ServerList;
@@ -200,6 +201,12 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
   @Override
   public void splitRange(SplitRangeRequest request, StreamObserver<AdminResponse> observer) {
     runCommand(observer, term -> term.commands().splitRange(request));
+  }
+
+  @Override
+  public void releaseRanges(RangeSelection request, StreamObserver<ReleaseReport> observer) {
+    answerCall(
+        observer, term -> term.log().submitRequest(() -> term.isolator().releaseRanges(request)));
   }
 
   @Override

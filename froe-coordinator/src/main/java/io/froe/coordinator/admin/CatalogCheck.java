@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.catalog.CatalogSnapshot;
+import io.froe.coordinator.catalog.WorkFailures;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.protocol.CheckReport;
 import io.froe.protocol.DataFile;
@@ -57,11 +58,21 @@ final class CatalogCheck {
         environment.await(log.submitRequest(log.getCatalog()::createSnapshot));
     CatalogCheck check = new CatalogCheck(fileStore);
     check.checkKeyCoverage(snapshot.ranges());
+    snapshot.ranges().forEach(check::checkIsolation);
     check.checkDataFiles(snapshot.listAllRanges());
     for (ServerSnapshot server : snapshot.servers()) {
       check.checkSealedLog(server);
     }
     return environment.await(log.submitRequest(() -> check.createReport(log.getCatalog())));
+  }
+
+  private void checkIsolation(RangeDescriptor range) {
+    if (WorkFailures.needsRelease(range)) {
+      problems.add(
+          new Problem(
+              "range=" + range.getId() + ": " + WorkFailures.describeIsolation(range),
+              catalog -> true));
+    }
   }
 
   private void checkKeyCoverage(List<RangeDescriptor> ranges) {

@@ -45,11 +45,7 @@ public final class RangeMaintenance implements CatalogListener {
   }
 
   CompletableFuture<Void> maintainRanges(RangeSelection selection, boolean shouldCompact) {
-    CatalogTable table = TableDecisions.resolveTable(catalog, selection.getTable());
-    Collection<RangeDescriptor> ranges =
-        selection.getRowKey().isEmpty()
-            ? table.getRanges()
-            : List.of(table.getRangeForKey(selection.getRowKey()));
+    List<RangeDescriptor> ranges = TableDecisions.selectRanges(catalog, selection);
     return maintainSpans(ranges, shouldCompact, 1);
   }
 

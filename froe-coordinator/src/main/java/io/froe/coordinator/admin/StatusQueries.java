@@ -10,6 +10,7 @@ import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.catalog.CatalogTable;
 import io.froe.coordinator.catalog.RoutingHistory;
 import io.froe.coordinator.catalog.TableDecisions;
+import io.froe.coordinator.catalog.WorkFailures;
 import io.froe.coordinator.health.HealthMonitor;
 import io.froe.coordinator.recovery.RecoveryTimelines;
 import io.froe.coordinator.session.ServerSession;
@@ -76,6 +77,11 @@ public final class StatusQueries {
         .setLiveServerCount(countServers(ServerState.LIVE))
         .setConnectedServerCount(sessions.getSessions().size())
         .setRangeCount(catalog.getRangeCount())
+        .setIsolatedRangeCount(
+            (int)
+                catalog.getRangesWithWorkFailures().stream()
+                    .filter(WorkFailures::needsRelease)
+                    .count())
         .setServingRangeCount(loads.getServingRangeCount())
         .setActiveRecoveryCount(recoveries.size())
         .setBlockedRecoveryCount(
@@ -160,7 +166,12 @@ public final class StatusQueries {
       String reason = "its owner, incarnation=" + range.descriptor.getOwner() + ", is being fenced";
       report = report.toBuilder().setBlockingError(reason).build();
     }
+    String isolatedWork = WorkFailures.describeIsolation(range.descriptor);
+    if (WorkFailures.isRangeIsolated(range.descriptor)) {
+      report = report.toBuilder().setBlockingError(isolatedWork).build();
+    }
     return RangeStatus.newBuilder()
+        .setIsolatedWork(isolatedWork)
         .setRoute(RoutingHistory.createRoute(range.descriptor, ownerName != null))
         .setServer(Strings.nullToEmpty(ownerName))
         .setState(state)

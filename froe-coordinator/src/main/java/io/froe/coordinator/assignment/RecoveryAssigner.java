@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.math.LongMath;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.coordinator.catalog.WorkFailures;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.PendingLog;
@@ -57,6 +58,7 @@ public final class RecoveryAssigner {
             .filter(
                 range ->
                     range.getOwner() == 0
+                        && !WorkFailures.isRangeIsolated(range)
                         && getNewestLog(range).getIncarnation() == deadServer.getIncarnation())
             .map(RangeDescriptor::getId)
             .toList();

@@ -38,6 +38,7 @@ public final class Catalog {
   final NavigableMap<Long, CatalogTable> tablesById = new TreeMap<>();
   final Map<String, CatalogTable> tablesByName = new HashMap<>();
   final Map<Long, RangeDescriptor> rangesById = new HashMap<>();
+  final Set<Long> rangeIdsWithWorkFailures = new TreeSet<>();
   final NavigableSet<Long> unassignedRangeIds = new TreeSet<>();
   final NavigableSet<Long> allocatedIncarnations = new TreeSet<>();
   final NavigableMap<Long, CatalogServer> serversByIncarnation = new TreeMap<>();
@@ -182,6 +183,10 @@ public final class Catalog {
     return checkPresent(tablesById.get(id), "table", id);
   }
 
+  public List<RangeDescriptor> getRangesWithWorkFailures() {
+    return rangeIdsWithWorkFailures.stream().map(this::getRange).toList();
+  }
+
   public int getRangeCount() {
     return rangesById.size();
   }
@@ -263,6 +268,11 @@ public final class Catalog {
   /** Stores a descriptor. The caller maintains the other indexes. */
   void putRange(RangeDescriptor range) {
     rangesById.put(range.getId(), range);
+    if (range.getWorkFailuresCount() > 0) {
+      rangeIdsWithWorkFailures.add(range.getId());
+    } else {
+      rangeIdsWithWorkFailures.remove(range.getId());
+    }
     getTable(range.getTableId()).rangesByStartKey.put(range.getStartKey(), range);
   }
 

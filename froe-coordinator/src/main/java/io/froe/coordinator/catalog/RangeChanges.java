@@ -97,6 +97,10 @@ public final class RangeChanges {
     return left.toBuilder()
         .setId(id)
         .setEndKey(right.getEndKey())
+        .addAllWorkFailures(
+            right.getWorkFailuresList().stream()
+                .filter(failure -> !left.getWorkFailuresList().contains(failure))
+                .toList())
         .setEpoch(Math.max(left.getEpoch(), right.getEpoch()))
         .clearFiles()
         .addAllFiles(

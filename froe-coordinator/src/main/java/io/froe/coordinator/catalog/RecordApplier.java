@@ -23,6 +23,7 @@ import io.froe.protocol.ServerSnapshot;
 import io.froe.protocol.TableCreated;
 import io.froe.protocol.TableDescriptor;
 import io.froe.protocol.WatermarkAdvanced;
+import io.froe.protocol.WorkFailuresChanged;
 import java.util.List;
 
 /** The effect of each kind of record on the catalog. Confined to the catalog's thread. */
@@ -63,6 +64,7 @@ final class RecordApplier {
       case WATERMARK_ADVANCED -> advanceWatermark(record.getWatermarkAdvanced());
       case COMMITTED -> applyCommit(record.getCommitted());
       case RANGES_ASSIGNED -> assignRanges(record.getRangesAssigned());
+      case WORK_FAILURES_CHANGED -> changeWorkFailures(record.getWorkFailuresChanged());
       case RANGE_SPLIT -> splitRange(record.getRangeSplit());
       case EXPECTED_SERVER_COUNT -> catalog.expectedServerCount = record.getExpectedServerCount();
       case RETENTION_TIME_MICROS -> catalog.retentionTimeMicros = record.getRetentionTimeMicros();
@@ -247,6 +249,16 @@ final class RecordApplier {
     }
   }
 
+  private void changeWorkFailures(WorkFailuresChanged change) {
+    RangeDescriptor range = catalog.getRange(change.getRangeId());
+    RangeDescriptor changed =
+        range.toBuilder().clearWorkFailures().addAllWorkFailures(change.getFailuresList()).build();
+    catalog.putRange(changed);
+    if (WorkFailures.isClosedUntilReleased(range) != WorkFailures.isClosedUntilReleased(changed)) {
+      addRoutingChange(Kind.RANGE, range.getId());
+    }
+  }
+
   private void splitRange(RangeSplit split) {
     RangeDescriptor parent = getUnassignedRange(split.getRangeId());
     ByteString key = split.getSplitKey();
@@ -278,6 +290,7 @@ final class RecordApplier {
   /** Removes a range from everything except the key index of its table. */
   private void removeRange(RangeDescriptor range) {
     catalog.rangesById.remove(range.getId());
+    catalog.rangeIdsWithWorkFailures.remove(range.getId());
     catalog.unassignedRangeIds.remove(range.getId());
     range.getFilesList().forEach(file -> removeFileReference(file.getId()));
     releasePendingLogs(range);

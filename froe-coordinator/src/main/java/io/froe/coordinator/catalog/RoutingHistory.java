@@ -76,6 +76,7 @@ public final class RoutingHistory {
         .setTableId(range.getTableId())
         .setStartKey(range.getStartKey())
         .setEndKey(range.getEndKey())
+        .setIsIsolated(WorkFailures.isClosedUntilReleased(range))
         .setOwner(hasLiveOwner ? range.getOwner() : 0)
         .setEpoch(range.getEpoch())
         .build();

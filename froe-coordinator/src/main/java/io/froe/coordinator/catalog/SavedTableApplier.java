@@ -70,6 +70,7 @@ final class SavedTableApplier {
           range.toBuilder()
               .setId(catalog.nextRangeId++)
               .setTableId(restore.getTable().getId())
+              .clearWorkFailures()
               .build());
     }
     if (catalog.savedTables.getTable(restore.getSavedTableId()).getBackupName().isEmpty()) {

@@ -15,6 +15,8 @@ import com.google.bigtable.admin.v2.Table.TimestampGranularity;
 import com.google.bigtable.admin.v2.UpdateTableRequest;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
+import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.RangeSelection;
 import io.froe.protocol.TableCreated;
 import io.froe.protocol.TableDescriptor;
 import java.util.List;
@@ -212,5 +214,13 @@ public final class TableDecisions {
       }
     }
     return keys;
+  }
+
+  /** Returns a copy of the selected ranges, in key order. */
+  public static List<RangeDescriptor> selectRanges(Catalog catalog, RangeSelection selection) {
+    CatalogTable table = resolveTable(catalog, selection.getTable());
+    return selection.getRowKey().isEmpty()
+        ? List.copyOf(table.getRanges())
+        : List.of(table.getRangeForKey(selection.getRowKey()));
   }
 }

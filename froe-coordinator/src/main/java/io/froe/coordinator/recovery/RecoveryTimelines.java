@@ -7,6 +7,7 @@ import io.froe.coordinator.assignment.RangeLoad;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogListener;
 import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.coordinator.catalog.WorkFailures;
 import io.froe.coordinator.split.SplitProgress;
 import io.froe.coordinator.split.SplitStatus;
 import io.froe.coordinator.split.SplitTaskQueue;
@@ -232,7 +233,7 @@ public final class RecoveryTimelines implements CatalogListener {
     int rangeCount = server.isDead() ? server.getLostRangeCount() : server.getRangeIds().size();
     String blockingError =
         recovery.waitingRangeIds.stream()
-            .map(rangeId -> loads.getLoad(rangeId).getReport().getBlockingError())
+            .map(this::getBlockingError)
             .filter(error -> !error.isEmpty())
             .findFirst()
             .orElse(recovery.waitingRangeIds.isEmpty() ? recovery.sealError : progress.error());
@@ -252,5 +253,12 @@ public final class RecoveryTimelines implements CatalogListener {
             server.getIncarnation() == attemptsOf ? recovery.split.describeAttempts() : List.of())
         .setBlockingError(blockingError)
         .build();
+  }
+
+  private String getBlockingError(long rangeId) {
+    RangeDescriptor range = catalog.findRange(rangeId);
+    return range != null && WorkFailures.isRangeIsolated(range)
+        ? "range=" + rangeId + ": " + WorkFailures.describeIsolation(range)
+        : loads.getLoad(rangeId).getReport().getBlockingError();
   }
 }

@@ -8,6 +8,8 @@ import io.froe.protocol.CommitResponse;
 import io.froe.protocol.CoordinatorMessage;
 import io.froe.protocol.CoordinatorServiceGrpc;
 import io.froe.protocol.ServerMessage;
+import io.froe.protocol.WorkReport;
+import io.froe.protocol.WorkReportResponse;
 import io.froe.runtime.Environment;
 import io.froe.transport.ProtocolVersion;
 import io.froe.transport.UnaryCalls;
@@ -59,6 +61,11 @@ public final class CoordinatorService extends CoordinatorServiceGrpc.Coordinator
       return;
     }
     answerCall(ServerRequests::allocateIncarnation, observer);
+  }
+
+  @Override
+  public void reportWork(WorkReport report, StreamObserver<WorkReportResponse> observer) {
+    answerCall(requests -> requests.acceptWorkReport(report), observer);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.froe.coordinator.session;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CommitDecision;
 import io.froe.coordinator.catalog.CommitDecision.Outcome;
+import io.froe.coordinator.isolation.WorkIsolator;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.protocol.AllocateIncarnationResponse;
 import io.froe.protocol.CatalogRecord;
@@ -10,6 +11,8 @@ import io.froe.protocol.CommitRequest;
 import io.froe.protocol.CommitResponse;
 import io.froe.protocol.CoordinatorMessage;
 import io.froe.protocol.ServerMessage;
+import io.froe.protocol.WorkReport;
+import io.froe.protocol.WorkReportResponse;
 import io.froe.runtime.Environment;
 import io.froe.transport.ProtocolVersion;
 import io.grpc.Status;
@@ -29,11 +32,14 @@ public final class ServerRequests {
   private final CatalogLog log;
   private final Catalog catalog;
   private final SessionManager sessions;
+  private final WorkIsolator isolator;
 
-  public ServerRequests(Environment environment, CatalogLog log, SessionManager sessions) {
+  public ServerRequests(
+      Environment environment, CatalogLog log, SessionManager sessions, WorkIsolator isolator) {
     this.environment = environment;
     this.log = log;
     this.sessions = sessions;
+    this.isolator = isolator;
     catalog = log.getCatalog();
     catalog.getAllocatedIncarnations().forEach(this::scheduleExpiry);
   }
@@ -88,6 +94,15 @@ public final class ServerRequests {
               .setRejectionReason(decision.reason())
               .setIsFenced(decision.outcome() == Outcome.FENCED)
               .build();
+        });
+  }
+
+  CompletableFuture<WorkReportResponse> acceptWorkReport(WorkReport report) {
+    return Environment.submitTask(
+        log.getLoop(),
+        () -> {
+          isolator.acceptReport(report);
+          return WorkReportResponse.getDefaultInstance();
         });
   }
 

@@ -7,15 +7,18 @@ import io.froe.protocol.CoordinatorMessage;
 import io.froe.protocol.RangeAssignment;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeState;
+import io.froe.protocol.RangeWork;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.storage.range.Range;
 import io.froe.storage.range.RangeContext;
+import io.froe.storage.range.WorkTracker;
 import io.froe.storage.row.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +75,10 @@ final class AssignmentApplier {
       }
     }
     for (RangeAssignment assignment : message.getAssignmentsList()) {
+      context
+          .getWorkTracker()
+          .setFailures(
+              assignment.getRange().getEpoch(), assignment.getRange().getWorkFailuresList());
       HostedRange hosted = ranges.findEpoch(assignment.getRange().getEpoch());
       if (hosted == null) {
         hosted = openRange(assignment.getRange());
@@ -105,11 +112,19 @@ final class AssignmentApplier {
             "range=%s belongs to the unknown tableId=%s",
             descriptor.getId(),
             descriptor.getTableId());
-    Range range = Range.open(context, descriptor, schema);
+    WorkTracker tracker = context.getWorkTracker();
+    Range range =
+        tracker.runWork(
+            descriptor,
+            WorkTracker.createWork(RangeWork.Kind.OPEN),
+            () -> Range.open(context, descriptor, schema));
     HostedRange hosted = new HostedRange(range, environment.getMonotonicNanos());
     ranges.addRange(hosted);
     if (range.getState() == RangeState.RECOVERING) {
       environment.reachProbe("hosting.opened-with-pending-log");
+      WorkTracker.Attempt replay =
+          tracker.startAttempt(descriptor, WorkTracker.createWork(RangeWork.Kind.REPLAY));
+      range.awaitReady().thenRun(() -> replay.endAttempt(range.getState() == RangeState.SERVING));
       range.awaitReady().thenRunAsync(onRangeChange, eventThread);
     }
     return hosted;
@@ -133,6 +148,7 @@ final class AssignmentApplier {
     if (hosted != null) {
       hosted.range.drop();
       replayer.cancel(epoch);
+      context.getWorkTracker().setFailures(epoch, List.of());
       ranges.removeEpoch(epoch);
     }
   }
@@ -163,6 +179,11 @@ final class AssignmentApplier {
   }
 
   private void findSplitKey(HostedRange hosted, RangeAssignment assignment) {
+    WorkTracker tracker = context.getWorkTracker();
+    RangeWork search = WorkTracker.createWork(RangeWork.Kind.SPLIT_KEY_SEARCH);
+    if (tracker.isIsolated(hosted.range.getEpoch(), search)) {
+      return;
+    }
     AtomicReference<ByteString> key = new AtomicReference<>();
     splitKeySearches.startTask(
         hosted.range,
@@ -170,7 +191,12 @@ final class AssignmentApplier {
             key.set(
                 assignment.getSplitsByLoad()
                     ? hosted.range.findLoadSplitKey()
-                    : hosted.range.findSplitKey()),
+                    : tracker
+                        .runWork(
+                            hosted.range.getDescriptor(),
+                            search,
+                            () -> Optional.ofNullable(hosted.range.findSplitKey()))
+                        .orElse(null)),
         isSuccess -> {
           ByteString found = key.get();
           if (found != null && hosted.needsSplitKey) {

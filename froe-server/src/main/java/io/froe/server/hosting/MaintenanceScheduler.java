@@ -1,11 +1,13 @@
 package io.froe.server.hosting;
 
 import io.froe.protocol.RangeState;
+import io.froe.protocol.RangeWork;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.server.hosting.FlushPacer.OverdueRange;
 import io.froe.storage.range.RangeContext;
 import io.froe.storage.range.RangeStatistics;
+import io.froe.storage.range.WorkTracker;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -97,7 +99,10 @@ final class MaintenanceScheduler {
         hosted.range.removeFlushRateLimit();
       }
       oldestPosition = Math.min(oldestPosition, statistics.oldestLogPosition());
-      fileCount = Math.max(fileCount, statistics.fileCount());
+      // Files that no compaction may merge must not throttle the writes of other ranges.
+      if (statistics.fileCount() > fileCount && mayCompact(hosted)) {
+        fileCount = statistics.fileCount();
+      }
     }
     largestFileCount = fileCount;
     backlog.trimLog(oldestPosition);
@@ -208,7 +213,8 @@ final class MaintenanceScheduler {
       if (compactions.hasFreeThread()
           && !hosted.isCompacting
           && !hosted.isClosing
-          && hosted.range.needsCompaction()) {
+          && hosted.range.needsCompaction()
+          && mayCompact(hosted)) {
         hosted.isCompacting = true;
         compactions.startTask(
             hosted.range,
@@ -219,6 +225,12 @@ final class MaintenanceScheduler {
             });
       }
     }
+  }
+
+  private boolean mayCompact(HostedRange hosted) {
+    return !context
+        .getWorkTracker()
+        .isIsolated(hosted.range.getEpoch(), WorkTracker.createWork(RangeWork.Kind.COMPACTION));
   }
 
   private boolean canFlush(Candidate candidate) {

@@ -9,6 +9,7 @@ import io.froe.storage.range.RecoveredRun;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,7 +67,8 @@ final class RangeReplay {
             .filter(log -> getSealedLog(log).getHasGaps())
             .toList();
     try {
-      RecoveredRun recoveredRun = run.finishRun(logsWithGaps);
+      RecoveredRun recoveredRun =
+          range.runReplayStep(() -> Optional.ofNullable(run.finishRun(logsWithGaps))).orElse(null);
       if (recoveredRun != null) {
         range.completeReplay(recoveredRun);
       }

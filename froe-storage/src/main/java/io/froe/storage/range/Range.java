@@ -12,6 +12,7 @@ import io.froe.protocol.DataFile;
 import io.froe.protocol.RangeClosed;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeState;
+import io.froe.protocol.RangeWork;
 import io.froe.protocol.SequenceNumber;
 import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.ReadMode;
@@ -73,6 +74,7 @@ public final class Range {
     if (range.getState() == RangeState.SERVING) {
       range.endRecovery();
     }
+    context.environment.reachProbe("range.opened");
     return range;
   }
 
@@ -120,6 +122,17 @@ public final class Range {
   public List<DataFile> writeReplayedEdits(
       FileAttempt attempt, CellSource entries, SequenceNumber lastSequence) throws IOException {
     return flusher.writeSources(attempt, List.of(entries), new TokenTable(), lastSequence);
+  }
+
+  /** Runs a step of the replay, so that its fatal error counts against this range. */
+  public <T> T runReplayStep(WorkTracker.Task<T, IOException> step) throws IOException {
+    return core.runWork(
+        RangeWork.Kind.REPLAY,
+        "",
+        () -> {
+          core.context.environment.reachProbe("range.replay-step");
+          return step.runTask();
+        });
   }
 
   /** Starts to serve with the edits of all pending logs. A stopped range releases the run. */
@@ -342,7 +355,10 @@ public final class Range {
       for (FileReference file :
           view == null ? List.<FileReference>of() : view.getCommittedFiles()) {
         if (file.hasBounds()) {
-          file.sampleKeys();
+          core.runWork(
+              RangeWork.Kind.OPEN,
+              "step=file-size file=" + file.getDescriptor().getId().getNumber(),
+              file::sampleKeys);
         }
       }
     } catch (IOException e) {

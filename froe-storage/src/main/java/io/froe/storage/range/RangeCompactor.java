@@ -5,6 +5,7 @@ import io.froe.protocol.CommitRequest;
 import io.froe.protocol.DataFile;
 import io.froe.protocol.RangeCompacted;
 import io.froe.protocol.RangeState;
+import io.froe.protocol.RangeWork;
 import io.froe.protocol.SequenceNumber;
 import io.froe.storage.cell.EntryStream;
 import io.froe.storage.cell.Sequence;
@@ -134,7 +135,12 @@ final class RangeCompactor {
         try (FileAttempt attempt = context.catalog.allocateFile()) {
           commitCompaction(
               inputs,
-              mergeFiles(inputs, inputs.size() == files.size(), timeMicros, rateLimit, attempt));
+              core.runWork(
+                  RangeWork.Kind.COMPACTION,
+                  "",
+                  () ->
+                      mergeFiles(
+                          inputs, inputs.size() == files.size(), timeMicros, rateLimit, attempt)));
         }
       }
     }

@@ -25,6 +25,7 @@ public final class RangeContext {
   final LogWriter log;
   final RangeCatalog catalog;
   final OpenFiles openFiles;
+  final WorkTracker workTracker;
   final Executor metadataExecutor;
   final CompactionPolicy compactionPolicy;
   final long tokenWindowMicros;
@@ -51,6 +52,7 @@ public final class RangeContext {
     this.fileStore = fileStore;
     this.log = log;
     this.catalog = catalog;
+    workTracker = new WorkTracker(environment);
     openFiles = new OpenFiles(blockCache, fileStore, catalog);
     metadataExecutor =
         environment.createExecutor("range-metadata", settings.get(RangeSettings.METADATA_THREADS));
@@ -106,6 +108,10 @@ public final class RangeContext {
 
   public Settings getSettings() {
     return settings;
+  }
+
+  public WorkTracker getWorkTracker() {
+    return workTracker;
   }
 
   public RangeCatalog getCatalog() {

@@ -2,6 +2,7 @@ package io.froe.storage.range;
 
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeState;
+import io.froe.protocol.RangeWork;
 import io.froe.runtime.RetentionClock;
 import io.froe.storage.cell.Sequence;
 import io.froe.storage.edit.MutationTranslator;
@@ -193,6 +194,12 @@ final class RangeCore {
       context.environment.await(context.log.awaitDurable(logPosition));
       publishCounter(counter);
     }
+  }
+
+  /** See {@link WorkTracker#runWork}. */
+  <T> T runWork(RangeWork.Kind kind, String detail, WorkTracker.Task<T, IOException> task)
+      throws IOException {
+    return context.workTracker.runWork(descriptor, WorkTracker.createWork(kind, detail), task);
   }
 
   @Override

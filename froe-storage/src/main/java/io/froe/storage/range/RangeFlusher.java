@@ -4,6 +4,7 @@ import io.froe.protocol.CommitRequest;
 import io.froe.protocol.DataFile;
 import io.froe.protocol.RangeFlushed;
 import io.froe.protocol.RangeState;
+import io.froe.protocol.RangeWork;
 import io.froe.protocol.SequenceNumber;
 import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.EntryStream;
@@ -145,7 +146,14 @@ final class RangeFlusher {
       core.awaitVisible(snapshot.lastCounter(), snapshot.lastLogPosition());
       try (FileAttempt attempt = context.catalog.allocateFile()) {
         List<DataFile> files =
-            writeSources(attempt, snapshot.sources(), snapshot.tokens(), snapshot.commit().getTo());
+            core.runWork(
+                RangeWork.Kind.FLUSH,
+                "",
+                () -> {
+                  context.environment.reachProbe("flush.write-started");
+                  return writeSources(
+                      attempt, snapshot.sources(), snapshot.tokens(), snapshot.commit().getTo());
+                });
         List<DataFile> openedFiles =
             snapshot.commit().getCoveredLogsCount() > 0 ? files : List.of();
         openedFiles.forEach(this::openFile);

@@ -1,6 +1,7 @@
 package io.froe.storage.range;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.froe.protocol.RangeWork;
 import io.froe.storage.token.TokenTable;
 import java.io.IOException;
 import java.util.List;
@@ -47,7 +48,11 @@ final class SavedTokens {
     try (RangeView view = core.tryAcquireView()) {
       if (view != null) {
         context.environment.reachProbe("token.load-history");
-        receiver.accept(readTokens(core, view.getCommittedFiles()));
+        receiver.accept(
+            core.runWork(
+                RangeWork.Kind.OPEN,
+                "step=tokens",
+                () -> readTokens(core, view.getCommittedFiles())));
       }
     } catch (IOException e) {
       logger.warn("{} cannot read its saved tokens; writes that need them wait", core, e);

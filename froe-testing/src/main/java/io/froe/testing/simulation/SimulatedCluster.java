@@ -10,6 +10,7 @@ import io.froe.daemon.config.SettingsCatalog;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.server.TableServer;
+import io.froe.simulation.FileOperation;
 import io.froe.simulation.SimulatedHdfs;
 import io.froe.simulation.SimulatedLockService;
 import io.froe.simulation.SimulatedNetwork;
@@ -327,9 +328,21 @@ public final class SimulatedCluster implements AutoCloseable {
     }
   }
 
+  /** Keeps both the log writer and the watchdog of a server from noticing its fence. */
+  void suspendDirectoryChecks(String name, long incarnation) {
+    hdfs.addBreakpoint(FileOperation.EXISTS, "/logs/" + incarnation);
+    SimulatedProcess server = getProcess(name);
+    simulation.addProbeListener(
+        (process, probe) -> {
+          if (process.equals(server) && probe.equals("hosting.fence-check")) {
+            process.sleep(Duration.ofDays(1));
+          }
+        });
+  }
+
   private void checkHaltCause(SimulatedProcess process) {
     Throwable cause = process.getHaltCause();
-    if (cause != null && !(cause instanceof IOException)) {
+    if (cause != null && !(cause instanceof IOException || cause instanceof InjectedError)) {
       simulation.reportFailure(
           new AssertionError(process + " halted: " + process.getHaltReason(), cause));
     }

@@ -117,7 +117,7 @@ class LateAttemptTest {
     Breakpoint commit = simulation.addBreakpoint("flush.snapshot-taken");
     startFlush();
     cluster.runUntil(commit::isReached);
-    cluster.getHdfs().addBreakpoint(FileOperation.EXISTS, "/logs/" + incarnation);
+    cluster.suspendDirectoryChecks(FIRST_OWNER, incarnation);
     cluster.getNetwork().blockLink(coordinator, FIRST_OWNER);
     cluster.getAdmin().fenceServer(FIRST_OWNER);
     table.deleteRow("row-0");

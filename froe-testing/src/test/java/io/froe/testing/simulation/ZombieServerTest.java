@@ -37,7 +37,7 @@ class ZombieServerTest {
   @ValueSource(longs = {1, 2, 3})
   void serverThatKeepsAppendingLosesNoAcknowledgedWrite(long seed) throws IOException {
     startCluster(SimulatedCluster.createBuilder(seed).putSetting("log.file-size", "10MB"));
-    cluster.getHdfs().addBreakpoint(FileOperation.EXISTS, "/logs/" + incarnation);
+    cluster.suspendDirectoryChecks(ZOMBIE, incarnation);
     cluster.setControlPlaneReachable(ZOMBIE, false);
     cluster.runUntilProbe("wal.seal-renamed");
 
@@ -131,7 +131,7 @@ class ZombieServerTest {
       cluster.runUntil(() -> put.isDone() || zombie.isPaused());
     }
     trigger.cancel();
-    cluster.getHdfs().addBreakpoint(FileOperation.EXISTS, "/logs/" + incarnation);
+    cluster.suspendDirectoryChecks(ZOMBIE, incarnation);
     cluster.setControlPlaneReachable(ZOMBIE, false);
     cluster.getAdmin().awaitDeath(incarnation);
     CompletableFuture<Void> latePut = viaZombie.startPut("after-death", "value");
@@ -186,7 +186,7 @@ class ZombieServerTest {
     viaZombie.putRow("other", "renews the lease");
     CompletableFuture<Optional<String>> read = viaZombie.startGet("row");
     cluster.runUntil(slowRead::isReached);
-    cluster.getHdfs().addBreakpoint(FileOperation.EXISTS, "/logs/" + incarnation);
+    cluster.suspendDirectoryChecks(ZOMBIE, incarnation);
     cluster.setControlPlaneReachable(ZOMBIE, false);
     viaSurvivor.putRow("row", "new");
 

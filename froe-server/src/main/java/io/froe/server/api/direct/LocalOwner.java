@@ -79,8 +79,7 @@ public final class LocalOwner implements OwnerConnection {
             settings.get(ApiSettings.PAGE_TIMEOUT).toNanos(),
             host.getRangeContext().getMemoryPool().getBudget(MemoryUse.PREFETCHED_PAGES));
     scheduler =
-        new RequestScheduler(
-            environment, settings, host.getRangeContext().getMemoryPool(), this::rejectAttempt);
+        new RequestScheduler(environment, settings, host.getRangeContext(), this::rejectAttempt);
     leaseWaitBudget = host.getRangeContext().getMemoryPool().getBudget(MemoryUse.WAITING_READS);
     backPressure =
         new BackPressure(environment, host, settings.get(ApiSettings.BACK_PRESSURE_TIMEOUT));
@@ -292,7 +291,12 @@ public final class LocalOwner implements OwnerConnection {
     }
     environment.reachProbe("api.await-read-lease");
     if (leaseWaitBudget.isExceeded()) {
-      return reject(Rejections.createUnavailable("too many reads wait for the server's log"));
+      return reject(
+          Rejections.createUnavailable(
+              "the server has no read lease, because its log has not synced for stallMillis="
+                  + log.getStallDuration().toMillis()
+                  + ", and the reads that wait for one exceed "
+                  + leaseWaitBudget));
     }
     long bytes = (long) response.getSerializedSize() + RESPONSE_OVERHEAD_BYTES;
     leaseWaitBudget.addUsedBytes(bytes);

@@ -1,7 +1,11 @@
 package io.froe.server.api.direct;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.rpc.Code;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
+import io.froe.protocol.RangeWork;
 import io.froe.protocol.Rejection;
 import io.froe.protocol.ScanRequest;
 import io.froe.runtime.Environment;
@@ -11,7 +15,9 @@ import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.Range;
+import io.froe.storage.range.RangeContext;
 import io.froe.storage.range.RangeUnavailableException;
+import io.froe.storage.range.WorkTracker;
 import io.froe.storage.row.MemoryShortageException;
 import io.froe.storage.row.ReadAbandonedException;
 import io.froe.storage.row.ReadBudget;
@@ -41,6 +47,7 @@ final class RequestScheduler {
   }
 
   private final Environment environment;
+  private final WorkTracker workTracker;
   private final Function<Rejection, CompletableFuture<RangeResponse>> rejectionHandler;
   private final MemoryPool memory;
   private final FairPool rowPool;
@@ -51,10 +58,11 @@ final class RequestScheduler {
   RequestScheduler(
       Environment environment,
       Settings settings,
-      MemoryPool memory,
+      RangeContext context,
       Function<Rejection, CompletableFuture<RangeResponse>> rejectionHandler) {
     this.environment = environment;
-    this.memory = memory;
+    memory = context.getMemoryPool();
+    workTracker = context.getWorkTracker();
     this.rejectionHandler = rejectionHandler;
     int threadCount = settings.get(ApiSettings.READ_THREADS);
     int maxQueuedCount = settings.get(ApiSettings.MAX_QUEUED_READS);
@@ -156,11 +164,11 @@ final class RequestScheduler {
     }
 
     private void runAttempt(ReadMode mode) {
-      if (mode == ReadMode.BLOCKING) {
-        environment.reachProbe("api.large-row-attempt");
-      }
       CompletableFuture<RangeResponse> response =
-          tryAttempt(request, attempt, new ReadBudget(mode, this::isAbandoned, memory));
+          tryAttempt(
+              request,
+              mode == ReadMode.BLOCKING ? this::executeTracked : attempt,
+              new ReadBudget(mode, this::isAbandoned, memory));
       if (response == null) {
         if (allowsLargeRows) {
           submitAttempt(largeRowPool, ReadMode.BLOCKING);
@@ -178,6 +186,26 @@ final class RequestScheduler {
             } else {
               target.completeExceptionally(failure);
             }
+          });
+    }
+
+    /** Only the last pool's work is large enough to be a suspect in a server's death. */
+    private CompletableFuture<RangeResponse> executeTracked(ReadBudget budget) throws IOException {
+      RangeWork work = RequestWork.describeRequest(request);
+      if (workTracker.isIsolated(range.getEpoch(), work)) {
+        return rejectionHandler.apply(
+            Rejections.createPermanent(
+                Code.FAILED_PRECONDITION_VALUE,
+                "the request with "
+                    + work.getDetail()
+                    + " is isolated, because successive owners of its range died while it ran; see `froe admin ranges`"));
+      }
+      return workTracker.runWork(
+          range.getDescriptor(),
+          work,
+          () -> {
+            environment.reachProbe("api.large-row-attempt");
+            return requireNonNull(tryAttempt(request, attempt, budget));
           });
     }
 

@@ -1,0 +1,184 @@
+package io.froe.coordinator.isolation;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.catalog.CatalogListener;
+import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.coordinator.catalog.CatalogTable;
+import io.froe.coordinator.catalog.TableDecisions;
+import io.froe.coordinator.catalog.WorkFailures;
+import io.froe.coordinator.store.CatalogLog;
+import io.froe.protocol.CatalogRecord;
+import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.RangeSelection;
+import io.froe.protocol.ReleaseReport;
+import io.froe.protocol.WorkAttempt;
+import io.froe.protocol.WorkFailure;
+import io.froe.protocol.WorkFailuresChanged;
+import io.froe.protocol.WorkReport;
+import io.froe.runtime.Environment;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records in the catalog which work was running when a server was fenced, and ends isolations.
+ * Servers and assigners act on those records. Confined to the event loop.
+ */
+public final class WorkIsolator implements CatalogListener {
+  private static final Logger logger = LoggerFactory.getLogger(WorkIsolator.class);
+
+  private record ReceivedReport(WorkReport report, long receivedNanos) {}
+
+  private final Environment environment;
+  private final CatalogLog log;
+  private final Catalog catalog;
+  private final Consumer<RangeDescriptor> assignmentSender;
+  private final Map<Long, ReceivedReport> reportsByIncarnation = new HashMap<>();
+
+  /** {@code assignmentSender} sends a changed descriptor to the range's owner, if it has one. */
+  public WorkIsolator(
+      Environment environment, CatalogLog log, Consumer<RangeDescriptor> assignmentSender) {
+    this.environment = environment;
+    this.log = log;
+    this.assignmentSender = assignmentSender;
+    catalog = log.getCatalog();
+  }
+
+  /** Takes over temporary isolations. Those of ranges end now: a second delay could exceed P4. */
+  public void resumeIsolations() {
+    for (RangeDescriptor range : catalog.getRangesWithWorkFailures()) {
+      for (WorkFailure failure : range.getWorkFailuresList()) {
+        scheduleExpiry(
+            range, failure, /* isImmediate= */ WorkFailures.isMandatory(failure.getWork()));
+      }
+    }
+  }
+
+  public void acceptReport(WorkReport report) {
+    CatalogServer server = catalog.findServer(report.getIncarnation());
+    ReceivedReport previous = reportsByIncarnation.get(report.getIncarnation());
+    if (server == null
+        || !server.isLive()
+        || (previous != null && previous.report.getNumber() > report.getNumber())) {
+      return;
+    }
+    reportsByIncarnation.put(
+        report.getIncarnation(), new ReceivedReport(report, environment.getMonotonicNanos()));
+    for (WorkAttempt attempt : report.getCompletedList()) {
+      RangeDescriptor range = catalog.findRange(attempt.getRangeId());
+      if (range != null && range.getEpoch() == attempt.getEpoch()) {
+        setFailures(
+            range,
+            range.getWorkFailuresList().stream()
+                .filter(failure -> !failure.getWork().equals(attempt.getWork()))
+                .toList());
+      }
+    }
+  }
+
+  /** Ends the isolations of the selected ranges. One more death isolates the same work again. */
+  public ReleaseReport releaseRanges(RangeSelection selection) {
+    ReleaseReport.Builder report = ReleaseReport.newBuilder();
+    for (RangeDescriptor range : TableDecisions.selectRanges(catalog, selection)) {
+      String description = WorkFailures.describeIsolation(range);
+      if (!description.isEmpty()) {
+        report.addIsolations("range=" + range.getId() + ": " + description);
+        setFailures(
+            range, range.getWorkFailuresList().stream().map(WorkIsolator::clearIsolation).toList());
+      }
+    }
+    return report.build();
+  }
+
+  @Override
+  public void onServerFencing(CatalogServer server) {
+    // This runs before the seal can start, and therefore before the ranges are reassigned.
+    log.getLoop().execute(() -> recordDeath(server));
+  }
+
+  private void recordDeath(CatalogServer server) {
+    ReceivedReport received = reportsByIncarnation.remove(server.getIncarnation());
+    if (received == null) {
+      return;
+    }
+    long reportAgeMillis =
+        TimeUnit.NANOSECONDS.toMillis(environment.getMonotonicNanos() - received.receivedNanos);
+    List<WorkAttempt> attempts = received.report.getRunningList();
+    boolean isCauseKnown = attempts.stream().anyMatch(attempt -> !attempt.getError().isEmpty());
+    ListMultimap<Long, WorkAttempt> suspectsByEpoch =
+        MultimapBuilder.hashKeys().arrayListValues().build();
+    for (WorkAttempt attempt : attempts) {
+      if (!isCauseKnown || !attempt.getError().isEmpty()) {
+        suspectsByEpoch.put(
+            attempt.getEpoch(),
+            attempt.toBuilder()
+                .setElapsedMillis(attempt.getElapsedMillis() + reportAgeMillis)
+                .build());
+      }
+    }
+    for (long rangeId : List.copyOf(server.getRangeIds())) {
+      RangeDescriptor range = catalog.getRange(rangeId);
+      List<WorkFailure> failures =
+          IsolationPolicy.recordDeath(
+              range.getWorkFailuresList(), suspectsByEpoch.get(range.getEpoch()));
+      setFailures(range, failures);
+      for (WorkFailure failure : failures) {
+        if (WorkFailures.isIsolated(failure) && !range.getWorkFailuresList().contains(failure)) {
+          environment.reachProbe("isolation.work-isolated");
+          logger.warn(
+              "range={}: {}", rangeId, WorkFailures.describeIsolation(catalog.getRange(rangeId)));
+          scheduleExpiry(range, failure, /* isImmediate= */ false);
+        }
+      }
+    }
+  }
+
+  private void scheduleExpiry(RangeDescriptor range, WorkFailure failure, boolean isImmediate) {
+    if (failure.getIsolation() == WorkFailure.Isolation.TEMPORARY) {
+      log.getLoop()
+          .schedule(
+              isImmediate
+                  ? Duration.ZERO
+                  : IsolationPolicy.chooseDuration(failure.getWork(), environment.nextRandomLong()),
+              () -> expireIsolation(range, failure));
+    }
+  }
+
+  /** Covers the ranges that have inherited the failure of {@code span} in a split or a merge. */
+  private void expireIsolation(RangeDescriptor span, WorkFailure expired) {
+    CatalogTable table = catalog.findTable(span.getTableId());
+    if (table == null) {
+      return;
+    }
+    for (RangeDescriptor range : List.copyOf(table.getOverlappingRanges(span))) {
+      setFailures(
+          range,
+          range.getWorkFailuresList().stream()
+              .map(failure -> failure.equals(expired) ? clearIsolation(failure) : failure)
+              .toList());
+    }
+  }
+
+  private static WorkFailure clearIsolation(WorkFailure failure) {
+    return failure.toBuilder().clearIsolation().build();
+  }
+
+  private void setFailures(RangeDescriptor range, List<WorkFailure> failures) {
+    if (!failures.equals(range.getWorkFailuresList())) {
+      log.appendRecord(
+          CatalogRecord.newBuilder()
+              .setWorkFailuresChanged(
+                  WorkFailuresChanged.newBuilder()
+                      .setRangeId(range.getId())
+                      .addAllFailures(failures)));
+      assignmentSender.accept(catalog.getRange(range.getId()));
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package io.froe.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.RangeState;
+import io.froe.runtime.Cancellable;
+import io.froe.simulation.SimulatedProcess;
+import io.froe.simulation.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Work that kills its server at a probe. A supervisor restarts the servers. */
+class WorkIsolationTest {
+  enum Death {
+    /** The work throws, and the server reports that before it halts. */
+    ERROR,
+    /** The process vanishes, as after a kill or when its heap is exhausted. */
+    CRASH
+  }
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.createBuilder(5)
+          .putSetting("compaction.min-files", "3")
+          .putSetting("server.memory", "2GB")
+          .startCluster();
+  private final Simulation simulation = cluster.getSimulation();
+  private SimulatedTable table;
+  private int deathCount;
+  private long lastDeathNanos;
+
+  @BeforeEach
+  void createTable() throws IOException {
+    table = cluster.createTable();
+    table.putRows("row", 10);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "OPEN, range.opened, ERROR, 2",
+    "REPLAY, range.replay-step, ERROR, 2",
+    "REPLAY, range.replay-step, CRASH, 5",
+    "FLUSH, flush.write-started, ERROR, 2",
+    "FLUSH, flush.write-started, CRASH, 5"
+  })
+  void closesOnlyTheRangeWhoseRecoveryKillsItsOwners(
+      String kind, String probe, Death death, int expectedDeathCount) throws IOException {
+    Cancellable defect = injectDefect(probe, death, Integer.MAX_VALUE);
+    cluster.getProcess(table.findOwner("row")).crash();
+    runWithSupervisor(Duration.ofMinutes(2));
+
+    assertThat(deathCount).isEqualTo(expectedDeathCount);
+    assertThat(table.findRange("row").getReport().getBlockingError())
+        .contains("work=" + kind, "deathCount=" + expectedDeathCount);
+    assertThat(cluster.getAdmin().findCatalogProblems())
+        .singleElement()
+        .asString()
+        .contains("admin release");
+    assertThatThrownBy(() -> table.getRow("row-0")).hasMessageContaining("is isolated");
+
+    defect.cancel();
+    cluster.awaitActiveCoordinator().crash();
+    runWithSupervisor(Duration.ofSeconds(40));
+    assertThat(table.findRange("row").getState()).isEqualTo(RangeState.UNASSIGNED);
+    SimulatedTable otherTable = SimulatedTable.createTable(cluster, "other", List.of());
+    otherTable.putRows("row", 10);
+    otherTable.verifyRows();
+
+    releaseRange();
+    cluster.getAdmin().awaitRecoveriesRetired();
+    assertThat(cluster.getAdmin().findCatalogProblems()).isEmpty();
+    table.verifyRowsAcrossPowerLoss();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ERROR, admin release", "CRASH, temporarily"})
+  void servesARangeWhoseCompactionKilledTwoOwners(Death death, String expectedEnd)
+      throws IOException {
+    Cancellable defect = injectDefect("compaction.full", death, Integer.MAX_VALUE);
+    for (int fileIndex = 0; fileIndex < 3; fileIndex++) {
+      table.putRows("file-" + fileIndex, 30);
+      table.flushRanges("row");
+    }
+    runWithSupervisor(Duration.ofMinutes(2));
+
+    assertThat(deathCount).isEqualTo(2);
+    assertThat(table.findRange("row").getIsolatedWork()).contains("work=COMPACTION", expectedEnd);
+    table.putRows("later", 10);
+    table.verifyRows();
+
+    defect.cancel();
+    releaseRange();
+    cluster.runUntilProbe("compaction.committed");
+    table.verifyRows();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ERROR, true", "CRASH, false"})
+  void refusesARequestThatKilledTwoOwners(Death death, boolean needsRelease) throws IOException {
+    table.putRow("large", "x".repeat(9 << 20));
+    table.flushRanges("large");
+    Cancellable defect = injectDefect("api.large-row-attempt", death, Integer.MAX_VALUE);
+
+    assertThatThrownBy(() -> table.getRow("large"))
+        .hasMessageContainingAll("FAILED_PRECONDITION", "is isolated");
+    assertThat(deathCount).isEqualTo(2);
+    assertThat(table.findRange("row").getIsolatedWork())
+        .contains("work=REQUEST type=SCAN rowKeyHex=6c61726765");
+    assertThat(table.getRow("row-0")).isPresent();
+
+    defect.cancel();
+    runWithSupervisor(Duration.ofSeconds(35));
+    assertThat(table.findRange("row").getIsolatedWork().isEmpty()).isNotEqualTo(needsRelease);
+    if (needsRelease) {
+      releaseRange();
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    table.verifyRows();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"range.replay-step", "flush.write-started"})
+  void healsRangesAfterRepeatedSeriesOfUnrelatedKills(String probe) throws IOException {
+    table.splitRange("row-5");
+    for (int round = 1; round <= 3; round++) {
+      int maxDeathCount = 4 * round;
+      table.moveAllRanges(table.findOwner("row"));
+      table.putRows("row", 10);
+      Cancellable kills = injectDefect(probe, Death.CRASH, maxDeathCount);
+      cluster.getProcess(table.findOwner("row")).crash();
+      for (int second = 0; second < 120 && deathCount < maxDeathCount; second++) {
+        runWithSupervisor(Duration.ofSeconds(1));
+      }
+      assertThat(deathCount).isEqualTo(maxDeathCount);
+      kills.cancel();
+
+      table.verifyRows();
+      assertThat(Duration.ofNanos(simulation.getNowNanos() - lastDeathNanos))
+          .isLessThan(Duration.ofSeconds(40));
+      cluster.getAdmin().awaitRecoveriesRetired();
+    }
+  }
+
+  @Test
+  void fencedServerExitsWhileItsEventThreadAndLogAreStuck() {
+    String name = table.findOwner("row");
+    SimulatedProcess server = cluster.getProcess(name);
+    simulation.addProbeListener(
+        (process, probe) -> {
+          if (process.equals(server)
+              && (probe.equals("range.opened") || probe.equals("wal.fenced"))) {
+            process.sleep(Duration.ofDays(1));
+          }
+        });
+    long openCount = simulation.getProbeCount("range.opened");
+    cluster.getAdmin().startCall(AdminServiceGrpc.getSplitRangeMethod(), table.createSplit("m"));
+    cluster.runUntil(() -> simulation.getProbeCount("range.opened") > openCount);
+    cluster.getAdmin().fenceServer(name);
+    simulation.runFor(Duration.ofSeconds(6));
+
+    assertThat(server.getHaltReason()).contains("the server is fenced");
+  }
+
+  private Cancellable injectDefect(String defectProbe, Death death, int maxDeathCount) {
+    return simulation.addProbeListener(
+        (process, probe) -> {
+          if (!probe.equals(defectProbe)) {
+            return;
+          }
+          if (death == Death.CRASH) {
+            process.sleep(Duration.ofMillis(100));
+          }
+          if (deathCount < maxDeathCount) {
+            deathCount++;
+            lastDeathNanos = simulation.getNowNanos();
+            if (death == Death.ERROR) {
+              throw new InjectedError(probe);
+            }
+            process.crash();
+          }
+        });
+  }
+
+  private void runWithSupervisor(Duration duration) {
+    for (long second = 0; second < duration.toSeconds(); second++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      cluster.startStoppedNodes();
+    }
+  }
+
+  private void releaseRange() {
+    assertThat(
+            cluster
+                .getAdmin()
+                .call(AdminServiceGrpc.getReleaseRangesMethod(), table.createSelection("row"))
+                .getIsolationsList())
+        .hasSize(1);
+  }
+}
