@@ -21,15 +21,38 @@ import io.froe.storage.row.Cell;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.RowCursor;
+import io.froe.storage.token.WriteToken;
 import io.froe.storage.wal.LogFileNames;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RangeWriteTest extends RangeTestBase {
+  @Test
+  void answersTheHeartbeatThreadWhileAWriteHoldsTheLock() throws Exception {
+    Range range = fixture.createRange();
+    WriteToken token = fixture.createToken(1, 1);
+    fixture.writeRow(range, "a", token, setCell(1000, "1"));
+    AtomicBoolean isAnswered = new AtomicBoolean();
+    // The probe is reached under the lock.
+    simulation.triggerOnProbe(
+        "token.duplicate",
+        process ->
+            isAnswered.set(
+                CompletableFuture.supplyAsync(
+                        () -> range.getStatistics().writeCount() == 1 && !range.needsCompaction())
+                    .completeOnTimeout(false, 20, TimeUnit.SECONDS)
+                    .join()));
+    fixture.writeRow(range, "a", token, setCell(1000, "1"));
+
+    assertThat(isAnswered).isTrue();
+  }
+
   @Test
   void showsWriteOnlyAfterItIsDurable() throws Exception {
     Range range = fixture.createRange();

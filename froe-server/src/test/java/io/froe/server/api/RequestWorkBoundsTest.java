@@ -21,6 +21,7 @@ import io.froe.protocol.RangeRequest;
 import io.froe.protocol.ScanPage;
 import io.froe.protocol.ScanRequest;
 import io.froe.simulation.Simulation;
+import io.froe.storage.range.Range;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.MethodDescriptor;
@@ -36,7 +37,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Server 0 owns the row "a", and server 1 forwards to it. */
-class AbandonedRequestTest {
+class RequestWorkBoundsTest {
   private static final Mutation DELETE_ROW =
       Mutation.newBuilder().setDeleteFromRow(Mutation.DeleteFromRow.getDefaultInstance()).build();
   private static final CheckAndMutateRowRequest COSTLY_DELETE =
@@ -51,7 +52,7 @@ class AbandonedRequestTest {
   private final Simulation simulation;
   private final FroeClient client;
 
-  AbandonedRequestTest() throws IOException {
+  RequestWorkBoundsTest() throws IOException {
     cluster = new ApiCluster(Map.of("api.page-timeout", "0ms", "server.memory", "2GB"));
     simulation = cluster.simulation;
     client = cluster.createClient(0);
@@ -137,6 +138,22 @@ class AbandonedRequestTest {
     assertThat(simulation.await(client.readRows(fullScan)))
         .extracting(row -> row.getKey().toStringUtf8())
         .containsExactlyInAnyOrder("b2", "b29999");
+  }
+
+  /** In a server, the thread that applies routes also sends the heartbeats. */
+  @Test
+  void executesHeldRequestOffTheThreadThatAppliesRoutes() {
+    cluster.removeServer(1);
+    Future<?> write = startCall(0, BigtableGrpc.getMutateRowMethod(), createWrite("h"));
+    simulation.runFor(Duration.ofMillis(100));
+    assertThat(write).isNotDone();
+
+    cluster.assignRange(1, 0, /* isRecovering= */ false);
+    Range range = cluster.servers.get(0).findRange(1, toBytes("h"));
+
+    assertThat(range.getStatistics().writeCount()).isZero();
+    simulation.runUntil(write::isDone, Duration.ofSeconds(1));
+    assertThat(range.getStatistics().writeCount()).isOne();
   }
 
   /** Makes the work at {@code probe} take a second. The future completes when that begins. */
