@@ -132,6 +132,10 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
     health.startChecks();
 
     publisher.startClockChecks();
+    Runnable excludeStandbys = () -> publisher.setExcludedStandbys(pool.getDrainingServers());
+    excludeStandbys.run();
+    log.getLoop()
+        .scheduleRepeatedly(settings.get(RuntimeSettings.HEARTBEAT_INTERVAL), excludeStandbys);
     balancer.startRounds();
     collector.startScans();
     ReplicaMonitor replicas =

@@ -28,8 +28,10 @@ import io.froe.server.hosting.WorkReporter;
 import io.froe.server.recovery.RangeReplayer;
 import io.froe.server.recovery.RecoveryWarmUp;
 import io.froe.server.recovery.SplitWorker;
+import io.froe.server.standby.StandbyHosting;
 import io.froe.storage.range.RangeContext;
 import io.froe.storage.sstable.BlockCache;
+import io.froe.storage.standby.StandbyStore;
 import io.froe.storage.wal.LogWriter;
 import io.froe.transport.ProtocolVersion;
 import io.froe.transport.Transport;
@@ -173,9 +175,14 @@ public final class TableServer {
             scratchStore,
             transport,
             session);
-    RangeReplayer replayer = new RangeReplayer(context, transport, session, worker);
+
+    StandbyStore standbyStore =
+        new StandbyStore(environment, settings, context.getMemoryPool(), scratchStore);
+    StandbyHosting standbys = new StandbyHosting(context, transport, address, standbyStore);
+    RangeReplayer replayer = new RangeReplayer(context, transport, session, worker, standbyStore);
     RangeHosting hosting =
-        new RangeHosting(environment, settings, address, session, commits, context, replayer);
+        new RangeHosting(
+            environment, settings, address, session, commits, context, replayer, standbys);
     hasRanges = hosting::hasRanges;
     RoutingTable routingTable = new RoutingTable();
     AdminProxy adminProxy = new AdminProxy(locator);
@@ -192,6 +199,7 @@ public final class TableServer {
     services.add(admission.guardAdminService(OperationsService.createService(adminProxy)));
     services.add(hosting.createMaintenanceService());
     services.add(HealthReporter.createPeerService());
+    services.add(standbys.createService());
 
     // The coordinator fences a registered server whose port refuses connections.
     transport.listen(address.getEndpoint(), services);

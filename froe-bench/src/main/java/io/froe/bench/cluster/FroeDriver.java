@@ -17,21 +17,25 @@ import com.google.bigtable.v2.RowSet;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import io.froe.bench.driver.TableDriver;
+import io.froe.bench.driver.TableDriver.FieldRow;
 import io.froe.client.CellVisitor;
 import io.froe.client.FroeClient;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.Heartbeat;
 import io.froe.protocol.RangeQuery;
 import io.froe.protocol.RangeSelection;
+import io.froe.protocol.RangeStatus;
 import io.froe.protocol.RecoveryQuery;
 import io.froe.protocol.RecoveryStatus;
 import io.froe.protocol.ServerQuery;
 import io.froe.protocol.ServerState;
 import io.froe.protocol.ServerStatus;
+import io.froe.protocol.StandbyStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -243,8 +247,23 @@ public class FroeDriver implements TableDriver {
             .map(ServerStatus::getHeartbeat)
             .findFirst()
             .orElseThrow(() -> new IOException(getServerName(serverIndex) + " is not live"));
+    RangeQuery query = RangeQuery.newBuilder().setServer(getServerName(serverIndex)).build();
+    LongSummaryStatistics lags =
+        joinFuture(
+                client.callServer(
+                    AdminServiceGrpc.getListRangesMethod(), query, /* isIdempotent= */ true))
+            .getRangesList()
+            .stream()
+            .map(RangeStatus::getStandby)
+            .filter(StandbyStatus::getIsReady)
+            .mapToLong(StandbyStatus::getLagBytes)
+            .summaryStatistics();
     return new Backlog(
-        heartbeat.getUnflushedEdits(), heartbeat.getUnflushedBytes(), heartbeat.getLogFileCount());
+        heartbeat.getUnflushedEdits(),
+        heartbeat.getUnflushedBytes(),
+        heartbeat.getLogFileCount(),
+        lags.getCount(),
+        Math.max(0, lags.getMax()));
   }
 
   Optional<RecoveryStatus> findRecovery(int serverIndex) {

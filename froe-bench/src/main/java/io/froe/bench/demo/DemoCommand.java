@@ -11,16 +11,16 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** The {@code demo} command: a recovery run that fits a small machine. */
+/** The {@code demo} command: a warm and a cold recovery run that fit a small machine. */
 @Command(
     name = "demo",
     description = {
-      "Starts a cluster, ingests telemetry, kills a server and then the active coordinator,"
-          + " and verifies every acknowledged write."
+      "Ingests telemetry and kills a server, twice: with standbys, and without them while the"
+          + " active coordinator is killed too. Verifies every acknowledged write."
     },
     footer = {"", "Example:", "  froe demo --keep-logs demo-logs"})
 public final class DemoCommand implements Subcommand {
-  // The rate limit stretches the split to a few seconds, so that the second fault interrupts it.
+
   private static final List<String> ARGUMENTS =
       List.of(
           "--servers=4",
@@ -35,8 +35,13 @@ public final class DemoCommand implements Subcommand {
           "--before=4s",
           "--after=3s",
           "--timeout=60s",
+          "--set=log.file-size=4MB");
+
+  // The rate limit stretches the split to a few seconds, so that the second fault interrupts it.
+  private static final List<String> COLD_ARGUMENTS =
+      List.of(
+          "--cold",
           "--second-fault=coordinator",
-          "--set=log.file-size=4MB",
           "--set=split.worker-threads=2",
           "--set=split.max-bytes-per-second=8MB");
 
@@ -48,10 +53,19 @@ public final class DemoCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
+    System.out.println(
+        "Warm recovery: the standbys take over, and only the end of the log is split\n");
+    int exitCode = runRecovery("warm", List.of());
+    System.out.println("\nCold recovery: without standbys, all survivors split the whole log\n");
+    return Math.max(exitCode, runRecovery("cold", COLD_ARGUMENTS));
+  }
+
+  private int runRecovery(String name, List<String> extraArguments) throws IOException {
     List<String> arguments = new ArrayList<>(ARGUMENTS);
+    arguments.addAll(extraArguments);
     arguments.add("--base-port=" + basePort);
     if (logDirectory != null) {
-      arguments.add("--keep-logs=" + logDirectory);
+      arguments.add("--keep-logs=" + logDirectory.resolve(name));
     }
     RecoveryCommand command = new RecoveryCommand();
     new CommandLine(command)

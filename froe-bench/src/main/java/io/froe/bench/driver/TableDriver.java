@@ -16,8 +16,18 @@ public interface TableDriver extends AutoCloseable {
   String FAMILY = "m";
   String QUALIFIER = "v";
 
-  /** The unflushed data of one server; -1 where the store does not report a value. */
-  record Backlog(long writeCount, long bytes, long logFileCount) {}
+  /**
+   * The unflushed data of one server; -1 where the store does not report a value.
+   *
+   * @param standbyRangeCount the ranges that have a ready standby
+   * @param standbyLagBytes the log bytes that the slowest of those standbys lacks
+   */
+  record Backlog(
+      long writeCount,
+      long bytes,
+      long logFileCount,
+      long standbyRangeCount,
+      long standbyLagBytes) {}
 
   /** A row with its values by column qualifier. */
   record FieldRow(byte[] key, Map<String, byte[]> fields) {}

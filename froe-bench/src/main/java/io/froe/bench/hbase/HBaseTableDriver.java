@@ -3,6 +3,7 @@ package io.froe.bench.hbase;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.froe.bench.driver.TableDriver;
+import io.froe.bench.driver.TableDriver.FieldRow;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -219,7 +220,9 @@ public final class HBaseTableDriver implements TableDriver {
     return new Backlog(
         -1,
         fileSystem.getContentSummary(directory).getLength(),
-        fileSystem.listStatus(directory).length);
+        fileSystem.listStatus(directory).length,
+        /* standbyRangeCount= */ 0,
+        /* standbyLagBytes= */ 0);
   }
 
   /** A connection of its own keeps the probes from waiting for the load's region locator. */

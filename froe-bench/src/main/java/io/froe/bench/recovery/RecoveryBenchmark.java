@@ -205,7 +205,9 @@ public final class RecoveryBenchmark {
           new TableDriver.Backlog(
               Math.max(-1, sum.writeCount() + backlog.writeCount()),
               sum.bytes() + backlog.bytes(),
-              sum.logFileCount() + backlog.logFileCount());
+              sum.logFileCount() + backlog.logFileCount(),
+              sum.standbyRangeCount() + backlog.standbyRangeCount(),
+              Math.max(sum.standbyLagBytes(), backlog.standbyLagBytes()));
     }
     return sum;
   }

@@ -38,6 +38,9 @@ public class RecoveryCommand implements Callable<Integer> {
     clusterOptions.addDefaultSetting(FROE, "range.auto-split", "false");
     // The full backlog has 6.8 GB of records with tokens, which must fit in log.max-files.
     clusterOptions.addDefaultSetting(FROE, "log.file-size", "224MB");
+    if (options.isCold) {
+      clusterOptions.addDefaultSetting(FROE, "standby.group-size", "0");
+    }
     clusterOptions.addDefaultSetting(HBASE, "hbase.balancer.period", "86400000");
     // HBase then has the same number of log files, and the same failure detection timeout.
     clusterOptions.addDefaultSetting(HBASE, "hbase.regionserver.hlog.blocksize", "381681664");

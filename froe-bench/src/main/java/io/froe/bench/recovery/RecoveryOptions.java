@@ -57,6 +57,11 @@ public final class RecoveryOptions {
           "crash: SIGKILL; rack: also of the first rack's DataNodes; silent: SIGSTOP, with one DataNode.")
   Fault fault = Fault.CRASH;
 
+  @Option(
+      names = "--cold",
+      description = "Run without standbys, so that the survivors split the whole log.")
+  boolean isCold;
+
   @Option(names = "--second-fault", description = "Kill in mid-split: none, coordinator or worker.")
   SecondFault secondFault = SecondFault.NONE;
 

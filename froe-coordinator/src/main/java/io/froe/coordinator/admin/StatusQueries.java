@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import io.froe.coordinator.assignment.LoadTracker;
 import io.froe.coordinator.assignment.RangeLoad;
 import io.froe.coordinator.assignment.ServerPool;
+import io.froe.coordinator.assignment.StandbyIndex;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.catalog.CatalogTable;
@@ -16,6 +17,7 @@ import io.froe.coordinator.recovery.RecoveryTimelines;
 import io.froe.coordinator.session.ServerSession;
 import io.froe.coordinator.session.SessionManager;
 import io.froe.protocol.CoordinatorStatus;
+import io.froe.protocol.Heartbeat;
 import io.froe.protocol.NodeHealth;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeList;
@@ -111,20 +113,32 @@ public final class StatusQueries {
         ranges.add(new CapturedRange(range, load.getReport(), load.getOperationsPerSecond()));
       }
     }
-    return () ->
-        RangeList.newBuilder()
-            .addAllRanges(
-                ranges.stream()
-                    .map(
-                        range ->
-                            createRangeStatus(
-                                range, namesByLiveOwner.get(range.descriptor.getOwner())))
-                    .filter(
-                        status ->
-                            query.getServer().isEmpty()
-                                || query.getServer().equals(status.getServer()))
-                    .toList())
-            .build();
+    Map<Long, Heartbeat> heartbeats = sessions.getHeartbeats();
+    return () -> {
+      StandbyIndex standbys = new StandbyIndex(heartbeats, namesByLiveOwner::containsKey);
+      RangeList.Builder list = RangeList.newBuilder();
+      for (CapturedRange range : ranges) {
+        RangeDescriptor descriptor = range.descriptor;
+        RangeStatus.Builder status =
+            createRangeStatus(range, namesByLiveOwner.get(descriptor.getOwner())).toBuilder();
+        Heartbeat ownerHeartbeat =
+            heartbeats.getOrDefault(descriptor.getOwner(), Heartbeat.getDefaultInstance());
+        standbys
+            .findCurrentStandby(descriptor.getEpoch(), ownerHeartbeat)
+            .ifPresent(
+                standby ->
+                    status
+                        .getStandbyBuilder()
+                        .setServer(namesByLiveOwner.getOrDefault(standby.incarnation(), ""))
+                        .setLagBytes(
+                            ownerHeartbeat.getStandbyLagBytesOrThrow(standby.incarnation()))
+                        .setIsReady(standby.coversRange(descriptor, descriptor.getEpoch())));
+        if (query.getServer().isEmpty() || query.getServer().equals(status.getServer())) {
+          list.addRanges(status);
+        }
+      }
+      return list.build();
+    };
   }
 
   ServerList listServers() {

@@ -1,6 +1,8 @@
 package io.froe.coordinator.assignment;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multiset;
 import com.google.common.math.LongMath;
 import io.froe.coordinator.catalog.Catalog;
@@ -8,19 +10,26 @@ import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.catalog.WorkFailures;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.protocol.LogExtent;
+import io.froe.protocol.LogPosition;
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
+import io.froe.storage.wal.LogPositions;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** Gives the ranges of a dead server new owners (recovery step 4). Confined to the event loop. */
+/**
+ * Gives the ranges of a dead server new owners (recovery step 4): their standbys, and for the
+ * others a share of the survivors. Confined to the event loop.
+ */
 public final class RecoveryAssigner {
   /** Spreads the load of a dead server even if its log is small. */
   private static final int MIN_RECOVERY_GROUP_SIZE = 8;
@@ -66,6 +75,22 @@ public final class RecoveryAssigner {
     assignWhenPossible(deadServer, rangeIds, environment.getMonotonicNanos());
   }
 
+  /** Returns, by epoch, where the edits of a server's ranges begin that their standbys lack. */
+  public Map<Long, LogPosition> predictStartPositions(CatalogServer server) {
+    StandbyIndex standbys = pool.indexStandbys(server.getIncarnation());
+    Map<Long, LogPosition> startsByEpoch = new HashMap<>();
+    for (long rangeId : server.getRangeIds()) {
+      RangeDescriptor range = catalog.getRange(rangeId);
+      startsByEpoch.put(
+          range.getEpoch(),
+          standbys
+              .findCoveringStandby(range, range.getEpoch())
+              .map(StandbyIndex.Standby::position)
+              .orElse(LogPositions.START));
+    }
+    return startsByEpoch;
+  }
+
   /** Returns whether the range waits for servers, after which this class assigns it. */
   public boolean isWaiting(long rangeId) {
     return waitingRangeIds.contains(rangeId);
@@ -84,6 +109,7 @@ public final class RecoveryAssigner {
       return;
     }
     rangeIds.forEach(waitingRangeIds::remove);
+    assignToStandbys(deadServer, ranges);
     if (!ranges.isEmpty()) {
       // When several servers die, no survivor replays a second share before each has one.
       Multiset<Long> replayCounts = HashMultiset.create();
@@ -95,6 +121,22 @@ public final class RecoveryAssigner {
               .thenComparing(Assigner.FEWEST_RANGES_FIRST));
       distributeRanges(deadServer, ranges, servers, replayCounts);
     }
+  }
+
+  /** Assigns the ranges that have a standby, and removes them from {@code ranges}. */
+  private void assignToStandbys(CatalogServer deadServer, List<RangeDescriptor> ranges) {
+    StandbyIndex standbys = pool.indexStandbys(deadServer.getIncarnation());
+    ListMultimap<Long, Long> rangeIdsByStandby =
+        MultimapBuilder.treeKeys().arrayListValues().build();
+    for (RangeDescriptor range : ranges) {
+      standbys
+          .findCoveringStandby(range, getNewestLog(range).getEpoch())
+          .ifPresent(standby -> rangeIdsByStandby.put(standby.incarnation(), range.getId()));
+    }
+    for (long standby : rangeIdsByStandby.keySet()) {
+      Assigner.appendAssignment(log, standby, rangeIdsByStandby.get(standby));
+    }
+    ranges.removeIf(range -> catalog.getRange(range.getId()).getOwner() != 0);
   }
 
   /** Adds the owner of each range with a pending log, once for each such log. */

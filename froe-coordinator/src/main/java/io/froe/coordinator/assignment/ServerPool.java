@@ -6,15 +6,18 @@ import io.froe.coordinator.session.ClockSettings;
 import io.froe.coordinator.session.ServerSession;
 import io.froe.coordinator.session.SessionListener;
 import io.froe.coordinator.session.SessionManager;
+import io.froe.protocol.Heartbeat;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -127,6 +130,26 @@ public final class ServerPool implements SessionListener {
     return servers.isEmpty() ? selectServers(session -> true) : servers;
   }
 
+  /** Returns the standbys, among the candidates, of the ranges of {@code owner}. */
+  StandbyIndex indexStandbys(long owner) {
+    Map<Long, Heartbeat> heartbeats = sessions.getHeartbeats();
+    heartbeats
+        .keySet()
+        .retainAll(
+            getCandidates().stream()
+                .map(CatalogServer::getIncarnation)
+                .collect(Collectors.toSet()));
+    return new StandbyIndex(heartbeats, other -> other == owner);
+  }
+
+  /** Returns the incarnations of the live servers that must hand over their ranges. */
+  public List<Long> getDrainingServers() {
+    return catalog.getServers().stream()
+        .filter(server -> server.isLive() && shouldDrain(server))
+        .map(CatalogServer::getIncarnation)
+        .toList();
+  }
+
   /** Returns whether ranges that have been unassigned since {@code sinceNanos} should wait. */
   boolean shouldDelayAssignment(long sinceNanos) {
     int liveCount = 0;
@@ -142,7 +165,10 @@ public final class ServerPool implements SessionListener {
     }
     long now = environment.getMonotonicNanos();
     int connectedCount = sessions.getSessions().size();
-    boolean isReconnecting = connectedCount < liveCount && now - activationNanos < heartbeatNanos;
+    // The first heartbeat of a session tells which ranges the server is a standby of.
+    boolean isReconnecting =
+        selectServers(ServerSession::hasHeartbeat).size() < liveCount
+            && now - activationNanos < heartbeatNanos;
     boolean isMostMissing =
         connectedCount * (isColdStart ? 1 : MIN_CONNECTED_DIVISOR) < expectedEndpoints.size();
     // A slow seal has already given the missing servers time to restart.

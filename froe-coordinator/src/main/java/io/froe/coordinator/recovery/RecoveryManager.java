@@ -9,6 +9,7 @@ import io.froe.coordinator.store.CatalogLog;
 import io.froe.coordinator.store.EventLoop;
 import io.froe.protocol.CatalogRecord;
 import io.froe.protocol.LogExtent;
+import io.froe.protocol.LogPosition;
 import io.froe.protocol.LossAccepted;
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeDescriptor;
@@ -20,6 +21,7 @@ import io.froe.protocol.ServerState;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.StorePaths;
+import io.froe.storage.wal.LogPositions;
 import io.froe.storage.wal.LogSealer;
 import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.SealListener;
@@ -90,6 +92,8 @@ public final class RecoveryManager implements CatalogListener {
             .toList());
     for (CatalogServer server : catalog.getServers()) {
       if (server.isDead() && !server.isRetired()) {
+        // Most of its ranges may serve already, so only the owners know what they still need.
+        splitQueue.predictDemand(server.getIncarnation(), Map.of());
         // Before the first worker reports: the queue has it delete the outputs of an unknown log.
         splitQueue.setSealedLog(
             server.getIncarnation(), server.getDeath().getLog(), collectFlushedCounters(server));
@@ -97,6 +101,8 @@ public final class RecoveryManager implements CatalogListener {
         copyOpenExtents(server);
       } else if (server.getState() == ServerState.FENCING) {
         environment.reachProbe("recovery.seal-resumed");
+        // No standby has reported to this coordinator yet.
+        predictDemand(server, Map.of());
         startSeal(server, MIN_RETRY_DELAY);
       }
     }
@@ -117,6 +123,8 @@ public final class RecoveryManager implements CatalogListener {
     log.runWhenDurable(
         () -> {
           environment.reachProbe("recovery.fencing-durable");
+          predictDemand(server, assigner.predictStartPositions(server));
+          demandOlderLogs(server);
           startSeal(server, MIN_RETRY_DELAY);
           splitQueue.removeWorker(server.getIncarnation());
         });
@@ -214,6 +222,7 @@ public final class RecoveryManager implements CatalogListener {
     if (server.isDead()) {
       return;
     }
+    predictDemand(server, assigner.predictStartPositions(server));
     log.appendRecord(
         CatalogRecord.newBuilder()
             .setServerDead(
@@ -226,6 +235,25 @@ public final class RecoveryManager implements CatalogListener {
     publishSealedLog(server);
     assigner.reassignRanges(server);
     log.runWhenDurable(() -> environment.reachProbe("recovery.death-durable"));
+  }
+
+  private void predictDemand(CatalogServer server, Map<Long, LogPosition> startsByEpoch) {
+    if (!server.getRangeIds().isEmpty()) {
+      splitQueue.predictDemand(server.getIncarnation(), startsByEpoch);
+    }
+  }
+
+  /** No standby has the logs that the server's ranges had replayed and not yet flushed. */
+  private void demandOlderLogs(CatalogServer server) {
+    Map<Long, Map<Long, LogPosition>> startsByLog = new TreeMap<>();
+    for (long rangeId : server.getRangeIds()) {
+      for (PendingLog pendingLog : catalog.getRange(rangeId).getPendingLogsList()) {
+        startsByLog
+            .computeIfAbsent(pendingLog.getIncarnation(), key -> new TreeMap<>())
+            .put(pendingLog.getEpoch(), LogPositions.START);
+      }
+    }
+    startsByLog.forEach(splitQueue::addDemand);
   }
 
   private void publishSealedLog(CatalogServer server) {

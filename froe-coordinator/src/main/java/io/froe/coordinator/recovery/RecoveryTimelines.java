@@ -206,7 +206,9 @@ public final class RecoveryTimelines implements CatalogListener {
               SplitProgress progress = recovery.split.progress();
               if (progress.taskCount() > 0
                   && progress.finishedTaskCount() == progress.taskCount()
-                  && recovery.hasPhase(Phase.REASSIGNED)) {
+                  && recovery.hasPhase(Phase.REASSIGNED)
+                  // After a takeover, each owner that reconnects can add tasks.
+                  && !recovery.hasPhase(Phase.RESUMED)) {
                 completePhase(recovery, Phase.SPLIT);
               }
               schedulePoll(recovery, nextDelay);

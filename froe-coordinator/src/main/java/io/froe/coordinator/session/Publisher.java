@@ -45,6 +45,7 @@ public final class Publisher implements CatalogListener, SessionListener {
   private final Map<Long, Directive> directivesByRangeId = new HashMap<>();
   private final Set<ServerSession> changedSessions = new LinkedHashSet<>();
   private long publishedRoutingIndex;
+  private List<Long> excludedStandbys = List.of();
 
   private List<String> suspendedTableNames = List.of();
   private boolean needsHeartbeats;
@@ -95,6 +96,14 @@ public final class Publisher implements CatalogListener, SessionListener {
     }
     if (heartbeat.getLacksClusterTime() && time.getClusterMicros() != 0) {
       markChanged(session);
+    }
+  }
+
+  /** Tells all owners which servers to replace as standbys. */
+  public void setExcludedStandbys(List<Long> incarnations) {
+    if (!incarnations.equals(excludedStandbys)) {
+      excludedStandbys = incarnations;
+      sessions.getSessions().forEach(this::markChanged);
     }
   }
 
@@ -193,6 +202,7 @@ public final class Publisher implements CatalogListener, SessionListener {
             .setIsSnapshot(session.needsSnapshot)
             .setNeedsHeartbeat(needsHeartbeats)
             .addAllSuspendedTableNames(suspendedTableNames)
+            .addAllExcludedStandbys(excludedStandbys)
             .addAllRevokedEpochs(session.revokedEpochs);
     for (long rangeId :
         session.needsSnapshot ? session.getServer().getRangeIds() : session.changedRangeIds) {

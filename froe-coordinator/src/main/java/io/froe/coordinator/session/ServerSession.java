@@ -41,6 +41,10 @@ public final class ServerSession {
     return heartbeat;
   }
 
+  public boolean hasHeartbeat() {
+    return heartbeat.getSerializedSize() > 0;
+  }
+
   public boolean hasReportedClock() {
     return heartbeat.getWallMicros() != 0;
   }

@@ -77,6 +77,14 @@ public final class SessionManager implements CatalogListener {
     return Collections.unmodifiableCollection(sessionsByIncarnation.values());
   }
 
+  /** Returns a new map with the last heartbeat of each session, by incarnation. */
+  public Map<Long, Heartbeat> getHeartbeats() {
+    Map<Long, Heartbeat> heartbeats = new TreeMap<>();
+    getSessions()
+        .forEach(session -> heartbeats.put(session.getIncarnation(), session.getHeartbeat()));
+    return heartbeats;
+  }
+
   public @Nullable ServerSession findSession(long incarnation) {
     return sessionsByIncarnation.get(incarnation);
   }

@@ -1,6 +1,7 @@
 package io.froe.coordinator.split;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -9,6 +10,7 @@ import io.froe.protocol.LogExtent;
 import io.froe.protocol.LogSpan;
 import io.froe.protocol.SplitTask;
 import io.froe.protocol.TaskOutput;
+import io.froe.storage.wal.LogPositions;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,6 +27,8 @@ import java.util.function.Predicate;
  * <p>Confined to the thread of {@link TaskScheduler}.
  */
 final class LogSplit {
+  final SplitDemand demand = new SplitDemand();
+
   private final long incarnation;
   private final long listId;
   private final Map<ExtentKey, ExtentSplit> extents = new LinkedHashMap<>();
@@ -60,10 +64,17 @@ final class LogSplit {
   }
 
   SplitTask describeTask(Task task) {
-    return SplitTask.newBuilder().setSpan(task.span).putAllFlushedCounters(flushedCounters).build();
+    return SplitTask.newBuilder()
+        .setSpan(task.span)
+        .putAllFlushedCounters(
+            Maps.filterKeys(flushedCounters, epoch -> demand.needsEpoch(task, epoch)))
+        .build();
   }
 
-  /** Returns the new tasks of {@code extent}, of equal length; none if it is already known. */
+  /**
+   * Returns the new tasks of {@code extent}, with a boundary where the demand starts; none if it is
+   * already known.
+   */
   List<Task> addExtent(LogExtent extent, long taskBytes) {
     long length = extent.getLength();
     List<Task> tasks = getExtent(extent.getPath(), length).tasks;
@@ -73,14 +84,16 @@ final class LogSplit {
     long recordBytes = Math.max(length, extent.getUncompressedLength());
     long taskCount = LongMath.divide(recordBytes, taskBytes, RoundingMode.CEILING);
     long spanLength = LongMath.divide(length, taskCount, RoundingMode.CEILING);
-    for (long start = 0; start < length; start += spanLength) {
+    long coveredLength = LogPositions.getCoveredLength(extent, demand.getLowestStart());
+    for (long start = 0, end; start < length; start = end) {
+      end = Math.min(start < coveredLength ? coveredLength : length, start + spanLength);
       LogSpan span =
           LogSpan.newBuilder()
               .setIncarnation(incarnation)
               .setPath(extent.getPath())
               .setFileLength(length)
               .setStart(start)
-              .setEnd(Math.min(length, start + spanLength))
+              .setEnd(end)
               .build();
       tasks.add(new Task(this, span, extent.getReplicaHostsList()));
     }
@@ -142,7 +155,7 @@ final class LogSplit {
   String getError() {
     for (ExtentSplit extent : extents.values()) {
       for (Task task : extent.tasks) {
-        if (!task.error.isEmpty()) {
+        if (!task.error.isEmpty() && task.state != Task.State.DEFERRED) {
           return task.error;
         }
       }
@@ -151,7 +164,7 @@ final class LogSplit {
   }
 
   boolean isFinished() {
-    return getTasks().stream().allMatch(task -> task.state == Task.State.FINISHED);
+    return getDemandedTasks().stream().allMatch(task -> task.state == Task.State.FINISHED);
   }
 
   SplitStatus createStatus() {
@@ -160,7 +173,7 @@ final class LogSplit {
   }
 
   SplitProgress getProgress() {
-    List<Task> tasks = getTasks();
+    List<Task> tasks = getDemandedTasks();
     List<Task> finished = tasks.stream().filter(task -> task.state == Task.State.FINISHED).toList();
     return new SplitProgress(
         tasks.size(),
@@ -174,6 +187,10 @@ final class LogSplit {
 
   static Range<Long> toRange(LogSpan span) {
     return Range.closedOpen(span.getStart(), span.getEnd());
+  }
+
+  private List<Task> getDemandedTasks() {
+    return getTasks().stream().filter(task -> task.state != Task.State.DEFERRED).toList();
   }
 
   private static long sumBytes(List<Task> tasks) {

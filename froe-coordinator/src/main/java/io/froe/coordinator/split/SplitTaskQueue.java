@@ -1,6 +1,7 @@
 package io.froe.coordinator.split;
 
 import io.froe.protocol.LogExtent;
+import io.froe.protocol.LogPosition;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
@@ -51,6 +52,19 @@ public final class SplitTaskQueue {
   /** Ends the term, so that the service answers UNAVAILABLE again. */
   public void deactivate() {
     submitEvent(() -> scheduler = null);
+  }
+
+  /**
+   * Limits the split to what the standbys are expected to lack, until the new owners ask for more.
+   * It precedes the log's extents. An epoch without a start is split only on request.
+   */
+  public void predictDemand(long incarnation, Map<Long, LogPosition> startsByEpoch) {
+    updateScheduler(current -> current.predictDemand(incarnation, startsByEpoch));
+  }
+
+  /** Asks for the edits of some epochs, as the watch of a new owner does. */
+  public void addDemand(long incarnation, Map<Long, LogPosition> startsByEpoch) {
+    updateScheduler(current -> current.addDemand(incarnation, startsByEpoch));
   }
 
   /** Queues the tasks of a closed file of a log that is still being sealed. */

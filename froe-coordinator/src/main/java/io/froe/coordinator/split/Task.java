@@ -1,14 +1,18 @@
 package io.froe.coordinator.split;
 
 import io.froe.coordinator.split.SplitStatus.Attempt;
+import io.froe.protocol.LogPosition;
 import io.froe.protocol.LogSpan;
 import io.froe.protocol.ServerAddress;
+import io.froe.storage.wal.LogPositions;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The scheduling state of one span of a log. Confined to the thread of {@link TaskScheduler}. */
 final class Task {
   enum State {
+    /** Standbys have all needed edits of the span. */
+    DEFERRED,
     QUEUED,
     /** An attempt runs, or the task waits out the delay after a failure. */
     CLAIMED,
@@ -26,6 +30,7 @@ final class Task {
 
   final LogSplit log;
   final LogSpan span;
+  final LogPosition endPosition;
   final List<String> replicaHosts;
 
   State state = State.CLAIMED;
@@ -42,6 +47,7 @@ final class Task {
   Task(LogSplit log, LogSpan span, List<String> replicaHosts) {
     this.log = log;
     this.span = span;
+    endPosition = LogPositions.getEndPosition(span.getPath(), span.getEnd());
     this.replicaHosts = replicaHosts;
   }
 

@@ -11,6 +11,7 @@ import io.froe.protocol.ClaimTasksRequest;
 import io.froe.protocol.ClaimTasksResponse;
 import io.froe.protocol.FailedAttempt;
 import io.froe.protocol.LogExtent;
+import io.froe.protocol.LogPosition;
 import io.froe.protocol.LogSpan;
 import io.froe.protocol.RejectOutputsRequest;
 import io.froe.protocol.ReportAttemptsRequest;
@@ -103,6 +104,19 @@ final class TaskScheduler {
     dispatchTasks();
   }
 
+  void predictDemand(long incarnation, Map<Long, LogPosition> startsByEpoch) {
+    LogSplit log = logs.computeIfAbsent(incarnation, this::createLog);
+    log.demand.setPrediction(startsByEpoch);
+    applyDemand(log);
+  }
+
+  void addDemand(long incarnation, Map<Long, LogPosition> startsByEpoch) {
+    LogSplit log = logs.get(incarnation);
+    if (log != null && log.demand.addRequest(startsByEpoch)) {
+      applyDemand(log);
+    }
+  }
+
   void removeLog(long incarnation) {
     LogSplit log = logs.remove(incarnation);
     if (log != null) {
@@ -184,6 +198,7 @@ final class TaskScheduler {
                 .setNextIndex(request.getNextIndex())
                 .setError(request.getError())
                 .build());
+    addDemand(request.getIncarnation(), request.getStartPositionsMap());
     watchRounds.requestRound();
     return watch.response;
   }
@@ -198,7 +213,22 @@ final class TaskScheduler {
   }
 
   private LogSplit createLog(long incarnation) {
-    return new LogSplit(incarnation, environment.nextRandomLong());
+    LogSplit log = new LogSplit(incarnation, environment.nextRandomLong());
+    watches.getPolls().stream()
+        .filter(watch -> watch.request.getIncarnation() == incarnation)
+        .forEach(watch -> log.demand.addRequest(watch.request.getStartPositionsMap()));
+    return log;
+  }
+
+  private void applyDemand(LogSplit log) {
+    log.getTasks().stream()
+        .filter(task -> task.state == State.DEFERRED || task.state == State.QUEUED)
+        .forEach(this::queueIfDemanded);
+    dispatchTasks();
+  }
+
+  private void queueIfDemanded(Task task) {
+    queuedTasks.setState(task, task.log.demand.needsTask(task) ? State.QUEUED : State.DEFERRED);
   }
 
   private LogSplit createUnknownLog(long incarnation) {
@@ -216,7 +246,7 @@ final class TaskScheduler {
 
   private void queueExtent(LogSplit log, LogExtent extent) {
     List<Task> tasks = log.addExtent(extent, taskBytes);
-    tasks.forEach(task -> queuedTasks.setState(task, State.QUEUED));
+    tasks.forEach(this::queueIfDemanded);
     if (!tasks.isEmpty()) {
       finishCoveredTasks(log, tasks.get(0).span, Task.NO_WORKER);
     }
@@ -286,7 +316,7 @@ final class TaskScheduler {
   private void queueForOtherWorker(Task task) {
     task.recordEnd(Task.NO_WORKER, environment.getWallMicros());
     task.avoidUntilNanos = environment.getMonotonicNanos() + claimTimeout.toNanos();
-    queuedTasks.setState(task, State.QUEUED);
+    queueIfDemanded(task);
     scheduleUpdate(claimTimeout, () -> {});
   }
 

@@ -6,6 +6,7 @@ import io.froe.protocol.ClaimTasksRequest;
 import io.froe.protocol.ClaimTasksResponse;
 import io.froe.protocol.FailedAttempt;
 import io.froe.protocol.LogExtent;
+import io.froe.protocol.LogPosition;
 import io.froe.protocol.LogSpan;
 import io.froe.protocol.RejectOutputsRequest;
 import io.froe.protocol.ReportAttemptsRequest;
@@ -17,6 +18,7 @@ import io.froe.protocol.WatchOutputsRequest;
 import io.froe.protocol.WatchOutputsResponse;
 import io.froe.runtime.Settings;
 import io.froe.simulation.Simulation;
+import io.froe.storage.wal.LogPositions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +63,28 @@ class TaskSchedulerTest {
     assertThat(getSpans(second))
         .containsExactly(createSpan("a", 100, 25, 50), createSpan("a", 100, 75, 100));
     assertThat(first.join().getTasks(0).getFlushedCountersMap()).isEqualTo(COUNTERS);
+  }
+
+  @Test
+  void splitsOnlyWhatStandbysLackUntilAnOwnerAsksForMore() {
+    registerWorkers(1);
+    String path = "/sealed/0000000001.log";
+    LogPosition covered = LogPosition.newBuilder().setFileNumber(1).setFileLength(170).build();
+    scheduler.predictDemand(LOG, Map.of(7L, covered, 8L, covered));
+    scheduler.addExtent(LOG, createExtent(path, 200), Map.of(7L, 3L, 8L, 0L));
+    assertThat(getSpans(startClaim(1, 8))).containsExactly(createSpan(path, 200, 170, 200));
+
+    var unused =
+        scheduler.watchOutputs(
+            WatchOutputsRequest.newBuilder()
+                .setIncarnation(LOG)
+                .putStartPositions(7, LogPositions.START)
+                .build());
+
+    CompletableFuture<ClaimTasksResponse> claim = startClaim(1, 8);
+    assertThat(getSpans(claim))
+        .containsExactly(createSpan(path, 200, 0, 100), createSpan(path, 200, 100, 170));
+    assertThat(claim.join().getTasks(0).getFlushedCountersMap()).isEqualTo(COUNTERS);
   }
 
   @Test

@@ -10,7 +10,7 @@ public enum MemoryUse {
   REPLAYS,
   /** The buffers and outputs of split tasks. */
   SPLIT_TASKS,
-  /** The edits that are on their way to standbys. */
+  /** The edits that are on their way to standbys, and those that a standby sorts. */
   STANDBY,
   /** Idempotency tokens. */
   TOKENS,

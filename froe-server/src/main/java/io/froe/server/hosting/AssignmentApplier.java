@@ -37,6 +37,7 @@ final class AssignmentApplier {
   private final HostedRanges ranges;
   private final RangeContext context;
   private final Replayer replayer;
+  private final Standbys standbys;
   private final Runnable onRangeChange;
   private final RangeTasks closes;
   private final RangeTasks splitKeySearches;
@@ -48,12 +49,14 @@ final class AssignmentApplier {
       HostedRanges ranges,
       RangeContext context,
       Replayer replayer,
+      Standbys standbys,
       Runnable onRangeChange) {
     this.environment = environment;
     this.eventThread = eventThread;
     this.ranges = ranges;
     this.context = context;
     this.replayer = replayer;
+    this.standbys = standbys;
     this.onRangeChange = onRangeChange;
     int threadCount = settings.get(HostingSettings.CLOSE_THREADS);
     closes = new RangeTasks(environment, settings, eventThread, "close", threadCount);
@@ -87,7 +90,7 @@ final class AssignmentApplier {
       applyFlags(hosted, assignment);
     }
     if (hasTableChange || !revokedEpochs.isEmpty() || message.getAssignmentsCount() > 0) {
-      replayer.startFetches();
+      replayer.startReplays();
       ranges.publishChanges();
       onRangeChange.run();
     }
@@ -120,6 +123,7 @@ final class AssignmentApplier {
             () -> Range.open(context, descriptor, schema));
     HostedRange hosted = new HostedRange(range, environment.getMonotonicNanos());
     ranges.addRange(hosted);
+    standbys.addRange(range);
     if (range.getState() == RangeState.RECOVERING) {
       environment.reachProbe("hosting.opened-with-pending-log");
       WorkTracker.Attempt replay =
@@ -130,14 +134,14 @@ final class AssignmentApplier {
     return hosted;
   }
 
-  /** Starts the first replay, and another when an accepted loss has replaced a sealed log. */
+  /** Passes on the pending logs, and again when an accepted loss has replaced one. */
   private void startReplayIfNeeded(
       HostedRange hosted, RangeDescriptor descriptor, Map<Long, SealedLog> sealedLogs) {
     List<SealedLog> logs =
         descriptor.getPendingLogsList().stream()
             .map(log -> sealedLogs.get(log.getIncarnation()))
             .toList();
-    if (hosted.range.getState() == RangeState.RECOVERING && !logs.equals(hosted.replayedLogs)) {
+    if (!logs.isEmpty() && !logs.equals(hosted.replayedLogs)) {
       hosted.replayedLogs = logs;
       replayer.replay(hosted.range, descriptor, sealedLogs);
     }

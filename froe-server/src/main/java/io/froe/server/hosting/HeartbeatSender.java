@@ -17,6 +17,7 @@ final class HeartbeatSender {
   private final HostedRanges ranges;
   private final RangeContext context;
   private final Replayer replayer;
+  private final Standbys standbys;
   private final CommitClient commits;
   private final LogBacklog backlog;
   private final long reportIntervalNanos;
@@ -30,6 +31,7 @@ final class HeartbeatSender {
       HostedRanges ranges,
       RangeContext context,
       Replayer replayer,
+      Standbys standbys,
       CommitClient commits,
       LogBacklog backlog) {
     this.environment = environment;
@@ -37,6 +39,7 @@ final class HeartbeatSender {
     this.ranges = ranges;
     this.context = context;
     this.replayer = replayer;
+    this.standbys = standbys;
     this.commits = commits;
     this.backlog = backlog;
     reportIntervalNanos = settings.get(HostingSettings.RANGE_REPORT_INTERVAL).toNanos();
@@ -71,6 +74,7 @@ final class HeartbeatSender {
             .setLogStallMillis(context.getLog().getStallDuration().toMillis())
             .setMemoryBytes(context.getMemoryBytes());
     ranges.getRanges().forEach(hosted -> addRange(heartbeat, hosted));
+    standbys.addReports(heartbeat);
     session.sendHeartbeat(heartbeat.build());
   }
 

@@ -23,6 +23,9 @@ final class MaintenanceScheduler {
       Comparator.comparingLong(candidate -> candidate.statistics.oldestLogPosition());
   private static final Comparator<Candidate> LARGEST_FIRST =
       Comparator.comparingLong(candidate -> -candidate.statistics.memoryBytes());
+  private static final Comparator<Candidate> RECOVERED_FIRST =
+      Comparator.<Candidate, Boolean>comparing(candidate -> !candidate.statistics.hasRecoveredRun())
+          .thenComparing(LARGEST_FIRST);
   private static final Comparator<Candidate> MOST_FILES_FIRST =
       Comparator.comparingInt(candidate -> -candidate.statistics.fileCount());
 
@@ -30,6 +33,7 @@ final class MaintenanceScheduler {
   private final HostedRanges ranges;
   private final RangeContext context;
   private final LogBacklog backlog;
+  private final Standbys standbys;
   private final RangeTasks flushes;
   private final RangeTasks compactions;
   private final FlushPacer pacer;
@@ -48,11 +52,13 @@ final class MaintenanceScheduler {
       Executor eventThread,
       HostedRanges ranges,
       RangeContext context,
-      LogBacklog backlog) {
+      LogBacklog backlog,
+      Standbys standbys) {
     this.environment = environment;
     this.ranges = ranges;
     this.context = context;
     this.backlog = backlog;
+    this.standbys = standbys;
     pacer =
         new FlushPacer(
             environment,
@@ -168,15 +174,19 @@ final class MaintenanceScheduler {
     }
   }
 
+  /** Flushes, at a limited rate, the ranges whose next recovery would be cold. */
   private void startRecoveredFlushes(List<Candidate> candidates) {
-    long activeCount =
+    List<Candidate> coldRanges =
         candidates.stream()
             .filter(
-                candidate -> candidate.hosted.isFlushing && candidate.statistics.hasRecoveredRun())
-            .count();
-    candidates.stream()
-        .filter(candidate -> candidate.statistics.hasRecoveredRun() && !candidate.hosted.isFlushing)
-        .sorted(LARGEST_FIRST)
+                candidate ->
+                    candidate.statistics.hasRecoveredRun()
+                        || (isServing(candidate) && standbys.needsFlush(candidate.hosted.range)))
+            .toList();
+    long activeCount = coldRanges.stream().filter(candidate -> candidate.hosted.isFlushing).count();
+    coldRanges.stream()
+        .filter(candidate -> !candidate.hosted.isFlushing)
+        .sorted(RECOVERED_FIRST)
         .limit(Math.max(0, recoveredFlushLimit - activeCount))
         .forEach(candidate -> startFlush(candidate.hosted, recoveredFlushRate));
   }

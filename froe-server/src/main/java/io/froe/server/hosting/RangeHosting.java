@@ -28,6 +28,7 @@ public final class RangeHosting implements RangeHost {
   private final Executor eventThread;
   private final RangeContext context;
   private final Replayer replayer;
+  private final Standbys standbys;
   private final HostedRanges ranges = new HostedRanges();
   private final MaintenanceScheduler scheduler;
   private final WriteThrottle throttle;
@@ -43,25 +44,35 @@ public final class RangeHosting implements RangeHost {
       CoordinatorSession session,
       CommitClient commits,
       RangeContext context,
-      Replayer replayer) {
+      Replayer replayer,
+      Standbys standbys) {
     this.environment = environment;
     this.settings = settings;
     this.address = address;
     this.session = session;
     this.context = context;
     this.replayer = replayer;
+    this.standbys = standbys;
     eventThread = session.getEventThread();
     LogBacklog backlog =
         new LogBacklog(environment, settings, eventThread, context.getLog(), commits);
     scheduler =
-        new MaintenanceScheduler(environment, settings, eventThread, ranges, context, backlog);
+        new MaintenanceScheduler(
+            environment, settings, eventThread, ranges, context, backlog, standbys);
     throttle = new WriteThrottle(environment, settings, context, backlog, scheduler);
     heartbeats =
         new HeartbeatSender(
-            environment, settings, session, ranges, context, replayer, commits, backlog);
+            environment, settings, session, ranges, context, replayer, standbys, commits, backlog);
     applier =
         new AssignmentApplier(
-            environment, settings, eventThread, ranges, context, replayer, this::queueUpdate);
+            environment,
+            settings,
+            eventThread,
+            ranges,
+            context,
+            replayer,
+            standbys,
+            this::queueUpdate);
     Gauge.builder("froe.server.backlog.bytes", backlog::getBacklogBytes)
         .register(environment.getMeterRegistry());
     Gauge.builder("froe.server.overloaded", () -> throttle.isOverloaded() ? 1 : 0)
@@ -80,6 +91,7 @@ public final class RangeHosting implements RangeHost {
    * Registers with the coordinator. Routes reach {@code routingListener} after their ranges open.
    */
   public void start(Consumer<RoutingUpdate> routingListener) {
+    standbys.start(() -> eventThread.execute(this::queueUpdate));
     session.addConnectListener(
         () -> {
           heartbeats.resetReports();
@@ -145,6 +157,7 @@ public final class RangeHosting implements RangeHost {
     if (message.hasRouting()) {
       routingListener.accept(message.getRouting());
     }
+    standbys.applyMessage(message);
     if (schemaChange.isDone() && earlierMessages.isDone()) {
       completeMessage(message);
       return;

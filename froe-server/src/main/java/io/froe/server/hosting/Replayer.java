@@ -8,11 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Replays the pending logs of newly assigned ranges. Thread-safe; never blocks. */
 public interface Replayer {
-  /** Starts a replay that ends in {@link Range#completeReplay}. */
+  /**
+   * Queues a replay that ends in {@link Range#completeReplay}. For a range that already serves, it
+   * only notes the logs, from which a damaged run is replayed again.
+   */
   void replay(Range range, RangeDescriptor descriptor, Map<Long, SealedLog> logsByIncarnation);
 
-  /** Starts the fetches of all new replays together, so that they share each fetch. */
-  void startFetches();
+  /** Starts the queued replays together, so that they share each fetch. */
+  void startReplays();
 
   void prioritize(long epoch);
 

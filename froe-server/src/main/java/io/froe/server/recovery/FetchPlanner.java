@@ -5,15 +5,18 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.froe.protocol.LogPosition;
 import io.froe.protocol.LogSpan;
 import io.froe.protocol.SealedLog;
 import io.froe.protocol.TaskOutput;
 import io.froe.storage.logsplit.LogOffsets;
+import io.froe.storage.wal.LogPositions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Decides which outputs of one log to fetch for which ranges, and when a range is complete.
  *
  * <p>Invariant: a range is reported complete only if successful fetches of its blocks cover every
- * byte of the sealed log and no fetch for it is running. Outputs may overlap, repeat, or belong to
- * a file length that was never sealed; the last kind is ignored.
+ * byte of the sealed log after its start position, and no fetch for it is running. Outputs may
+ * overlap, repeat, or belong to a file length that was never sealed; the last kind is ignored.
  *
  * <p>Does no I/O. Not thread-safe.
  *
@@ -34,6 +37,8 @@ final class FetchPlanner<T> {
 
   private final LogOffsets offsets;
   private final LongSupplier random;
+  private final Map<LogPosition, RangeSet<Long>> coveredOffsetsByStart =
+      new TreeMap<>(LogPositions.ORDER);
   private final Map<T, Progress> progressByRange = new LinkedHashMap<>();
   private final Map<Long, Source> sourcesById = new LinkedHashMap<>();
 
@@ -68,8 +73,12 @@ final class FetchPlanner<T> {
     offsets = new LogOffsets(log);
   }
 
-  void addRange(T range) {
-    progressByRange.put(range, new Progress());
+  /** Adds a range that has all its edits before {@code start}. */
+  void addRange(T range, LogPosition start) {
+    Progress progress = new Progress();
+    progress.fetched.addAll(
+        coveredOffsetsByStart.computeIfAbsent(start, offsets::findCoveredOffsets));
+    progressByRange.put(range, progress);
     resetCandidates();
   }
 

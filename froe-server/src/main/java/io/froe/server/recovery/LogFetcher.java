@@ -2,6 +2,7 @@ package io.froe.server.recovery;
 
 import static io.froe.storage.logsplit.LogSpans.describeSpan;
 
+import io.froe.protocol.LogPosition;
 import io.froe.protocol.RejectOutputsRequest;
 import io.froe.protocol.SealedLog;
 import io.froe.protocol.SplitQueueServiceGrpc;
@@ -50,7 +51,19 @@ final class LogFetcher {
   private long fetchedBytes;
   private boolean hasNewSubscription;
 
-  private record Subscription(RunAssembler run, long epoch, CompletableFuture<Void> completion) {}
+  /** Compares by identity, because a range may return during a fetch for its earlier replay. */
+  private static final class Subscription {
+    final RunAssembler run;
+    final long epoch;
+    final LogPosition start;
+    final CompletableFuture<Void> completion = new CompletableFuture<>();
+
+    Subscription(RunAssembler run, long epoch, LogPosition start) {
+      this.run = run;
+      this.epoch = epoch;
+      this.start = start;
+    }
+  }
 
   LogFetcher(ReplayContext context, long incarnation, SealedLog log) {
     this.context = context;
@@ -80,11 +93,14 @@ final class LogFetcher {
     restartWatch();
   }
 
-  /** Returns a future that completes when {@code run} has all blocks of {@code epoch}. */
-  synchronized CompletableFuture<Void> addRun(RunAssembler run, long epoch) {
-    Subscription subscription = new Subscription(run, epoch, new CompletableFuture<>());
+  /**
+   * Returns a future that completes when {@code run} has all blocks of {@code epoch} from {@code
+   * start} on.
+   */
+  synchronized CompletableFuture<Void> addRun(RunAssembler run, long epoch, LogPosition start) {
+    Subscription subscription = new Subscription(run, epoch, start);
     subscriptionsByRun.put(run, subscription);
-    planner.addRange(subscription);
+    planner.addRange(subscription, start);
     hasNewSubscription = true;
     if (planner.isComplete(subscription)) {
       removeRun(run);
@@ -119,7 +135,12 @@ final class LogFetcher {
   private CompletableFuture<?> watchOutputs() {
     WatchOutputsRequest request;
     synchronized (this) {
-      request = watchRequest;
+      WatchOutputsRequest.Builder builder = watchRequest.toBuilder();
+      subscriptionsByRun
+          .values()
+          .forEach(
+              subscription -> builder.putStartPositions(subscription.epoch, subscription.start));
+      request = builder.build();
     }
     return context
         .queue()

@@ -19,16 +19,20 @@ final class RangeReplay {
 
   private final Range range;
   private final RangeDescriptor descriptor;
-  private final Map<Long, SealedLog> logsByIncarnation;
+  private final boolean isRepair;
+  private volatile Map<Long, SealedLog> logsByIncarnation;
   private final RunAssembler run;
 
   private volatile String error = "";
 
+  /** With {@code isRepair}, the replay uses only the logs, and replaces a damaged run. */
   RangeReplay(
       Range range,
       RangeDescriptor descriptor,
       Map<Long, SealedLog> logsByIncarnation,
-      RunAssembler run) {
+      RunAssembler run,
+      boolean isRepair) {
+    this.isRepair = isRepair;
     this.range = range;
     this.descriptor = descriptor;
     this.logsByIncarnation = logsByIncarnation;
@@ -41,6 +45,28 @@ final class RangeReplay {
 
   RunAssembler getRun() {
     return run;
+  }
+
+  Range getRange() {
+    return range;
+  }
+
+  boolean isRepair() {
+    return isRepair;
+  }
+
+  Map<Long, SealedLog> getSealedLogs() {
+    return logsByIncarnation;
+  }
+
+  /** Replaces the logs of a finished replay, for a later repair. */
+  void setSealedLogs(Map<Long, SealedLog> sealedLogs) {
+    logsByIncarnation = sealedLogs;
+  }
+
+  /** After an accepted loss, a standby could show edits that the next recovery would lose. */
+  boolean mayUseStandby(PendingLog log) {
+    return !isRepair && !getSealedLog(log).getHasGaps();
   }
 
   SealedLog getSealedLog(PendingLog log) {
@@ -69,7 +95,9 @@ final class RangeReplay {
     try {
       RecoveredRun recoveredRun =
           range.runReplayStep(() -> Optional.ofNullable(run.finishRun(logsWithGaps))).orElse(null);
-      if (recoveredRun != null) {
+      if (recoveredRun != null && isRepair) {
+        range.repairRun(recoveredRun);
+      } else if (recoveredRun != null) {
         range.completeReplay(recoveredRun);
       }
       return true;

@@ -46,6 +46,7 @@ final class TaskRunner {
     try (OutputStore.Writer writer = outputs.createWriter(environment.nextRandomLong(), task)) {
       environment.reachProbe("split.attempt-started");
       partitioner.runTask(
+          fileStore,
           task,
           (epoch, block, length) -> {
             splitBytes.increment(length);
@@ -69,7 +70,7 @@ final class TaskRunner {
 
   private synchronized LogPartitioner takePartitioner() {
     return idlePartitioners.isEmpty()
-        ? new LogPartitioner(fileStore, bufferBytesPerTask)
+        ? new LogPartitioner(bufferBytesPerTask)
         : idlePartitioners.pop();
   }
 

@@ -30,6 +30,7 @@ import io.froe.storage.row.Row;
 import io.froe.storage.row.RowCursor;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.sstable.BlockCache;
+import io.froe.storage.standby.StandbyStore;
 import io.froe.storage.wal.LogWriter;
 import io.froe.transport.Transport;
 import io.grpc.Channel;
@@ -149,6 +150,7 @@ final class RecoveryCluster implements AutoCloseable {
     final SimulatedProcess process;
     final SimulatedScratchStore scratchStore;
     final RangeContext rangeContext;
+    final StandbyStore standbyStore;
     final RangeReplayer replayer;
     final RecoveryWarmUp warmUp;
     final List<CommitRequest> commits = new ArrayList<>();
@@ -181,7 +183,10 @@ final class RecoveryCluster implements AutoCloseable {
               scratchStore,
               transport,
               this);
-      replayer = new RangeReplayer(rangeContext, transport, this, worker);
+
+      standbyStore =
+          new StandbyStore(process, settings, rangeContext.getMemoryPool(), scratchStore);
+      replayer = new RangeReplayer(rangeContext, transport, this, worker, standbyStore);
       String endpoint = process.getHost() + ":1";
 
       worker.start(
@@ -196,7 +201,7 @@ final class RecoveryCluster implements AutoCloseable {
     Range openRange(RangeDescriptor descriptor, Map<Long, SealedLog> sealedLogs) {
       Range range = Range.open(rangeContext, descriptor, SCHEMA);
       replayer.replay(range, descriptor, sealedLogs);
-      process.schedule(Duration.ZERO, replayer::startFetches);
+      process.schedule(Duration.ZERO, replayer::startReplays);
       return range;
     }
 

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.bigtable.v2.Mutation;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.froe.protocol.AppendEditsRequest;
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeFlushed;
 import io.froe.protocol.SealedLog;
 import io.froe.protocol.SequenceNumber;
+import io.froe.protocol.StandbyRange;
 import io.froe.runtime.Cancellable;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
@@ -18,6 +20,7 @@ import io.froe.storage.range.MultiRangeWriter;
 import io.froe.storage.range.Range;
 import io.froe.storage.range.WriteOutcome;
 import io.froe.storage.token.WriteToken;
+import io.froe.storage.wal.LogPositions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -144,6 +147,31 @@ class ReplayTest extends RecoveryTestBase {
 
     assertRecovered();
     assertThat(simulation.getProbeCount("replay.local-split")).isPositive();
+  }
+
+  /** The standby claims the whole log, and has none of the 400 edits. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 400})
+  void doesNotTrustAStandbyThatLacksEdits(long baseCounter) throws IOException {
+    startCluster(Map.of());
+    simulation.await(
+        getOwner()
+            .standbyStore
+            .appendEdits(
+                AppendEditsRequest.newBuilder()
+                    .setOwner(log.incarnation)
+                    .setPosition(LogPositions.END)
+                    .addRanges(
+                        StandbyRange.newBuilder()
+                            .setEpoch(1)
+                            .setBaseCounter(baseCounter)
+                            .setLastCounter(400))
+                    .build()));
+
+    startRecovery();
+
+    assertRecovered();
+    assertThat(simulation.getProbeCount("replay.standby-used")).isEqualTo(baseCounter == 0 ? 1 : 0);
   }
 
   @Test

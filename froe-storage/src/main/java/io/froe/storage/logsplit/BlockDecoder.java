@@ -38,6 +38,15 @@ public final class BlockDecoder {
     decodeExcept(ImmutableRangeSet.of());
   }
 
+  /** Drops the records in {@code known}, and adds the others to it. Returns whether any is new. */
+  boolean retainNewRecords(RangeSet<Long> known) throws IOException {
+    if (counters.asRanges().stream().anyMatch(known::intersects)) {
+      decodeExcept(known);
+    }
+    known.addAll(counters);
+    return !counters.isEmpty();
+  }
+
   /** Decodes the current block again, without the records whose counters are in {@code skipped}. */
   void decodeExcept(RangeSet<Long> skipped) throws IOException {
     entries.clear();

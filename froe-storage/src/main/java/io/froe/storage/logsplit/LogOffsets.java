@@ -1,9 +1,15 @@
 package io.froe.storage.logsplit;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.froe.protocol.LogExtent;
+import io.froe.protocol.LogPosition;
 import io.froe.protocol.LogSpan;
 import io.froe.protocol.SealedLog;
+import io.froe.storage.wal.LogPositions;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +21,12 @@ import org.jspecify.annotations.Nullable;
 public final class LogOffsets {
   private final Map<ExtentKey, Long> offsetsByExtent = new HashMap<>();
   private final long length;
+  private final SealedLog log;
 
   private record ExtentKey(String path, long length) {}
 
   public LogOffsets(SealedLog log) {
+    this.log = log;
     long offset = 0;
     for (LogExtent extent : log.getExtentsList()) {
       if (offsetsByExtent.putIfAbsent(new ExtentKey(extent.getPath(), extent.getLength()), offset)
@@ -31,6 +39,18 @@ public final class LogOffsets {
 
   public Range<Long> getWholeLog() {
     return Range.closedOpen(0L, length);
+  }
+
+  /** Returns offsets whose records all precede the writer's {@code position}. */
+  public RangeSet<Long> findCoveredOffsets(LogPosition position) {
+    RangeSet<Long> covered = TreeRangeSet.create();
+    for (LogExtent extent : log.getExtentsList()) {
+      long offset =
+          requireNonNull(offsetsByExtent.get(new ExtentKey(extent.getPath(), extent.getLength())));
+      covered.add(
+          Range.closedOpen(offset, offset + LogPositions.getCoveredLength(extent, position)));
+    }
+    return covered;
   }
 
   /** Returns null unless {@code span} lies within a file that was sealed with the same length. */

@@ -1,5 +1,7 @@
 package io.froe.storage.logsplit;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.LogSpan;
@@ -7,13 +9,16 @@ import io.froe.protocol.SplitTask;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.edit.EditReader;
+import io.froe.storage.wal.AcknowledgedSync;
 import io.froe.storage.wal.LogReader;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * Runs split tasks: copies each unflushed record of a log span into a block of its epoch.
+ * Copies each needed log record into a block of its epoch, for split tasks and for standbys.
  *
  * <p>Records are neither parsed nor sorted here. The owner sorts a range's edits once, which costs
  * less than sorting every piece and then merging them.
@@ -31,26 +36,25 @@ public final class LogPartitioner {
   private static final int MIN_BLOCK_LENGTH = 64;
   private static final long NO_EPOCH = -1;
 
-  private final FileStore fileStore;
   private final long bufferBudget;
 
   // An open-addressing table by epoch, at most a quarter full.
   private long[] epochs = {};
   private long[] flushedCounters = {};
+  private long[] lastCounters = {};
   private byte[][] blocks = {};
   private int[] blockLengths = {};
   private int hashShift;
   private int blockCapacity;
-  private Map<Long, Long> tableContent = Map.of();
+  private Set<Long> tableEpochs = Set.of();
 
   /** Creates a partitioner whose open blocks take about {@code bufferBudget} bytes at most. */
-  public LogPartitioner(FileStore fileStore, long bufferBudget) {
-    this.fileStore = fileStore;
+  public LogPartitioner(long bufferBudget) {
     this.bufferBudget = bufferBudget;
   }
 
   /** Passes the blocks of {@code task} to {@code sink}. After a failure they are incomplete. */
-  public void runTask(SplitTask task, BlockSink sink) throws IOException {
+  public void runTask(FileStore fileStore, SplitTask task, BlockSink sink) throws IOException {
     prepareTable(task.getFlushedCountersMap());
     LogSpan span = task.getSpan();
     LogReader.read(
@@ -59,13 +63,33 @@ public final class LogPartitioner {
         span.getStart(),
         span.getEnd(),
         (record, offset, length) -> addRecord(record, offset, length, sink));
+    finishBlocks(sink);
+  }
+
+  /**
+   * Passes the records of {@code syncs} that follow {@code countersByEpoch} to {@code sink}.
+   *
+   * @return the highest counter of each of those epochs afterwards
+   */
+  public Map<Long, Long> partitionSyncs(
+      List<AcknowledgedSync> syncs, Map<Long, Long> countersByEpoch, BlockSink sink)
+      throws IOException {
+    prepareTable(countersByEpoch);
+    for (AcknowledgedSync sync : syncs) {
+      sync.readRecords((record, offset, length) -> addRecord(record, offset, length, sink));
+    }
+    finishBlocks(sink);
+    return Maps.toMap(countersByEpoch.keySet(), epoch -> lastCounters[findSlot(epoch)]);
+  }
+
+  private void finishBlocks(BlockSink sink) throws IOException {
     for (int slot = 0; slot < epochs.length; slot++) {
       finishBlock(slot, sink);
     }
   }
 
   private void prepareTable(Map<Long, Long> countersByEpoch) {
-    if (epochs.length == 0 || !countersByEpoch.equals(tableContent)) {
+    if (epochs.length == 0 || !countersByEpoch.keySet().equals(tableEpochs)) {
       int epochCount = Math.max(1, countersByEpoch.size());
       int slotCount = 8 * Integer.highestOneBit(epochCount);
       hashShift = Long.numberOfLeadingZeros(slotCount - 1L);
@@ -78,14 +102,11 @@ public final class LogPartitioner {
       blockLengths = new int[slotCount];
       Arrays.fill(epochs, NO_EPOCH);
       Arrays.fill(flushedCounters, Long.MAX_VALUE);
-      countersByEpoch.forEach(
-          (epoch, counter) -> {
-            int slot = findSlot(epoch);
-            epochs[slot] = epoch;
-            flushedCounters[slot] = counter;
-          });
-      tableContent = countersByEpoch;
+      tableEpochs = ImmutableSet.copyOf(countersByEpoch.keySet());
+      tableEpochs.forEach(epoch -> epochs[findSlot(epoch)] = epoch);
     }
+    countersByEpoch.forEach((epoch, counter) -> flushedCounters[findSlot(epoch)] = counter);
+    lastCounters = flushedCounters.clone();
     Arrays.fill(blockLengths, PieceBlock.HEADER_LENGTH);
   }
 
@@ -105,9 +126,11 @@ public final class LogPartitioner {
       throw new IOException("log record has length=" + length + ", which is too short for an edit");
     }
     int slot = findSlot(EditReader.getEpoch(record, offset));
-    if (EditReader.getCounter(record, offset) <= flushedCounters[slot]) {
+    long counter = EditReader.getCounter(record, offset);
+    if (counter <= flushedCounters[slot]) {
       return;
     }
+    lastCounters[slot] = Math.max(lastCounters[slot], counter);
     int requiredLength = PieceBlock.MAX_RECORD_PREFIX_LENGTH + length;
     if (requiredLength > blocks[slot].length - blockLengths[slot]) {
       finishBlock(slot, sink);

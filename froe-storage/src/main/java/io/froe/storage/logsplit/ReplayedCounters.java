@@ -1,5 +1,7 @@
 package io.froe.storage.logsplit;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -43,6 +45,10 @@ final class ReplayedCounters {
           "block has epoch=" + epoch + ", expected one of " + countersByEpoch.keySet());
     }
     return counters;
+  }
+
+  void addInterval(long epoch, long firstCounter, long lastCounter) {
+    requireNonNull(countersByEpoch.get(epoch)).add(Range.closedOpen(firstCounter, lastCounter + 1));
   }
 
   /** Throws if a counter of {@code log} is missing below one that is present. */

@@ -1,12 +1,12 @@
 package io.froe.storage.logsplit;
 
 import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.SequenceNumber;
 import io.froe.runtime.Environment;
+import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.Sequence;
 import io.froe.storage.logsplit.SpillWriter.Spill;
 import io.froe.storage.range.RecoveredRun;
@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +27,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Blocks may arrive in any order, any number of times, and on several threads. Invariant: each
  * edit that was added and is not flushed is in exactly one place: a segment in {@code segments}, a
- * detached segment that one thread fills, sorts or writes, or a spilled file.
+ * detached segment that one thread fills, sorts or writes, a spilled file, or a source that was
+ * added sorted.
  *
  * <p>Thread-safe. Copying, sorting and writing happen outside the lock.
  */
@@ -44,6 +46,8 @@ public final class RunAssembler {
   private final TokenTable tokens = new TokenTable();
   private final List<Segment> segments = new ArrayList<>();
   private final List<Spill> spills = new ArrayList<>();
+  private final List<CellSource> sortedSources = new ArrayList<>();
+  private final CompletableFuture<Void> release = new CompletableFuture<>();
   private final CompletableFuture<Void> detachedSegmentsReturned = new CompletableFuture<>();
 
   /** The members of {@code segments} that take new entries. */
@@ -108,6 +112,32 @@ public final class RunAssembler {
     }
   }
 
+  /**
+   * Records that the edits in {@code [firstCounter, lastCounter]} are in {@code source}, which
+   * holds no flushed one. It precedes all blocks of the epoch, and {@link #addSummary} follows it.
+   */
+  public synchronized void addSortedSource(
+      long epoch, long firstCounter, long lastCounter, CellSource source) {
+    counters.addInterval(epoch, firstCounter, lastCounter);
+    sortedSources.add(source);
+  }
+
+  /** Adds what the edits of a sorted source contain besides their entries. */
+  public synchronized void addSummary(TokenTable sourceTokens, long sourceServerTimestamp) {
+    tokens.mergeFrom(sourceTokens);
+    maxServerTimestamp = Math.max(maxServerTimestamp, sourceServerTimestamp);
+  }
+
+  /** Returns whether every edit of {@code epoch} up to {@code counter} is flushed or added. */
+  public synchronized boolean hasEditsThrough(long epoch, long counter) throws IOException {
+    return counters.getCounters(epoch).encloses(Range.closedOpen(0L, counter + 1));
+  }
+
+  /** Returns a future that completes when the run is discarded, or released by its range. */
+  public CompletableFuture<Void> awaitRelease() {
+    return release;
+  }
+
   public synchronized int getOpenSegmentCount() {
     return openSegments.size();
   }
@@ -168,14 +198,17 @@ public final class RunAssembler {
       List<Spill> finalSpills = List.copyOf(spills);
       RecoveredRun run =
           new RecoveredRun(
-              sources,
+              Stream.concat(sources.stream(), sortedSources.stream()).toList(),
               finalSpills.stream().flatMap(spill -> spill.files().stream()).toList(),
               counters.getLastSequence(),
               range.getPendingLogsList(),
               tokens,
               maxServerTimestamp,
               accountedBytes,
-              () -> finalSpills.forEach(spill -> spill.releaseAction().run()));
+              () -> {
+                finalSpills.forEach(spill -> spill.releaseAction().run());
+                release.complete(null);
+              });
       clearContent();
       return run;
     }
@@ -185,10 +218,14 @@ public final class RunAssembler {
   public void discardRun() {
     List<Spill> abandonedSpills;
     synchronized (this) {
+      if (isDiscarded) {
+        return;
+      }
       abandonedSpills = List.copyOf(spills);
       clearContent();
     }
     abandonedSpills.forEach(spill -> spill.releaseAction().run());
+    release.complete(null);
     memory.removeAssembler(this);
   }
 
@@ -239,11 +276,12 @@ public final class RunAssembler {
   private @Nullable Segment fillSegment(BlockDecoder decoder) throws IOException {
     Segment segment;
     synchronized (this) {
-      if (isDiscarded || isFinishing || !addCounters(decoder)) {
+      if (isDiscarded
+          || isFinishing
+          || !decoder.retainNewRecords(counters.getCounters(decoder.getEpoch()))) {
         return null;
       }
-      tokens.mergeFrom(decoder.getTokens());
-      maxServerTimestamp = Math.max(maxServerTimestamp, decoder.getMaxServerTimestamp());
+      addSummary(decoder.getTokens(), decoder.getMaxServerTimestamp());
       if (decoder.getEntryCount() == 0) {
         return null;
       }
@@ -265,19 +303,6 @@ public final class RunAssembler {
       returnSegment(segment, null);
     }
     return null;
-  }
-
-  /** Records the decoder's counters, after it drops known ones. Returns whether any is new. */
-  private boolean addCounters(BlockDecoder decoder) throws IOException {
-    RangeSet<Long> known = counters.getCounters(decoder.getEpoch());
-    for (Range<Long> interval : decoder.getCounters().asRanges()) {
-      if (known.intersects(interval)) {
-        decoder.decodeExcept(known);
-        break;
-      }
-    }
-    known.addAll(decoder.getCounters());
-    return !decoder.getCounters().isEmpty();
   }
 
   private @Nullable Segment findLargestSegment() {

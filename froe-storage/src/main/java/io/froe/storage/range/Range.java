@@ -151,6 +151,22 @@ public final class Range {
     endRecovery();
   }
 
+  /**
+   * Does what {@link #completeReplay} does, but also replaces an earlier run, which has become
+   * unreadable, unless that has been flushed. Blocks.
+   */
+  public void repairRun(RecoveredRun run) throws IOException {
+    if (stateMachine.completeReplay(run)) {
+      endRecovery();
+    } else if (!flusher.replaceRun(run)) {
+      run.releaseAction().run();
+    }
+  }
+
+  public FlushProgress getFlushProgress() {
+    return stateMachine.getFlushProgress();
+  }
+
   /** Returns the selected cells of a row, or null if there are none. */
   public @Nullable Row readRow(ByteString rowKey, ReadHints hints, ReadBudget budget)
       throws RangeUnavailableException, IOException {

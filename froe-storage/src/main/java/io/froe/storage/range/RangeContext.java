@@ -26,6 +26,7 @@ public final class RangeContext {
   final RangeCatalog catalog;
   final OpenFiles openFiles;
   final WorkTracker workTracker;
+  private final BlockCache blockCache;
   final Executor metadataExecutor;
   final CompactionPolicy compactionPolicy;
   final long tokenWindowMicros;
@@ -53,6 +54,7 @@ public final class RangeContext {
     this.log = log;
     this.catalog = catalog;
     workTracker = new WorkTracker(environment);
+    this.blockCache = blockCache;
     openFiles = new OpenFiles(blockCache, fileStore, catalog);
     metadataExecutor =
         environment.createExecutor("range-metadata", settings.get(RangeSettings.METADATA_THREADS));
@@ -120,5 +122,9 @@ public final class RangeContext {
 
   public LogWriter getLog() {
     return log;
+  }
+
+  public BlockCache getBlockCache() {
+    return blockCache;
   }
 }

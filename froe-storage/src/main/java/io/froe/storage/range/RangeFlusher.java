@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,9 +42,12 @@ final class RangeFlusher {
    */
   private static final Duration NO_OP_FLUSH_DELAY = Duration.ofMillis(20);
 
-  /** The edits of one flush; {@code commit} lacks only the file that is written for them. */
+  /**
+   * The edits of one flush; {@code commit} lacks only the files. The run may be replaced between
+   * attempts.
+   */
   private record Snapshot(
-      List<CellSource> sources,
+      CellSource memtable,
       TokenTable tokens,
       long lastCounter,
       long lastLogPosition,
@@ -99,6 +103,14 @@ final class RangeFlusher {
         });
   }
 
+  /** Replaces the run between two flushes; returns false if the range has none. Blocks. */
+  boolean replaceRun(RecoveredRun run) throws IOException {
+    AtomicBoolean isReplaced = new AtomicBoolean();
+    removeRateLimit();
+    mutex.runExclusively(() -> isReplaced.set(stateMachine.replaceRun(run)));
+    return isReplaced.get();
+  }
+
   /** Blocks until the recovering range needs no log file before the current one. */
   private void appendEarlyWritesAgain() throws IOException {
     EarlyWrites.Copy copy = stateMachine.copyEarlyWrites();
@@ -122,13 +134,10 @@ final class RangeFlusher {
             .setEpoch(core.epoch)
             .setFrom(flushedSequence)
             .setMaxServerTimestamp(edits.maxServerTimestamp());
-    List<CellSource> sources = new ArrayList<>();
-    sources.add(edits.buffer().getSource());
+
     RecoveredRun run = edits.run();
     if (run != null) {
-      sources.addAll(run.sources());
       commit
-          .addAllFiles(run.files())
           .addAllCoveredLogs(run.coveredLogs())
           .setTo(Collections.max(List.of(flushedSequence, run.lastSequence()), SEQUENCE_ORDER));
     }
@@ -137,13 +146,24 @@ final class RangeFlusher {
           SequenceNumber.newBuilder().setEpoch(core.epoch).setCounter(edits.lastCounter()));
     }
     return new Snapshot(
-        sources, edits.tokens(), edits.lastCounter(), edits.lastLogPosition(), commit.build());
+        edits.buffer().getSource(),
+        edits.tokens(),
+        edits.lastCounter(),
+        edits.lastLogPosition(),
+        commit.build());
   }
 
   private void flushSnapshot(Snapshot snapshot) throws IOException {
     if (!core.isReleased()) {
       // A file omits deleted cells, so no read may see it at an earlier read point.
       core.awaitVisible(snapshot.lastCounter(), snapshot.lastLogPosition());
+      List<CellSource> sources = new ArrayList<>(List.of(snapshot.memtable()));
+      RangeFlushed.Builder commit = snapshot.commit().toBuilder();
+      RecoveredRun run = stateMachine.findRun();
+      if (run != null) {
+        sources.addAll(run.sources());
+        commit.addAllFiles(run.files());
+      }
       try (FileAttempt attempt = context.catalog.allocateFile()) {
         List<DataFile> files =
             core.runWork(
@@ -152,13 +172,13 @@ final class RangeFlusher {
                 () -> {
                   context.environment.reachProbe("flush.write-started");
                   return writeSources(
-                      attempt, snapshot.sources(), snapshot.tokens(), snapshot.commit().getTo());
+                      attempt, sources, snapshot.tokens(), snapshot.commit().getTo());
                 });
         List<DataFile> openedFiles =
             snapshot.commit().getCoveredLogsCount() > 0 ? files : List.of();
         openedFiles.forEach(this::openFile);
         try {
-          commitFlush(snapshot.commit().toBuilder().addAllFiles(files).build());
+          commitFlush(commit.addAllFiles(files).build());
         } finally {
           openedFiles.forEach(file -> context.openFiles.releaseFile(file.getId()));
         }

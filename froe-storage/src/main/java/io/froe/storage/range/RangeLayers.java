@@ -1,6 +1,7 @@
 package io.froe.storage.range;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.froe.protocol.DataFile;
 import io.froe.storage.edit.EditEncoder;
@@ -24,6 +25,7 @@ final class RangeLayers {
   private @Nullable WriteBuffer frozenBuffer;
   private @Nullable RecoveredRun run;
   private List<FileReference> runFiles = List.of();
+  private long flushedCounter;
 
   RangeLayers(RangeCore core) {
     this.core = core;
@@ -47,7 +49,14 @@ final class RangeLayers {
     return run;
   }
 
-  void addRun(RecoveredRun recoveredRun) {
+  FlushProgress getFlushProgress(long lastCounter) {
+    return new FlushProgress(
+        flushedCounter, lastCounter, files.stream().map(FileReference::getDescriptor).toList());
+  }
+
+  /** Sets the run, or replaces it by one with the same edits. */
+  void setRun(RecoveredRun recoveredRun) {
+    releaseRun();
     run = recoveredRun;
     runFiles = openFiles(recoveredRun.files());
     context.memtableBudget.addUsedBytes(recoveredRun.memoryBytes());
@@ -67,6 +76,7 @@ final class RangeLayers {
   /** Replaces the frozen memtable and the run by the files of their committed flush. */
   void completeFlush(List<DataFile> flushedFiles) {
     files.addAll(openFiles(flushedFiles));
+    flushedCounter = requireNonNull(frozenBuffer).getLastCounter();
     releaseFrozenLayers();
     publishView();
   }
@@ -94,6 +104,10 @@ final class RangeLayers {
       context.memtableBudget.releaseBytes(frozenBuffer.getMemoryBytes());
       frozenBuffer = null;
     }
+    releaseRun();
+  }
+
+  private void releaseRun() {
     if (run != null) {
       context.memtableBudget.releaseBytes(run.memoryBytes());
       run.releaseAction().run();

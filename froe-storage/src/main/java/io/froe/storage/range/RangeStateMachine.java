@@ -225,12 +225,29 @@ final class RangeStateMachine {
       if (core.getState() != RangeState.RECOVERING) {
         return false;
       }
-      layers.addRun(run);
+      layers.setRun(run);
       tokens.addTokens(run.tokens());
       timestamps.observeTimestamp(run.maxServerTimestamp());
       earlyWrites.clear();
       core.publishState(RangeState.SERVING);
       return true;
+    }
+  }
+
+  /** Returns false if the range has no run: it is recovering, or has flushed or released it. */
+  boolean replaceRun(RecoveredRun run) {
+    synchronized (lock) {
+      if (layers.getRun() == null) {
+        return false;
+      }
+      layers.setRun(run);
+      return true;
+    }
+  }
+
+  @Nullable RecoveredRun findRun() {
+    synchronized (lock) {
+      return layers.getRun();
     }
   }
 
@@ -329,6 +346,12 @@ final class RangeStateMachine {
   long getLastCounter() {
     synchronized (lock) {
       return lastCounter;
+    }
+  }
+
+  FlushProgress getFlushProgress() {
+    synchronized (lock) {
+      return layers.getFlushProgress(lastCounter);
     }
   }
 

@@ -21,7 +21,7 @@ final class BlockReader {
       BlockFormat.getMaxStoredLength(BlockFormat.MAX_CONTENT_LENGTH);
 
   private final BlockCache cache;
-  private final FileStore fileStore;
+  private final SsTable.FileOpener opener;
   private final String path;
   private final long fileLength;
   private volatile @Nullable ReadableFile file;
@@ -37,9 +37,9 @@ final class BlockReader {
     }
   }
 
-  BlockReader(BlockCache cache, FileStore fileStore, String path, long fileLength) {
+  BlockReader(BlockCache cache, SsTable.FileOpener opener, String path, long fileLength) {
     this.cache = cache;
-    this.fileStore = fileStore;
+    this.opener = opener;
     this.path = path;
     this.fileLength = fileLength;
   }
@@ -187,7 +187,7 @@ final class BlockReader {
     if (current != null) {
       return current;
     }
-    ReadableFile opened = fileStore.openSelfCheckedFile(path);
+    ReadableFile opened = opener.openFile();
     long actualLength = opened.getLength();
     synchronized (this) {
       if (file == null && !isClosed && actualLength == fileLength) {

@@ -3,6 +3,7 @@ package io.froe.storage.sstable;
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.ReadableFile;
 import io.froe.storage.cell.CellCursor;
 import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.Entries;
@@ -31,6 +32,12 @@ public final class SsTable implements CellSource, AutoCloseable {
   private final BlockReader reader;
   private final String path;
   private volatile @Nullable Overview overview;
+
+  /** Opens the table's file at the first read. May block. */
+  @FunctionalInterface
+  public interface FileOpener {
+    ReadableFile openFile() throws IOException;
+  }
 
   /** A row key, and about how many bytes of the file precede it. */
   public record RowSample(ByteString row, long offset) {}
@@ -69,7 +76,12 @@ public final class SsTable implements CellSource, AutoCloseable {
 
   /** Creates a reader of the file at {@code path}, which the catalog says has {@code length}. */
   public SsTable(BlockCache blockCache, FileStore fileStore, String path, long length) {
-    reader = new BlockReader(blockCache, fileStore, path, length);
+    this(blockCache, () -> fileStore.openSelfCheckedFile(path), path, length);
+  }
+
+  /** Creates a reader of any file. No other file may ever have the same {@code path}. */
+  public SsTable(BlockCache blockCache, FileOpener opener, String path, long length) {
+    reader = new BlockReader(blockCache, opener, path, length);
     this.path = path;
   }
 
@@ -105,6 +117,11 @@ public final class SsTable implements CellSource, AutoCloseable {
   @Override
   public List<RangeEdit> getRangeEdits(ReadMode readMode) throws IOException {
     return getOverview(readMode).rangeEdits;
+  }
+
+  /** Opens the file, and reads what stays in memory. Blocks. */
+  public void loadOverview() throws IOException {
+    getOverview(ReadMode.BLOCKING);
   }
 
   /** Reads the bytes that were given to {@link SsTableWriter#finish}. Blocks. */

@@ -105,7 +105,7 @@ final class StandaloneTokens {
   }
 
   /** Adds the tokens that {@link #writeTo} wrote, which take at most {@code maxBytes}. */
-  void readFrom(CodedInputStream input, int maxBytes) throws IOException {
+  void readFrom(CodedInputStream input, int maxBytes, boolean isDirty) throws IOException {
     int count = input.readUInt32();
     if (count < 0 || count > maxBytes / SLOT_BYTES) {
       throw new IOException("token table of length=" + maxBytes + " has tokenCount=" + count);
@@ -116,7 +116,7 @@ final class StandaloneTokens {
           input.readFixed64(),
           input.readFixed64(),
           Integer.toUnsignedLong(input.readFixed32()),
-          /* isDirty= */ false);
+          isDirty);
     }
   }
 

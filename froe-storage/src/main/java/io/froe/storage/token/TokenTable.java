@@ -188,6 +188,15 @@ public final class TokenTable {
 
   /** Parses the result of {@link #toByteString}. The new table has no unflushed changes. */
   public static TokenTable parseFrom(ByteString bytes) throws IOException {
+    return parseTable(bytes, /* isDirty= */ false);
+  }
+
+  /** Parses a table that is in no data file yet, so that the next flush saves all of it. */
+  public static TokenTable parseUnflushed(ByteString bytes) throws IOException {
+    return parseTable(bytes, /* isDirty= */ true);
+  }
+
+  private static TokenTable parseTable(ByteString bytes, boolean isDirty) throws IOException {
     TokenTable table = new TokenTable();
     if (bytes.isEmpty()) {
       return table;
@@ -200,9 +209,12 @@ public final class TokenTable {
     }
     table.horizonSeconds = input.readUInt64();
     for (int clientCount = input.readUInt32(); clientCount > 0; clientCount--) {
-      table.mergeHistory(input.readFixed64(), ClientHistory.readFrom(input));
+      long clientId = input.readFixed64();
+      ClientHistory history = ClientHistory.readFrom(input);
+      history.isDirty = isDirty;
+      table.mergeHistory(clientId, history);
     }
-    table.standaloneTokens.readFrom(input, bytes.size());
+    table.standaloneTokens.readFrom(input, bytes.size(), isDirty);
     return table;
   }
 

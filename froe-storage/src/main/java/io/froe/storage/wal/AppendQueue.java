@@ -6,8 +6,10 @@ import io.froe.runtime.Settings;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.Executor;
 
 /**
@@ -87,10 +89,13 @@ final class AppendQueue {
     return selected.build();
   }
 
-  synchronized void removeBatchesThrough(long position) {
+  /** Returns the records of the removed batches. */
+  synchronized List<byte[]> removeBatchesThrough(long position) {
+    List<byte[]> records = new ArrayList<>();
     while (!batches.isEmpty() && batches.getFirst().getEndPosition() <= position) {
-      batches.removeFirst();
+      records.add(batches.removeFirst().getRecords());
     }
+    return records;
   }
 
   synchronized Duration getOldestRecordAge() {

@@ -3,6 +3,7 @@ package io.froe.storage.wal;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Comparators;
+import io.froe.protocol.LogPosition;
 import io.froe.runtime.Cancellable;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
@@ -59,6 +60,7 @@ public final class LogWriter implements AutoCloseable {
   private boolean isSyncDelayed;
   private @Nullable Cancellable idleTimer;
 
+  private volatile Consumer<AcknowledgedSync> syncListener = sync -> {};
   private volatile long durablePosition;
   private volatile long leaseExpiryNanos;
   private volatile boolean isLeaseRenewalRequested;
@@ -137,6 +139,13 @@ public final class LogWriter implements AutoCloseable {
           ? CompletableFuture.completedFuture(null)
           : addWaiter(waitersByPosition, position);
     }
+  }
+
+  /**
+   * Passes each later acknowledged sync with records, in order, to a listener that never blocks.
+   */
+  public void setSyncListener(Consumer<AcknowledgedSync> listener) {
+    syncListener = listener;
   }
 
   /** Returns the position of the last appended record. */
@@ -305,7 +314,17 @@ public final class LogWriter implements AutoCloseable {
 
   private void acknowledgeSync(LogFileChain.Sync sync) {
     files.clearFinishedSync();
-    queue.removeBatchesThrough(sync.endPosition());
+    List<byte[]> batches = queue.removeBatchesThrough(sync.endPosition());
+    if (!batches.isEmpty()) {
+      syncListener.accept(
+          new AcknowledgedSync(
+              batches,
+              sync.endPosition(),
+              LogPosition.newBuilder()
+                  .setFileNumber(sync.file().getNumber())
+                  .setFileLength(sync.file().getWrittenPrefix().length())
+                  .build()));
+    }
     durablePosition = sync.endPosition();
     leaseExpiryNanos = sync.startNanos() + leaseNanos;
     isLeaseRenewalRequested = false;

@@ -11,20 +11,24 @@ final class RecordBatch {
   /** The stored form of the records. */
   record Payload(LogCodec codec, byte[] bytes) {}
 
-  private final int length;
+  private final byte[] records;
   private final long endPosition;
   private final long firstAppendNanos;
   private final Supplier<Payload> payload;
 
   RecordBatch(byte[] records, long endPosition, long firstAppendNanos, LogCodec codec) {
-    this.length = records.length;
+    this.records = records;
     this.endPosition = endPosition;
     this.firstAppendNanos = firstAppendNanos;
     this.payload = Suppliers.memoize(() -> compressRecords(records, codec));
   }
 
   int getLength() {
-    return length;
+    return records.length;
+  }
+
+  byte[] getRecords() {
+    return records;
   }
 
   long getEndPosition() {

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class RandomRun {
   /** gRPC never repeats a call, but the callers of these methods do. */
   private static final Pattern REPEATABLE_METHODS =
-      Pattern.compile("froe\\.(Coordinator|SplitQueue|Piece|Routing|Maintenance)Service/.*");
+      Pattern.compile(
+          "froe\\.(Coordinator|SplitQueue|Standby|Routing|Maintenance)Service/.*|froe\\.BulkStreams/.*");
 
   /** Longer than the slowest injected delay, with the retries that it causes. */
   private static final Duration HEALTHY_PAUSE_LIMIT = Duration.ofSeconds(10);

@@ -68,6 +68,9 @@ final class RandomSettings {
       sstable.sync-size 1KB 4MB 4MB
       sstable.cache-fraction 0 1000 1000
       sstable.read-ahead 1KB 2MB
+      standby.group-size 0 1 19 19 19 19
+      standby.interval 50ms 200ms 1s
+      standby.sort-size 300B 2KB 32MB
       """
           .lines()
           .toList();

@@ -65,7 +65,8 @@ class RecoveryIT {
                 .putSetting("log.max-files", "1000")
                 // A move would flush the backlog.
                 .putSetting("balancer.enabled", "false")
-                // Slow workers with small tasks, so that faults can hit the middle of a split.
+                // Slow workers with small tasks of the whole log, so that faults can hit a split.
+                .putSetting("standby.group-size", "0")
                 .putSetting("split.task-size", "64KB")
                 .putSetting("split.worker-threads", "1")
                 .putSetting("split.max-bytes-per-second", "200KB")

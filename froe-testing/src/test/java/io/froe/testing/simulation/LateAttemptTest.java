@@ -29,6 +29,7 @@ class LateAttemptTest {
   private final SimulatedCluster cluster =
       SimulatedCluster.createBuilder(11)
           .setServerCount(4)
+          .putSetting("standby.group-size", "0")
           .putSetting("gc.scan-interval", "2s")
           .startCluster();
   private final Simulation simulation = cluster.getSimulation();

@@ -1,0 +1,52 @@
+package io.froe.storage.logsplit;
+
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.froe.storage.cell.CellSource;
+import io.froe.storage.token.TokenTable;
+import java.io.IOException;
+
+/** Sorts one interval of an epoch's edits in memory. It removes no entry. Not thread-safe. */
+public final class IntervalSorter {
+  /** Gives slabs of one block's size, so that hundreds of small intervals waste little. */
+  private static final long SLAB_BUDGET = 4 << 20;
+
+  private final Segment segment = new Segment(SLAB_BUDGET);
+  private final RangeSet<Long> counters = TreeRangeSet.create();
+  private final TokenTable tokens = new TokenTable();
+  private final long lastCounter;
+  private long maxServerTimestamp;
+
+  public IntervalSorter(long firstCounter, long lastCounter) {
+    this.lastCounter = lastCounter;
+    counters.add(Range.closedOpen(0L, firstCounter));
+  }
+
+  /** Adds the block's edits, except for repeated ones and those before the interval. */
+  public void addBlock(BlockDecoder decoder) throws IOException {
+    if (decoder.retainNewRecords(counters)) {
+      tokens.mergeFrom(decoder.getTokens());
+      maxServerTimestamp = Math.max(maxServerTimestamp, decoder.getMaxServerTimestamp());
+      segment.addEntries(decoder);
+    }
+  }
+
+  /** Returns the entries in the storage order, or throws unless they are exactly the interval. */
+  public CellSource sortEntries() throws IOException {
+    if (!counters.equals(ImmutableRangeSet.of(Range.closedOpen(0L, lastCounter + 1)))) {
+      throw new IOException(
+          "the blocks have counters=" + counters + ", expected all through " + lastCounter);
+    }
+    return segment.sortEntries();
+  }
+
+  public TokenTable getTokens() {
+    return tokens;
+  }
+
+  public long getMaxServerTimestamp() {
+    return maxServerTimestamp;
+  }
+}
