@@ -10,7 +10,8 @@ import java.util.List;
 
 /**
  * HDFS's lease recovery. It commits with as few as one replica, and gives the participants a new
- * generation stamp, which makes every other replica unusable. It fsyncs nothing.
+ * generation stamp, which makes every other replica unusable. It fsyncs nothing. Froe's
+ * DataNodes refuse it, so their files stay open.
  */
 final class LeaseRecoveries {
   /** The commit interval of the DataNodes' local file systems. */
@@ -42,6 +43,9 @@ final class LeaseRecoveries {
     long attempt = ++file.recoveryAttempt;
     if (!file.hasBlock) {
       file.closeAt(0);
+      return;
+    }
+    if (!hdfs.hasStockDataNodes()) {
       return;
     }
     List<Replica> candidates = new ArrayList<>(file.replicas);

@@ -41,7 +41,6 @@ class RandomFaultLogTest {
       }
       log.startWriter();
       log.hdfs.setFaultProbability(random.nextDouble(0.1));
-      log.hdfs.setStuckRecoveryProbability(0.2);
       log.simulation.setTaskStallProbability(random.nextDouble(0.02));
       for (int step = random.nextInt(40); step >= 0; step--) {
         runStep(log);
