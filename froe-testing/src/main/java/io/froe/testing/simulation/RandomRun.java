@@ -35,6 +35,9 @@ public final class RandomRun {
   /** The time in which a stable cluster has to replace the replicas of a destroyed disk. */
   private static final Duration REPLICATION_TIME = Duration.ofSeconds(20);
 
+  /** A server may still be fenced for a fault that has just been repaired. */
+  private static final Duration TOLERATED_FAULT_INTERVAL = Duration.ofSeconds(8);
+
   private static final Duration SUPERVISOR_INTERVAL = Duration.ofMillis(700);
 
   /**
@@ -188,6 +191,7 @@ public final class RandomRun {
       new ToleratedFaults(cluster, actions, workload).injectFault();
       awaitStableCluster();
       if (count > 1) {
+        simulation.runFor(TOLERATED_FAULT_INTERVAL);
         awaitReplicationTime();
       }
     }
