@@ -10,8 +10,8 @@ import java.util.List;
 
 /**
  * HDFS's lease recovery. It commits with as few as one replica, and gives the participants a new
- * generation stamp, which makes every other replica unusable. It fsyncs nothing. Froe's
- * DataNodes refuse it, so their files stay open.
+ * generation stamp, which makes every other replica unusable. It fsyncs nothing. Froe's DataNodes
+ * refuse it, so their files stay open.
  */
 final class LeaseRecoveries {
   /** The commit interval of the DataNodes' local file systems. */
