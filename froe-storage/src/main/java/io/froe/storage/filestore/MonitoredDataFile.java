@@ -2,6 +2,7 @@ package io.froe.storage.filestore;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.base.Stopwatch;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Failures;
 import io.froe.runtime.filestore.WritableFile;
@@ -14,15 +15,16 @@ import java.util.concurrent.Executor;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 
 /**
- * A data file that fails soon after one of its DataNodes goes silent. HDFS would hold the writer
- * for 7 to 17 s, during which a server that cannot flush runs out of memory and stops taking
- * writes.
+ * A data file that fails soon after one of its DataNodes goes silent or becomes degraded. HDFS
+ * would hold the writer for 7 to 45 s, during which a server that cannot flush runs out of memory
+ * and stops taking writes.
  *
- * <p>Calls run on another thread, while the caller pings the pipeline if they are slow. A slow node
- * that answers fails nothing. One task uses the file at a time.
+ * <p>Calls run on another thread, while the caller pings the pipeline if they are slow. One task
+ * uses the file at a time.
  */
 final class MonitoredDataFile implements WritableFile {
   private static final int BUFFER_LENGTH = 256 << 10;
+  private static final Duration DEGRADED_CALL_TIMEOUT = Duration.ofSeconds(3);
 
   private interface FileCall {
     void runCall() throws IOException;
@@ -33,6 +35,10 @@ final class MonitoredDataFile implements WritableFile {
   private final DataNodeProber prober;
   private final Executor executor;
   private final Duration responseTimeout;
+
+  /** Then no better nodes were available, so another attempt would be no faster. */
+  private final boolean wasCreatedOnDegradedNode;
+
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_LENGTH);
   private CompletableFuture<Boolean> lastCall = CompletableFuture.completedFuture(true);
   private boolean isAborted;
@@ -48,6 +54,7 @@ final class MonitoredDataFile implements WritableFile {
     this.prober = prober;
     this.executor = executor;
     this.responseTimeout = responseTimeout;
+    wasCreatedOnDegradedNode = file.getLastPipeline().stream().anyMatch(prober::isDegraded);
   }
 
   @Override
@@ -97,9 +104,10 @@ final class MonitoredDataFile implements WritableFile {
               call.runCall();
               return true;
             });
+    Stopwatch callTime = Stopwatch.createStarted();
     try {
       while (!awaitResult(lastCall, responseTimeout)) {
-        checkNodes();
+        checkNodes(callTime.elapsed());
       }
     } catch (IOException e) {
       abort();
@@ -109,7 +117,7 @@ final class MonitoredDataFile implements WritableFile {
   }
 
   /** A ping has the whole socket timeout, because a failure discards all that was written. */
-  private void checkNodes() throws IOException {
+  private void checkNodes(Duration callDuration) throws IOException {
     for (DatanodeInfo node : file.getLastPipeline()) {
       CompletableFuture<Boolean> ping = prober.pingNode(node);
       Failures.joinFuture(CompletableFuture.anyOf(ping, lastCall));
@@ -118,6 +126,11 @@ final class MonitoredDataFile implements WritableFile {
       }
       if (!ping.join()) {
         throw new IOException("file=" + path + " is abandoned: node=" + node + " does not answer");
+      }
+      if (!wasCreatedOnDegradedNode
+          && callDuration.compareTo(DEGRADED_CALL_TIMEOUT) > 0
+          && prober.isDegraded(node)) {
+        throw new IOException("file=" + path + " is abandoned: node=" + node + " is degraded");
       }
     }
   }

@@ -16,7 +16,7 @@ import org.apache.hadoop.util.ServicePlugin;
 public final class StalledDiskPlugin implements ServicePlugin {
   private static final String MARKER_NAME = "stalled";
 
-  static Path getMarkerFile(Node node) {
+  public static Path getMarkerFile(Node node) {
     return node.dataDirectory().resolve(MARKER_NAME);
   }
 

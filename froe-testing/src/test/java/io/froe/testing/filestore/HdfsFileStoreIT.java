@@ -277,10 +277,7 @@ class HdfsFileStoreIT extends FileStoreContract {
 
     assertThat(log.submitRecords(1)).failsWithin(TIMEOUT);
     log.assertRecovered(seal);
-    for (LogExtent extent : seal.join().getExtentsList()) {
-      Polling.waitUntil(
-          "three replicas exist", TIMEOUT, () -> isEachReplicaReadable(extent.getPath()));
-    }
+    awaitThreeReplicas(seal.join());
   }
 
   @Test
@@ -374,7 +371,7 @@ class HdfsFileStoreIT extends FileStoreContract {
     CompletableFuture<SealedLog> seal = log.startSeal();
 
     log.assertRecovered(seal);
-    assertThat(seal.join().getExtentsList()).singleElement().asString().contains(".copy-");
+    awaitThreeReplicas(seal.join());
   }
 
   @Test
@@ -395,6 +392,17 @@ class HdfsFileStoreIT extends FileStoreContract {
     log.writeRecords(100);
     log.stopWriterTasks();
     log.assertRecovered(log.startSeal());
+  }
+
+  private static void awaitThreeReplicas(SealedLog log) throws IOException {
+    for (LogExtent extent : log.getExtentsList()) {
+      String path = extent.getPath();
+      Polling.waitUntil(
+          "file=" + path + " has three replicas",
+          TIMEOUT,
+          () -> hdfs.store.exists(path) && isEachReplicaReadable(path));
+      assertThat(hdfs.store.isFileClosed(path)).isTrue();
+    }
   }
 
   private static void corruptReplica(Node node, String path) throws IOException {

@@ -290,7 +290,7 @@ final class HdfsFixture implements AutoCloseable {
       writerEnvironment.close();
     }
 
-    /** Repeats a failed attempt, as the coordinator does. */
+    /** Repeats a failed attempt, and then copies the open files, as the coordinator does. */
     CompletableFuture<SealedLog> startSeal() {
       LogSealer sealer = new LogSealer(environment, store, settings);
       CompletableFuture<SealedLog> result = new CompletableFuture<>();
@@ -308,6 +308,12 @@ final class HdfsFixture implements AutoCloseable {
                   }
                 }
               });
+      result.thenAccept(
+          log ->
+              log.getExtentsList()
+                  .forEach(
+                      extent ->
+                          sealer.getPrefixCopier().scheduleCopy(extent.getPath(), () -> false)));
       return result;
     }
 

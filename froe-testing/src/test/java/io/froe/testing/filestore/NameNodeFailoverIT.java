@@ -7,6 +7,7 @@ import com.google.common.net.HostAndPort;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.Role;
 import io.froe.protocol.SealedLog;
+import io.froe.runtime.filestore.WritableFile;
 import io.froe.runtime.process.Polling;
 import io.froe.runtime.process.Ports;
 import io.froe.storage.wal.LogSealer;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -55,6 +57,9 @@ class NameNodeFailoverIT {
   void reportsNoChangeBeforeTheJournalNodesHaveIt(@TempDir Path directory) throws Exception {
     try (HdfsFixture hdfs = new HdfsFixture(directory, 3, /* isHighlyAvailable= */ true)) {
       hdfs.store.createDirectories("/source");
+      WritableFile file = hdfs.store.createLogFile("/file", 512, Set.of());
+      file.write(new byte[512], 0, 512);
+      file.sync();
       List<Node> majority = hdfs.cluster.getNodes(Role.JOURNALNODE).subList(0, 2);
       for (Node node : majority) {
         hdfs.cluster.pauseNode(node.name());
@@ -66,9 +71,10 @@ class NameNodeFailoverIT {
       calls.add(startCall(() -> hdfs.store.createDirectories("/created")));
       // This call finds the unsynced result of the first.
       calls.add(startCall(() -> sealer.renameDirectory("/missing", "/destination")));
+      calls.add(startCall(file::close));
 
       Thread.sleep(10_000);
-      assertThat(calls.stream().map(Future::isDone)).containsExactly(false, false, false);
+      assertThat(calls.stream().map(Future::isDone)).containsExactly(false, false, false, false);
 
       for (Node node : majority) {
         hdfs.cluster.resumeNode(node.name());

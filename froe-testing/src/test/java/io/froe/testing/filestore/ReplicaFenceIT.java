@@ -15,6 +15,7 @@ import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.ReplicaReport;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.runtime.process.Polling;
+import io.froe.testing.cluster.StalledDiskPlugin;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -52,7 +53,11 @@ class ReplicaFenceIT {
             directory,
             3,
             /* isHighlyAvailable= */ false,
-            Map.of("hdfs.hadoop.security.authorization", "true"));
+            Map.of(
+                "hdfs.hadoop.security.authorization",
+                "true",
+                "hdfs.dfs.datanode.plugins",
+                StalledDiskPlugin.class.getName()));
     hdfs.store.createDirectories("/");
   }
 
@@ -96,6 +101,40 @@ class ReplicaFenceIT {
       assertThat(report.notedLength().orElseThrow())
           .isBetween((long) acknowledgedLength.get(), report.readableLength());
       assertContent(replica.openReplica(report.readableLength()));
+    }
+  }
+
+  @Test
+  void fencesAndReadsAReplicaWhoseSyncIsStalled() throws IOException {
+    WritableFile file = writeLogFile("/stalled");
+    Path blockFile = findBlockFiles("/stalled").get(0);
+    Path markerFile = Files.createFile(StalledDiskPlugin.getMarkerFile(getDataNodes().get(0)));
+    file.write(CONTENT, SYNCED_LENGTH, 512);
+    CompletableFuture<Boolean> isAcknowledged =
+        Environment.submitTask(
+            hdfs.environment.createExecutor("sync", 1), () -> catchThrowable(file::sync) == null);
+    try {
+      Polling.waitUntil("the sync starts", TIMEOUT, () -> Files.size(blockFile) > SYNCED_LENGTH);
+
+      assertThat(fenceReplica("/stalled", 0).notedLength()).hasValue(SYNCED_LENGTH);
+      assertContent(findReplica("/stalled", 0).openReplica(SYNCED_LENGTH));
+    } finally {
+      Files.delete(markerFile);
+    }
+    assertThat(isAcknowledged).succeedsWithin(TIMEOUT).isEqualTo(false);
+    file.abort();
+  }
+
+  @Test
+  void abandonsADataFileWhoseDiskStalls() throws IOException {
+    WritableFile file = hdfs.store.createDataFile("/stalled-data");
+    file.write(CONTENT, 0, 512);
+    file.sync();
+    Path markerFile = Files.createFile(StalledDiskPlugin.getMarkerFile(getDataNodes().get(1)));
+    try {
+      assertThatThrownBy(file::sync).hasMessageContaining("is degraded");
+    } finally {
+      Files.delete(markerFile);
     }
   }
 
