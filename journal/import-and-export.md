@@ -52,3 +52,45 @@ The exports were the worst gap: `count` scans the same rows in 4.8. The CSV expo
 name and matched two regular expressions for every cell, in both passes. Replacing Gson's object tree
 by its streaming writer first gained nothing, because `Writer`'s default methods lock and copy for
 each token. A small file's time is the JVM's start.
+
+## Samples that overwrote each other
+
+An import of 466 samples of one device reported 466 rows and stored one: all cells had the import's
+start time, and "the last line wins" was even documented. For telemetry that is the usual file.
+
+| Option | Result |
+|---|---|
+| Give each line its own synthetic timestamp | Rejected: the times are invented, and a max-versions rule still drops the samples |
+| Find a time column automatically | Rejected: the zone, the unit and the order of day and month would be guesses |
+| Refuse, and name `--timestamp-column`, `--key-column` and `--duplicates` | Chosen |
+
+A hash set of all cells would need about 100 bytes of heap for each. The check instead spills an 8-byte
+fingerprint to one of 256 files and sorts one at a time. Only if a fingerprint repeats does another pass
+compare those cells, by 128 bits of their coordinates and 64 of their value. The same counter finds
+columns with more versions than their family keeps. Those cells and expired ones get a warning, not a
+refusal, because last month's export of a 30-day table must still import.
+
+## The header, again
+
+"The first line with two values" silently took a sample as the header below `,celsius`, in a file
+without a header, and below a header written as a comment. It took `#station,ridge` as the header. The
+detection now uses the types of fields, but only to refuse, or to choose between a comment and the line
+after it. Lines below the header are skipped only if their key field is empty or a label such as `TS`,
+and one has a known unit. "Text above a column of numbers" alone would also skip `d1,offline`.
+
+## Truncated exports
+
+A header line and a trailer line in JSON Lines were the first idea. Scripts that read `row["cells"]` from
+every line would break, so the marks are fields of the first and the last row. A CSV trailer would become
+a row in every spreadsheet; CSV only delays each line's terminator, which exposes a failed export and a
+cut inside a line, but not `head`.
+
+A seeded round trip of keys, qualifiers and values made of delimiters, quotes, spaces and line breaks
+covers CSV exports that the import's own leniency refused or changed: padded keys and qualifiers, a line
+break in the header, a row of spaces, and an empty table. A file that re-serializes to exactly its own
+text under an export's header is now read literally.
+
+With `--timestamp-column`, 45 of 68 variants of a CSV file and 33 of 47 of a JSON Lines file gave the
+same cells. 14 were refused with their cause, among them `02/04/2025` and a spreadsheet's serial dates;
+one of those, a line of units with only dashes, is now skipped. The rest differed as their content did,
+except that reordered columns still select another default key, which the summary names.

@@ -29,6 +29,11 @@ public final class CellWriter {
     return familiesByName.keySet();
   }
 
+  /** Returns the table's granularity, in microseconds. */
+  public long getTimestampStep() {
+    return timestampStep;
+  }
+
   /** Returns the time of this object's creation, in microseconds. */
   public long getDefaultTimestamp() {
     return defaultTimestamp;

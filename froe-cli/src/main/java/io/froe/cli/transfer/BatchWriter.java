@@ -1,6 +1,7 @@
 package io.froe.cli.transfer;
 
 import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.bigtable.v2.Mutation;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import com.google.rpc.Status;
@@ -36,7 +37,32 @@ final class BatchWriter {
     this.connection = connection;
   }
 
+  /** Adds a row of any size. One that exceeds a batch is written in several, and not atomically. */
   void addRow(MutateRowsRequest.Entry row, long lineNumber) throws IOException {
+    List<Mutation> mutations = row.getMutationsList();
+    int start = 0;
+    long partBytes = 0;
+    for (int index = 0; index < mutations.size(); index++) {
+      int mutationBytes = mutations.get(index).getSerializedSize();
+      if (index > start
+          && (index - start == MAX_MUTATION_COUNT || partBytes + mutationBytes > MAX_BATCH_BYTES)) {
+        addEntry(sliceRow(row, start, index), lineNumber);
+        start = index;
+        partBytes = 0;
+      }
+      partBytes += mutationBytes;
+    }
+    addEntry(start == 0 ? row : sliceRow(row, start, mutations.size()), lineNumber);
+  }
+
+  private static MutateRowsRequest.Entry sliceRow(MutateRowsRequest.Entry row, int start, int end) {
+    return MutateRowsRequest.Entry.newBuilder()
+        .setRowKey(row.getRowKey())
+        .addAllMutations(row.getMutationsList().subList(start, end))
+        .build();
+  }
+
+  private void addEntry(MutateRowsRequest.Entry row, long lineNumber) throws IOException {
     if (mutationCount + row.getMutationsCount() > MAX_MUTATION_COUNT
         || byteCount + row.getSerializedSize() > MAX_BATCH_BYTES) {
       sendBatch();

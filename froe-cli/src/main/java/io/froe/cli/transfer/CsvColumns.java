@@ -5,10 +5,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.bigtable.v2.Column;
 import com.google.bigtable.v2.Family;
 import com.google.bigtable.v2.Row;
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,16 @@ final class CsvColumns {
           header.add(name);
         });
     return header;
+  }
+
+  /** Returns whether {@link #finishHeader} can have returned {@code names}. */
+  static boolean isExportHeader(List<String> names) {
+    List<String> columns = names.subList(1, names.size());
+    return names.get(0).equals("key")
+        && Comparators.isInStrictOrder(columns, Comparator.naturalOrder())
+        && columns.stream()
+            .allMatch(
+                name -> ColumnNames.FAMILY_PREFIX.matcher(CsvText.parseField(name)).lookingAt());
   }
 
   /** Returns the row key and the newest value of each column. */

@@ -4,89 +4,78 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.froe.cli.command.ExitCodes;
-import io.froe.cli.data.CellWriter;
-import java.io.BufferedReader;
+import io.froe.cli.command.Report;
+import io.froe.cli.transfer.CsvOptions.SpaceHandling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Reads CSV with a header line. One column holds the row key; an empty field is no cell. */
+/** Reads the rows of a CSV file whose layout is known. An empty field is no cell. */
 final class CsvRowSource implements RowSource {
-  /** What to do with spaces around a field. */
-  enum SpaceHandling {
-    KEEP,
-    STRIP
-  }
+  static final int MAX_RECORD_BYTES = 256 << 20;
 
+  private final TextInput input;
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
   private final CsvLayout layout;
-  private final CellWriter cellWriter;
+  private final RowMapping mapping;
   private final List<String> header;
-  private final int keyIndex;
+  private final String headerDescription;
   private final int minFieldCount;
   private final boolean allowsPaddedKey;
   private final Map<Integer, ColumnNames.Column> columnsByIndex = new HashMap<>();
   private long lineNumber;
 
-  /**
-   * Reads the header. Without {@code keyColumn}, the row key is in "key" or else the first column
-   * without a family.
-   */
   CsvRowSource(
-      TextInput input,
-      CsvLayout layout,
-      ColumnNames columnNames,
-      CellWriter cellWriter,
-      String keyColumn,
-      @Nullable SpaceHandling spaces)
+      TextInput input, CsvLayout layout, RowMapping mapping, @Nullable SpaceHandling spaces)
       throws IOException {
+    this.input = input;
     this.layout = layout;
-    this.cellWriter = cellWriter;
-    BufferedReader reader = new BufferedReader(input);
-    for (int index = 0; index < layout.skippedLineCount(); index++) {
-      reader.readLine();
-    }
-    allowsPaddedKey = spaces != null;
+    this.mapping = mapping;
+    allowsPaddedKey = spaces != null || layout.isExport();
     CSVFormat.Builder format = layout.format().builder();
     if (spaces != null) {
       boolean isStripped = spaces == SpaceHandling.STRIP;
       format.setIgnoreSurroundingSpaces(isStripped).setTrim(isStripped);
     }
-    parser = format.build().parse(reader);
+    parser = format.build().parse(input.skipLines(layout.dataLineNumber() - 1));
     records = parser.iterator();
-    header = records.next().stream().map(name -> CsvText.parseField(name.strip())).toList();
+    header = layout.header();
+    headerDescription = CsvLayout.describeHeader(layout.headerLineNumber());
     minFieldCount =
         IntStream.range(0, header.size())
-            .map(index -> header.get(index).isEmpty() ? 0 : index + 1)
+            .map(index -> header.get(index).isEmpty() && isValueColumn(index) ? 0 : index + 1)
             .max()
             .orElse(0);
+    Set<ColumnNames.Column> columns = new HashSet<>();
     try {
-      keyIndex = findKeyIndex(header, keyColumn);
       for (int index = 0; index < header.size(); index++) {
-        if (index != keyIndex && !header.get(index).isEmpty()) {
-          ColumnNames.Column column = columnNames.parseColumn(header.get(index));
+        if (isValueColumn(index) && !header.get(index).isEmpty()) {
+          ColumnNames.Column column = mapping.columnNames().parseColumn(header.get(index));
           checkArgument(
-              !columnsByIndex.containsValue(column),
-              "column '%s' appears twice",
+              columns.add(column),
+              "column '%s' appears twice (--columns with --header-line renames it)",
               header.get(index));
           columnsByIndex.put(index, column);
         }
       }
     } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(
-          "the header at line " + (layout.skippedLineCount() + 1) + ": " + e.getMessage(), e);
+      throw new IllegalArgumentException(headerDescription + ": " + e.getMessage(), e);
     }
   }
 
@@ -94,12 +83,15 @@ final class CsvRowSource implements RowSource {
   public MutateRowsRequest.@Nullable Entry readRow() throws IOException {
     try {
       while (true) {
-        lineNumber = layout.skippedLineCount() + parser.getCurrentLineNumber() + 1;
+        input.limitNextBytes(MAX_RECORD_BYTES);
+        lineNumber = layout.dataLineNumber() + parser.getCurrentLineNumber();
         if (!records.hasNext()) {
           return null;
         }
         CSVRecord record = records.next();
-        if (!Iterables.all(Arrays.asList(record.values()), String::isBlank)) {
+        if (!Iterables.all(
+            Arrays.asList(record.values()),
+            layout.isExport() ? String::isEmpty : String::isBlank)) {
           return parseRecord(record);
         }
       }
@@ -109,73 +101,86 @@ final class CsvRowSource implements RowSource {
   }
 
   @Override
-  public String getKeyColumn() {
-    return header.get(keyIndex);
+  public long getLineNumber() {
+    return lineNumber;
   }
 
   @Override
-  public long getLineNumber() {
-    return lineNumber;
+  public Optional<String> findTruncation() {
+    boolean endsInHeader = lineNumber == layout.dataLineNumber() && header.get(0).equals("key");
+    return (layout.isExport() || endsInHeader) && !input.endsWithLineFeed()
+        ? Optional.of("its last line has no terminator")
+        : Optional.empty();
+  }
+
+  @Override
+  public void describeLayout(Report summary) {
+    String keyColumns = mapping.key().joinNames(Lists.transform(layout.keyIndexes(), header::get));
+    summary
+        .addBytesField("key_column", ByteString.copyFromUtf8(keyColumns))
+        .addField("header_line", layout.headerLineNumber() == 0 ? null : layout.headerLineNumber())
+        .addField("data_line", layout.dataLineNumber());
+  }
+
+  private boolean isValueColumn(int index) {
+    return !layout.keyIndexes().contains(index) && !layout.timestampIndexes().contains(index);
   }
 
   private MutateRowsRequest.Entry parseRecord(CSVRecord record) {
     checkArgument(
         record.size() >= minFieldCount,
-        "the line has %s fields, but the header has %s",
+        "the line has %s fields, but %s has %s (--header-line selects another)",
         record.size(),
+        headerDescription,
         header.size());
     checkArgument(!repeatsHeader(record), "the line repeats the header");
-    String key = record.get(keyIndex);
     checkArgument(
-        !key.isEmpty(),
-        "the row key is empty in column '%s' (--key-column selects another)",
-        getKeyColumn());
-    checkArgument(
-        allowsPaddedKey || !(key.startsWith(" ") || key.endsWith(" ")),
-        "the row key '%s' starts or ends with a space; pass --spaces strip or --spaces keep",
-        key);
-    MutateRowsRequest.Entry.Builder entry = MutateRowsRequest.Entry.newBuilder();
+        !columnsByIndex.isEmpty(),
+        "%s has no column besides those of --key-column and --timestamp-column",
+        headerDescription);
+    List<ByteString> keyParts =
+        Lists.transform(layout.keyIndexes(), index -> parseKeyPart(record, index));
+    MutateRowsRequest.Entry.Builder entry =
+        MutateRowsRequest.Entry.newBuilder().setRowKey(mapping.key().joinKey(keyParts));
+    long timestamp =
+        mapping.parseTimestamp(Lists.transform(layout.timestampIndexes(), record::get));
     for (int index = 0; index < record.size(); index++) {
-      ByteString value = TextInput.encodeText(CsvText.parseField(record.get(index)));
-      if (index == keyIndex) {
-        entry.setRowKey(value);
-      } else if (!value.isEmpty()) {
-        ColumnNames.Column column = columnsByIndex.get(index);
-        checkArgument(
-            column != null,
-            "field %s has no name in the header at line %s (--skip-lines skips a title)",
-            index + 1,
-            layout.skippedLineCount() + 1);
+      if (record.get(index).isEmpty()) {
+        continue;
+      }
+      ColumnNames.Column column = columnsByIndex.get(index);
+      if (column != null) {
         entry.addAllMutations(
-            cellWriter.buildMutations(
-                column.family(), column.qualifier(), cellWriter.getDefaultTimestamp(), value));
+            mapping.buildMutations(column, timestamp, CsvText.parseField(record.get(index))));
+      } else {
+        checkArgument(
+            !isValueColumn(index),
+            "field %s has no name in %s (--header-line selects the header, and --columns replaces"
+                + " its names)",
+            index + 1,
+            headerDescription);
       }
     }
     return entry.build();
   }
 
-  private boolean repeatsHeader(CSVRecord record) {
-    return record.get(keyIndex).strip().equals(getKeyColumn())
-        && record.stream().map(String::strip).toList().equals(header);
+  private ByteString parseKeyPart(CSVRecord record, int index) {
+    String part = record.get(index);
+    checkArgument(
+        !part.isEmpty(),
+        "the row key is empty in column '%s' (--key-column selects another, and --data-line skips"
+            + " lines below the header)",
+        header.get(index));
+    checkArgument(
+        allowsPaddedKey || !(part.startsWith(" ") || part.endsWith(" ")),
+        "the row key '%s' starts or ends with a space; pass --spaces strip or --spaces keep",
+        part);
+    return TextInput.encodeText(CsvText.parseField(part));
   }
 
-  private static int findKeyIndex(List<String> header, String keyColumn) {
-    String expected = keyColumn.isEmpty() ? "key" : keyColumn;
-    IntStream named =
-        IntStream.range(0, header.size())
-            .filter(index -> header.get(index).equalsIgnoreCase(expected));
-    IntStream unqualified =
-        IntStream.range(0, keyColumn.isEmpty() ? header.size() : 0)
-            .filter(index -> header.get(index).matches("[^:]+"));
-    return IntStream.concat(named, unqualified)
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "no column '"
-                        + expected
-                        + "' among "
-                        + header
-                        + "; name it with --key-column"));
+  private boolean repeatsHeader(CSVRecord record) {
+    int keyIndex = layout.keyIndexes().get(0);
+    return record.get(keyIndex).strip().equals(header.get(keyIndex))
+        && record.stream().map(String::strip).toList().equals(header);
   }
 }

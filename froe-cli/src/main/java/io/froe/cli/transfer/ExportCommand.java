@@ -4,10 +4,10 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.RowFilter;
+import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import io.froe.cli.command.ExitCodes;
 import io.froe.cli.command.StandardOutput;
-import io.froe.cli.data.RowFormats;
 import io.froe.cli.data.ScanOptions;
 import io.froe.cli.data.TableConnection;
 import io.froe.cli.data.TableOptions;
@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -79,8 +78,10 @@ public final class ExportCommand implements Callable<Integer> {
       if (FileFormat.selectFormat(format, fileName) == FileFormat.CSV) {
         return exportCsv(connection, writer);
       }
-      return scanWithProgress(
-          connection, "Exporting", row -> writer.append(RowFormats.formatJson(row)).append('\n'));
+      JsonExportWriter json = new JsonExportWriter(writer);
+      long rowCount = scanWithProgress(connection, "Exporting", json::writeRow);
+      json.finishExport();
+      return rowCount;
     }
   }
 
@@ -89,20 +90,11 @@ public final class ExportCommand implements Callable<Integer> {
     CsvColumns columns = new CsvColumns();
     scanWithProgress(
         connection, "Listing columns", columns::addColumns, NEWEST_CELLS, ScanOptions.STRIP_VALUES);
-    boolean isTabSeparated = fileName.endsWith(".tsv");
-    CSVFormat csvFormat = CsvLayout.createFormat(isTabSeparated ? '\t' : ',');
-    StringBuilder line = new StringBuilder();
-    csvFormat.printRecord(writer, columns.finishHeader().toArray());
-    return scanWithProgress(
-        connection,
-        "Exporting",
-        row -> {
-          // The writer takes a lock in each call, so it gets whole lines.
-          line.setLength(0);
-          csvFormat.printRecord(line, (Object[]) columns.formatRow(row));
-          writer.append(line);
-        },
-        NEWEST_CELLS);
+    char delimiter = Ascii.toLowerCase(fileName).endsWith(".tsv") ? '\t' : ',';
+    CsvExportWriter csv = new CsvExportWriter(writer, columns, delimiter);
+    long rowCount = scanWithProgress(connection, "Exporting", csv::writeRow, NEWEST_CELLS);
+    csv.finishExport();
+    return rowCount;
   }
 
   private long scanWithProgress(

@@ -2,8 +2,6 @@ package io.froe.cli.transfer;
 
 import io.froe.cli.command.ExitCodes;
 import io.froe.cli.command.OutputOptions;
-import io.froe.cli.command.Report;
-import io.froe.cli.data.CellWriter;
 import io.froe.cli.data.TableConnection;
 import io.froe.cli.data.TableOptions;
 import java.io.IOException;
@@ -16,7 +14,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-/** {@code froe import}: reads the file twice, so that an invalid file changes nothing. */
+/** {@code froe import}: checks the whole file first, so that an invalid one changes nothing. */
 @Command(
     name = "import",
     description = "Check a CSV or JSON Lines file, and if every line is valid, write its rows.",
@@ -34,16 +32,23 @@ public final class ImportCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (TableConnection connection = table.openTable()) {
       Path file = isRegularFile() ? Path.of(fileName) : copyToTemporaryFile();
-      CellWriter cellWriter = new CellWriter(connection.getTable());
+      InputFile inputFile = new InputFile(file, fileName, input, connection.getTable());
+      InputFile.CheckResult result;
       try {
-        input.readRows(file, fileName, cellWriter, "Checking", (row, lineNumber) -> {});
+        result = inputFile.checkRows();
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException(e.getMessage() + "\nNothing was imported.", e);
       }
+      if (result.collectedCellCount() > 0) {
+        System.err.printf(
+            "froe: warning: %s cells exceed the max-age or max-versions of their family, and will"
+                + " not be readable; see `froe family update`%n",
+            result.collectedCellCount());
+      }
       BatchWriter writer = new BatchWriter(connection);
-      Report summary = input.readRows(file, fileName, cellWriter, "Importing", writer::addRow);
+      inputFile.readRows("Importing", writer::addRow);
       writer.finishWrites();
-      output.printReport(summary);
+      output.printReport(result.summary());
     }
     return ExitCodes.SUCCESS;
   }

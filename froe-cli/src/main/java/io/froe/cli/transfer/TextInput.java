@@ -3,6 +3,7 @@ package io.froe.cli.transfer;
 import com.google.common.base.Utf8;
 import com.google.common.io.CountingInputStream;
 import com.google.protobuf.ByteString;
+import java.io.BufferedReader;
 import java.io.FilterReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -18,11 +19,10 @@ import org.apache.commons.io.input.BOMInputStream;
  * become an unpaired surrogate, so that {@link #encodeText} rejects them at their own line.
  */
 final class TextInput extends FilterReader {
-  /** Fits a value of the largest size in base64. */
-  private static final long MAX_ROW_BYTES = 256 << 20;
-
   private final CountingInputStream bytes;
-  private long rowStart;
+  private long limitStart;
+  private long limitBytes = 256 << 20;
+  private char lastCharacter;
 
   private TextInput(InputStreamReader reader, CountingInputStream bytes) {
     super(reader);
@@ -64,16 +64,35 @@ final class TextInput extends FilterReader {
     return bytes.getCount();
   }
 
-  /** Restarts the count that bounds the memory of one row. */
-  void startRow() {
-    rowStart = getPosition();
+  /** Bounds the memory of a parser: reads fail after {@code maxBytes} more bytes. */
+  void limitNextBytes(long maxBytes) {
+    limitStart = getPosition();
+    limitBytes = maxBytes;
+  }
+
+  /** Returns a reader of the text after the first {@code lineCount} lines. */
+  BufferedReader skipLines(int lineCount) throws IOException {
+    BufferedReader reader = new BufferedReader(this);
+    for (int index = 0; index < lineCount && reader.readLine() != null; index++) {
+      limitNextBytes(limitBytes);
+    }
+    return reader;
+  }
+
+  /** Returns whether the text that has been read ends with a line feed. */
+  boolean endsWithLineFeed() {
+    return lastCharacter == '\n';
   }
 
   @Override
   public int read(char[] buffer, int offset, int length) throws IOException {
-    if (getPosition() - rowStart > MAX_ROW_BYTES) {
-      throw new IOException("the row is longer than the limit of " + MAX_ROW_BYTES + " bytes");
+    if (getPosition() - limitStart > limitBytes) {
+      throw new IOException("the row is longer than the limit of " + limitBytes + " bytes");
     }
-    return super.read(buffer, offset, length);
+    int count = super.read(buffer, offset, length);
+    if (count > 0) {
+      lastCharacter = buffer[offset + count - 1];
+    }
+    return count;
   }
 }

@@ -178,7 +178,9 @@ class CommandLineIT {
 
     Files.writeString(
         directory.resolve("valid.csv"), "id;a;b\nk1;old;=1+1\nk2;\"x,y\";\nk1;new;\n");
-    runCommand("import source DIR/valid.csv --family f ENDPOINT");
+    assertThat(executeCommand("import source DIR/valid.csv --family f ENDPOINT").errors)
+        .contains("lines 2 and 4", "Nothing was imported");
+    runCommand("import source DIR/valid.csv --family f --duplicates last ENDPOINT");
     assertThat(runCommand("export source --format csv ENDPOINT"))
         .isEqualTo("key,f:a,f:b\r\nk1,new,'=1+1\r\nk2,\"x,y\",\r\n");
 
@@ -190,6 +192,31 @@ class CommandLineIT {
     assertThat(runCommand("read copy ENDPOINT"))
         .contains("\\x07")
         .isEqualTo(runCommand("read source ENDPOINT"));
+  }
+
+  @Test
+  void importsAndRestoresMoreSamplesOfOneDeviceThanFitOneRequest() throws IOException {
+    runCommand("table create samples --family f ENDPOINT");
+    runCommand("table create restored --family f ENDPOINT");
+    int sampleCount = 110_000;
+    StringBuilder content = new StringBuilder("device,time,level\n");
+    for (int index = 0; index < sampleCount; index++) {
+      content.append("roof,").append(index).append(',').append(index % 97).append('\n');
+    }
+    Files.writeString(directory.resolve("samples.csv"), content);
+
+    runCommand(
+        "import samples DIR/samples.csv --timestamp-column time --timestamp-format seconds ENDPOINT");
+    runCommand("export samples DIR/samples.jsonl ENDPOINT");
+    runCommand("import restored DIR/samples.jsonl ENDPOINT");
+    runCommand("export restored DIR/restored.jsonl ENDPOINT");
+
+    Path restored = directory.resolve("restored.jsonl");
+    assertThat(Files.mismatch(restored, directory.resolve("samples.jsonl"))).isEqualTo(-1);
+    JsonObject row = JsonParser.parseString(Files.readString(restored)).getAsJsonObject();
+    assertThat(row.getAsJsonArray("cells").size()).isEqualTo(sampleCount);
+    runCommand("table delete samples ENDPOINT");
+    runCommand("table delete restored ENDPOINT");
   }
 
   @Test

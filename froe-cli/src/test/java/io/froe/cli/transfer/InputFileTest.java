@@ -6,28 +6,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import com.google.bigtable.v2.Mutation;
 import com.google.protobuf.ByteString;
-import io.froe.cli.command.ByteText;
-import io.froe.cli.data.CellWriter;
-import io.froe.protocol.FamilyDescriptor;
-import io.froe.protocol.TableDescriptor;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import picocli.CommandLine;
 
-class InputOptionsTest {
+class InputFileTest extends ImportFixture {
   private static final List<String> EXPECTED_CELLS =
       List.of("d1 m:city=Zürich", "d1 m:level=1,50", "d2 m:level=7");
-
-  @TempDir Path directory;
 
   @ParameterizedTest
   @ValueSource(
@@ -122,33 +110,5 @@ class InputOptionsTest {
 
     assertThat(field).matches("'.*|-1\\.5e3");
     assertThat(CsvText.parseField(field)).isEqualTo(text);
-  }
-
-  private List<String> readCells(String fileName, byte[] content, String... options)
-      throws IOException {
-    TableDescriptor table =
-        TableDescriptor.newBuilder()
-            .addFamilies(FamilyDescriptor.newBuilder().setName("m"))
-            .build();
-    List<String> cells = new ArrayList<>();
-    CommandLine.populateCommand(new InputOptions(), options)
-        .readRows(
-            Files.write(directory.resolve(fileName), content),
-            fileName,
-            new CellWriter(table),
-            "Reading",
-            (row, lineNumber) -> {
-              for (Mutation mutation : row.getMutationsList()) {
-                Mutation.SetCell cell = mutation.getSetCell();
-                cells.add(
-                    "%s %s:%s=%s"
-                        .formatted(
-                            ByteText.formatBytes(row.getRowKey()),
-                            cell.getFamilyName(),
-                            ByteText.formatBytes(cell.getColumnQualifier()),
-                            ByteText.formatBytes(cell.getValue())));
-              }
-            });
-    return cells;
   }
 }

@@ -1,0 +1,128 @@
+package io.froe.cli.transfer;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.froe.cli.transfer.CsvSample.Entry;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.csv.CSVFormat;
+
+/**
+ * One interpretation of a {@link CsvSample}: a header candidate, and the non-blank records below
+ * it.
+ */
+record CsvTable(CSVFormat format, Entry header, List<Entry> rows) {
+  private static final int MAX_PREAMBLE_RECORD_COUNT = 30;
+
+  CsvTable {
+    rows = rows.stream().filter(row -> row.countValues() > 0).toList();
+  }
+
+  /** Takes the first of {@code entries} as the header. */
+  static CsvTable createTable(CSVFormat format, List<Entry> entries) {
+    return new CsvTable(format, entries.get(0), entries.subList(1, entries.size()));
+  }
+
+  int getFieldCount() {
+    return header.fields().size();
+  }
+
+  long countMatchingRows() {
+    return rows.stream().filter(row -> row.fields().size() == getFieldCount()).count();
+  }
+
+  /** Returns whether the first column has values and no name, as in the layout of cbt. */
+  boolean hasUnnamedFirstColumn() {
+    return header.getField(0).isEmpty() && !streamColumn(rows, 0).allMatch(String::isEmpty);
+  }
+
+  /** Returns whether a column name is a number, a time, or also a value of its column. */
+  boolean hasValueInHeader() {
+    List<Entry> otherRows =
+        rows.stream().filter(row -> !row.fields().equals(header.fields())).toList();
+    return IntStream.range(0, getFieldCount())
+        .filter(index -> !header.getField(index).isEmpty())
+        .anyMatch(
+            index ->
+                FieldPatterns.isNumberOrTime(header.getField(index))
+                    || streamColumn(otherRows, index).anyMatch(header.getField(index)::equals));
+  }
+
+  /** Returns whether a column has text in the header, and numbers or times below it. */
+  boolean hasTextAboveNumbers() {
+    return IntStream.range(0, getFieldCount())
+        .filter(index -> FieldPatterns.isText(header.getField(index)))
+        .anyMatch(index -> streamColumn(rows, index).anyMatch(FieldPatterns::isNumberOrTime));
+  }
+
+  /**
+   * Returns the line after the header and its lines of units.
+   *
+   * @param isHeaderCertain whether no line below the header can be the real header
+   * @throws IllegalArgumentException if a line may or may not be a row
+   */
+  int findDataLineNumber(int keyIndex, boolean isHeaderCertain) {
+    int recordCount =
+        IntStream.range(0, getFieldCount()).map(this::measurePreamble).max().orElse(0);
+    if (recordCount == 0) {
+      // A dash is the unit of a dimensionless quantity.
+      boolean hasDashLine =
+          !rows.isEmpty()
+              && rows.get(0).getField(keyIndex).isEmpty()
+              && String.join("", rows.get(0).fields()).matches("[- ]+");
+      return (hasDashLine ? rows.get(0) : header).nextLineNumber();
+    }
+    List<Entry> preamble = rows.subList(0, recordCount);
+    Entry firstRow = rows.get(recordCount);
+    boolean hasUnits = preamble.stream().anyMatch(entry -> hasUnit(entry, keyIndex));
+    if (hasUnits && preamble.stream().allMatch(entry -> isAnnotation(entry, keyIndex))) {
+      return firstRow.lineNumber();
+    }
+    checkArgument(
+        isHeaderCertain && !hasUnits && !FieldPatterns.isTime(firstRow.getField(keyIndex)),
+        "line %s may be units, a header or a row: a column has text above line %s, and only"
+            + " numbers or times from there. Pass --data-line %s to skip the text, --data-line %s"
+            + " to import it, or --header-line N",
+        rows.get(0).lineNumber(),
+        firstRow.lineNumber(),
+        firstRow.lineNumber(),
+        rows.get(0).lineNumber());
+    return header.nextLineNumber();
+  }
+
+  /** Returns the number of records after which a column changes from text to numbers, or 0. */
+  private int measurePreamble(int columnIndex) {
+    int count =
+        (int)
+            streamColumn(rows, columnIndex)
+                .limit(MAX_PREAMBLE_RECORD_COUNT + 1)
+                .takeWhile(field -> !FieldPatterns.isNumberOrTime(field))
+                .count();
+    if (count == 0 || count == rows.size() || count > MAX_PREAMBLE_RECORD_COUNT) {
+      return 0;
+    }
+    List<String> lastFields = rows.get(count - 1).fields();
+    boolean isPreamble =
+        (lastFields.stream().noneMatch(FieldPatterns::isNumberOrTime)
+                || FieldPatterns.isUnitsLabel(lastFields.get(0)))
+            && streamColumn(rows, columnIndex).limit(count).anyMatch(FieldPatterns::isText)
+            && streamColumn(rows, columnIndex).skip(count).noneMatch(FieldPatterns::isText);
+    return isPreamble ? count : 0;
+  }
+
+  private static boolean isAnnotation(Entry entry, int keyIndex) {
+    String key = entry.getField(keyIndex);
+    return entry.fields().stream().noneMatch(FieldPatterns::isNumberOrTime)
+        && (key.isEmpty() || (FieldPatterns.isUnitsLabel(key) && hasUnit(entry, keyIndex)));
+  }
+
+  private static boolean hasUnit(Entry entry, int keyIndex) {
+    return IntStream.range(0, entry.fields().size())
+        .anyMatch(index -> index != keyIndex && FieldPatterns.isUnit(entry.getField(index)));
+  }
+
+  private static Stream<String> streamColumn(List<Entry> entries, int columnIndex) {
+    return entries.stream().map(entry -> entry.getField(columnIndex));
+  }
+}

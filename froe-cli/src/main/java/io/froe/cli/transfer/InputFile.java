@@ -1,0 +1,157 @@
+package io.froe.cli.transfer;
+
+import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.froe.cli.command.ByteText;
+import io.froe.cli.command.Report;
+import io.froe.cli.data.CellWriter;
+import io.froe.cli.transfer.InputOptions.DuplicateHandling;
+import io.froe.protocol.TableDescriptor;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The file of an import. Every pass over it yields the same mutations. */
+final class InputFile {
+  private static final int MAX_REPORTED_ERRORS = 20;
+
+  /** Receives the valid rows that have cells. */
+  interface RowConsumer {
+    void acceptRow(MutateRowsRequest.Entry row, long lineNumber) throws IOException;
+  }
+
+  /**
+   * What an import of the file stores.
+   *
+   * @param collectedCellCount the cells that the table's GC rules remove at once
+   */
+  record CheckResult(Report summary, long collectedCellCount) {}
+
+  private final Path file;
+  private final String fileName;
+  private final InputOptions options;
+  private final TableDescriptor table;
+  private final RowMapping mapping;
+
+  /** {@code fileName} is the name that the user gave. */
+  InputFile(Path file, String fileName, InputOptions options, TableDescriptor table) {
+    this.file = file;
+    this.fileName = fileName;
+    this.options = options;
+    this.table = table;
+    options.csv.validateOptions();
+    CellWriter cellWriter = new CellWriter(table);
+    mapping =
+        new RowMapping(
+            options.key,
+            new TimestampParser(options.timestamps, cellWriter.getTimestampStep()),
+            new ColumnNames(cellWriter.getFamilyNames(), options.family),
+            cellWriter);
+  }
+
+  /**
+   * Checks every line, and that none overwrites a value of another.
+   *
+   * @throws IllegalArgumentException with the invalid lines and their causes
+   */
+  CheckResult checkRows() throws IOException {
+    try (FingerprintCounter cells = new FingerprintCounter();
+        RetentionCheck retention =
+            new RetentionCheck(table, mapping.cellWriter().getDefaultTimestamp())) {
+      Report summary =
+          readRows(
+              "Checking",
+              (row, lineNumber) -> {
+                for (InputCell cell : InputCell.listCells(row)) {
+                  cells.addFingerprint(cell.hashCoordinates().asLong());
+                  retention.addCell(cell);
+                }
+              });
+      DuplicateCheck duplicates = new DuplicateCheck(cells);
+      if (duplicates.getDuplicateCount() > 0 && options.duplicates == DuplicateHandling.REFUSE) {
+        readRows(
+            "Comparing duplicates",
+            (row, lineNumber) ->
+                InputCell.listCells(row).forEach(cell -> duplicates.checkCell(cell, lineNumber)));
+      }
+      long collectedCellCount = retention.countCollectedCells();
+      summary
+          .addField("duplicate_cell_count", duplicates.getDuplicateCount())
+          .addField("collected_cell_count", collectedCellCount);
+      return new CheckResult(summary, collectedCellCount);
+    }
+  }
+
+  /**
+   * Passes the rows to {@code consumer}, and returns a summary.
+   *
+   * @throws IllegalArgumentException with the invalid lines and their causes
+   */
+  @CanIgnoreReturnValue
+  Report readRows(String progressLabel, RowConsumer consumer) throws IOException {
+    double fileLength = (double) Files.size(file);
+    List<String> errors = new ArrayList<>();
+    Report summary = new Report();
+    long rowCount = 0;
+    long emptyRowCount = 0;
+    try (TextInput input = TextInput.openFile(file, options.charset);
+        ProgressBar progress = new ProgressBar(progressLabel)) {
+      RowSource source = openSource(input);
+      for (boolean hasMore = true; hasMore && errors.size() < MAX_REPORTED_ERRORS; ) {
+        MutateRowsRequest.Entry row = null;
+        try {
+          row = source.readRow();
+          hasMore = row != null;
+        } catch (IllegalArgumentException | IOException e) {
+          errors.add(fileName + ", line " + source.getLineNumber() + ": " + escapeMessage(e));
+          hasMore = e instanceof IllegalArgumentException;
+        }
+        if (row != null && row.getMutationsCount() == 0) {
+          emptyRowCount++;
+        } else if (row != null) {
+          consumer.acceptRow(row, source.getLineNumber());
+          progress.showProgress(++rowCount, () -> input.getPosition() / fileLength);
+        }
+      }
+      if (errors.isEmpty() && !options.allowsPartialExport) {
+        source.findTruncation().map(this::describeTruncation).ifPresent(errors::add);
+      }
+      source.describeLayout(summary.addField("imported_row_count", rowCount));
+    } catch (IllegalArgumentException e) {
+      errors.add(fileName + ": " + escapeMessage(e));
+    }
+    if (!errors.isEmpty()) {
+      throw new IllegalArgumentException(String.join("\n", errors));
+    }
+    return summary.addField("empty_row_count", emptyRowCount);
+  }
+
+  private RowSource openSource(TextInput input) throws IOException {
+    if (FileFormat.selectFormat(options.format, fileName) == FileFormat.JSONL) {
+      return new JsonRowSource(input, mapping);
+    }
+    try (TextInput sampleInput = TextInput.openFile(file, options.charset)) {
+      CsvLayoutDetector detector =
+          new CsvLayoutDetector(
+              new CsvSample(sampleInput, options.csv.getFirstLineNumber()),
+              options.csv,
+              options.key,
+              options.timestamps.columns,
+              mapping.columnNames());
+      return new CsvRowSource(input, detector.detectLayout(), mapping, options.csv.spaces);
+    }
+  }
+
+  private String describeTruncation(String evidence) {
+    return "%s is an incomplete export: %s. To import it as it is, pass --allow-partial"
+        .formatted(fileName, evidence);
+  }
+
+  /** Keeps the file's control characters from the terminal. */
+  private static String escapeMessage(Exception failure) {
+    return ByteText.formatBytes(ByteString.copyFromUtf8("" + failure.getMessage()));
+  }
+}

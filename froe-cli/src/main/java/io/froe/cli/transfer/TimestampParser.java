@@ -1,0 +1,207 @@
+package io.froe.cli.transfer;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts the text of timestamp columns to microseconds. It infers no unit, no time zone and no
+ * order of day and month. Not thread-safe.
+ */
+final class TimestampParser {
+  /** The power of ten that converts each unit to nanoseconds. */
+  private static final ImmutableMap<String, Integer> EXPONENTS_BY_UNIT =
+      ImmutableMap.of("seconds", 9, "millis", 6, "micros", 3, "nanos", 0);
+
+  private static final ImmutableList<String> DATE_PATTERNS =
+      ImmutableList.of(
+          "uuuu-M-d",
+          "uuuu/M/d",
+          "uuuu.M.d",
+          "d.M.uuuu",
+          "d-MMM-uuuu",
+          "[EEE, ]d [MMMM][MMM] uuuu",
+          "[MMMM][MMM] d[,] uuuu");
+  private static final Pattern NUMBER = Pattern.compile("\\d{1,20}([.,]\\d{1,9})?");
+  private static final BigDecimal NANOS_PER_SECOND = BigDecimal.valueOf(1_000_000_000);
+
+  private final TimestampOptions options;
+  private final long stepMicros;
+  private final @Nullable Integer unitExponent;
+
+  /** No text matches two of them. The one that matched last is first. */
+  private final List<DateTimeFormatter> formatters = new ArrayList<>();
+
+  TimestampParser(TimestampOptions options, long stepMicros) {
+    this.options = options;
+    this.stepMicros = stepMicros;
+    checkArgument(
+        !options.columns.isEmpty() || (options.format.isEmpty() && options.zone == null),
+        "--timestamp-format and --time-zone require --timestamp-column");
+    unitExponent = EXPONENTS_BY_UNIT.get(Ascii.toLowerCase(options.format));
+    if (options.format.isEmpty()) {
+      DATE_PATTERNS.forEach(pattern -> formatters.add(createDefaultFormatter(pattern)));
+    } else if (unitExponent == null) {
+      try {
+        formatters.add(finishFormatter(startFormatter(options.format)));
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "--timestamp-format is '%s', expected one of %s or a date pattern: %s"
+                .formatted(options.format, EXPONENTS_BY_UNIT.keySet(), e.getMessage()),
+            e);
+      }
+    }
+  }
+
+  List<String> getColumns() {
+    return options.columns;
+  }
+
+  /** Parses the values of {@link #getColumns}, joined by a space. */
+  long parseTimestamp(List<String> fields) {
+    String text = String.join(" ", fields.stream().map(String::strip).toList());
+    checkArgument(
+        fields.stream().noneMatch(String::isBlank),
+        "the timestamp is empty in a column of %s",
+        options.columns);
+    try {
+      Instant time = unitExponent == null ? parseDate(text) : parseNumber(text, unitExponent);
+      checkArgument(!time.isBefore(Instant.EPOCH), "the timestamp '%s' is before 1970", text);
+      checkArgument(
+          options.isTruncating || time.getNano() % (stepMicros * 1000) == 0,
+          "the timestamp '%s' is finer than the table's granularity of %s microseconds; pass"
+              + " --truncate-timestamps",
+          text,
+          stepMicros);
+      return truncateTimestamp(
+          Math.addExact(
+              Math.multiplyExact(time.getEpochSecond(), 1_000_000), time.getNano() / 1000));
+    } catch (ArithmeticException | DateTimeException e) {
+      throw new IllegalArgumentException("the timestamp '" + text + "' is out of range", e);
+    }
+  }
+
+  /** Rounds down to the table's granularity if {@code --truncate-timestamps} is set. */
+  long truncateTimestamp(long micros) {
+    return options.isTruncating ? micros - Math.floorMod(micros, stepMicros) : micros;
+  }
+
+  private Instant parseNumber(String text, int exponent) {
+    checkArgument(
+        NUMBER.matcher(text).matches(),
+        "the timestamp '%s' is not a number of %s since 1970 (--timestamp-format)",
+        text,
+        options.format);
+    BigDecimal[] parts =
+        new BigDecimal(text.replace(',', '.'))
+            .movePointRight(exponent)
+            .divideAndRemainder(NANOS_PER_SECOND);
+    Instant time = Instant.ofEpochSecond(parts[0].longValueExact(), parts[1].longValue());
+    checkArgument(
+        time.atOffset(ZoneOffset.UTC).getYear() <= 9999,
+        "the timestamp '%s' in %s is after the year 9999; name its unit with --timestamp-format",
+        text,
+        options.format);
+    return time;
+  }
+
+  private Instant parseDate(String text) {
+    for (int index = 0; index < formatters.size(); index++) {
+      try {
+        Instant time = resolveInstant(text, formatters.get(index).parse(text));
+        Collections.swap(formatters, 0, index);
+        return time;
+      } catch (DateTimeException e) {
+        // The next formatter may match.
+      }
+    }
+    throw new IllegalArgumentException(
+        options.format.isEmpty()
+            ? ("the timestamp '%s' is invalid or ambiguous; pass --timestamp-format with one of %s,"
+                    + " or with a pattern such as 'M/d/yyyy H:mm'")
+                .formatted(text, EXPONENTS_BY_UNIT.keySet())
+            : "the timestamp '%s' is not a complete, valid date and time in --timestamp-format '%s'"
+                .formatted(text, options.format));
+  }
+
+  private Instant resolveInstant(String text, TemporalAccessor fields) {
+    // An incomplete time, such as an hour of 1 to 12 without AM or PM, must not become midnight.
+    boolean hasTime =
+        Arrays.stream(ChronoField.values())
+            .anyMatch(field -> field.isTimeBased() && fields.isSupported(field));
+    LocalDateTime localTime =
+        LocalDate.from(fields).atTime(hasTime ? LocalTime.from(fields) : LocalTime.MIDNIGHT);
+    ZoneId zone = fields.query(TemporalQueries.offset());
+    zone = zone == null ? fields.query(TemporalQueries.zoneId()) : zone;
+    zone = zone == null ? options.zone : zone;
+    checkArgument(
+        zone != null,
+        "the timestamp '%s' has no time zone; pass --time-zone, such as UTC or Europe/Zurich",
+        text);
+    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(localTime);
+    checkArgument(
+        offsets.size() == 1,
+        "the timestamp '%s' occurs %s times in %s because of a clock change; write its offset, or"
+            + " pass a fixed --time-zone such as +01:00",
+        text,
+        offsets.size(),
+        zone);
+    return localTime.toInstant(offsets.get(0));
+  }
+
+  private static DateTimeFormatter createDefaultFormatter(String datePattern) {
+    DateTimeFormatter seconds =
+        startFormatter(":ss")
+            .optionalStart()
+            .appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, /* decimalPoint= */ true)
+            .toFormatter(Locale.ENGLISH);
+    return finishFormatter(
+        startFormatter(datePattern + "['T'][,][ ][h:mm[:ss][ ]a]")
+            .optionalStart()
+            .appendPattern("H:mm")
+            .appendOptional(seconds)
+            .optionalEnd()
+            .appendPattern("[ ]")
+            .optionalStart()
+            .parseLenient()
+            .appendOffset("+HH", "Z")
+            .parseStrict()
+            .optionalEnd()
+            .appendPattern("[ ][VV]"));
+  }
+
+  private static DateTimeFormatterBuilder startFormatter(String pattern) {
+    return new DateTimeFormatterBuilder().parseCaseInsensitive().appendPattern(pattern);
+  }
+
+  /** The strict resolver rejects February 30, and needs an era for the pattern letter y. */
+  private static DateTimeFormatter finishFormatter(DateTimeFormatterBuilder builder) {
+    return builder
+        .parseDefaulting(ChronoField.ERA, 1)
+        .toFormatter(Locale.ENGLISH)
+        .withResolverStyle(ResolverStyle.STRICT);
+  }
+}

@@ -1,0 +1,140 @@
+package io.froe.cli.transfer;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.bigtable.v2.Row;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExportRoundTripTest extends ImportFixture {
+  private static final List<String> TOKENS =
+      List.of(
+          ",", ";", "\t", "|", "\"", "'", " ", "\n", "\r", "#", "=", "-", ":", "\0", "é", "1",
+          "20.5", "cm", "unit", "key", "\\");
+  private static final List<Row> ROWS =
+      List.of(createRow("d1", "a", "10"), createRow("d2", "a", "20"), createRow("d3", "a", "30"));
+
+  private final Random random = new Random(1);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rows.jsonl", "rows.csv", "rows.tsv"})
+  void importsEveryExport(String fileName) throws IOException {
+    for (int round = 0; round < 500; round++) {
+      List<Row> rows =
+          Stream.generate(() -> drawText(1))
+              .limit(round % 5)
+              .distinct()
+              .map(key -> createRow(key, drawText(0), drawText(1)))
+              .toList();
+      String export = exportRows(fileName, rows);
+
+      assertThat(importCells(fileName, export.getBytes(UTF_8)))
+          .as("export=%s", export)
+          .map(
+              cell ->
+                  createRow(
+                      cell.rowKey().toStringUtf8(),
+                      cell.qualifier().toStringUtf8(),
+                      cell.value().toStringUtf8()))
+          .isEqualTo(rows);
+    }
+  }
+
+  @Test
+  void refusesJsonExportTruncatedAtAnyLength() throws IOException {
+    String export = exportRows("rows.jsonl", ROWS);
+
+    for (int length = 1; length < export.length() - "\n".length(); length++) {
+      String prefix = export.substring(0, length);
+      assertThatIllegalArgumentException().as(prefix).isThrownBy(() -> readJson(prefix));
+    }
+  }
+
+  @Test
+  void refusesCsvExportTruncatedInsideAnyLine() throws IOException {
+    String export = exportRows("rows.csv", ROWS);
+
+    for (int length = 0; length < export.length(); length++) {
+      String prefix = export.substring(0, length);
+      if (!prefix.endsWith("\n")) {
+        assertThatIllegalArgumentException().as(prefix).isThrownBy(() -> readCsv(prefix));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"d1", "d2", "d3"})
+  void refusesExportWithoutOneLineUnlessAnOptionAllowsIt(String key) throws IOException {
+    String content = exportRows("rows.jsonl", ROWS).replaceAll(".*" + key + ".*\n", "");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readJson(content))
+        .withMessageContainingAll("incomplete export", "--allow-partial");
+    assertThat(readJson(content, "--allow-partial")).hasSize(2);
+  }
+
+  @Test
+  void importsConcatenatedExportsAndThoseWithoutVersion() throws IOException {
+    String unversioned =
+        """
+        {"key":"d0","cells":[{"family":"m","qualifier":"a","timestamp_micros":0,"value":"0"}]}
+        """;
+
+    assertThat(readJson(unversioned)).containsExactly("d0 m:a=0");
+    assertThat(
+            readJson(
+                exportRows("rows.jsonl", ROWS.subList(0, 1))
+                    + unversioned
+                    + exportRows("rows.jsonl", ROWS.subList(1, 3))))
+        .containsExactly("d1 m:a=10", "d0 m:a=0", "d2 m:a=20", "d3 m:a=30");
+  }
+
+  private String drawText(int minTokenCount) {
+    return random
+        .ints(minTokenCount + random.nextInt(3), 0, TOKENS.size())
+        .mapToObj(TOKENS::get)
+        .collect(Collectors.joining());
+  }
+
+  private static Row createRow(String key, String qualifier, String value) {
+    Row.Builder row = Row.newBuilder().setKey(copyFromUtf8(key));
+    row.addFamiliesBuilder()
+        .setName("m")
+        .addColumnsBuilder()
+        .setQualifier(copyFromUtf8(qualifier))
+        .addCellsBuilder()
+        .setValue(copyFromUtf8(value));
+    return row.build();
+  }
+
+  private static String exportRows(String fileName, List<Row> rows) throws IOException {
+    StringWriter output = new StringWriter();
+    if (fileName.endsWith(".jsonl")) {
+      JsonExportWriter writer = new JsonExportWriter(output);
+      for (Row row : rows) {
+        writer.writeRow(row);
+      }
+      writer.finishExport();
+    } else {
+      CsvColumns columns = new CsvColumns();
+      rows.forEach(columns::addColumns);
+      CsvExportWriter writer =
+          new CsvExportWriter(output, columns, fileName.endsWith(".tsv") ? '\t' : ',');
+      for (Row row : rows) {
+        writer.writeRow(row);
+      }
+      writer.finishExport();
+    }
+    return output.toString();
+  }
+}
