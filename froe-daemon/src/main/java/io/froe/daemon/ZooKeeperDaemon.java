@@ -86,6 +86,7 @@ final class ZooKeeperDaemon {
     String snapshotDirectory = values.getOrDefault("dataDir", directory.toString());
     discardUnloadableDatabase(
         Path.of(values.getOrDefault("dataLogDir", snapshotDirectory)), Path.of(snapshotDirectory));
+    ZooKeeperAuthorization.restrictAccess(settings);
     new ReconnectingQuorumPeer().runServer(configFile);
   }
 

@@ -258,6 +258,8 @@ public final class HdfsDaemons {
         "dfs." + role + ".keytab.file",
         "dfs." + role + ".kerberos.principal",
         hostName);
+    HdfsAuthorization.restrictAccess(
+        settings, configuration, "dfs." + role + ".keytab.file", this::setDefault);
   }
 
   private static void awaitPeers(String description, List<HostAndPort> peers, int requiredCount)

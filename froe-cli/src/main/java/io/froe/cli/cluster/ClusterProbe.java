@@ -12,14 +12,12 @@ import io.froe.protocol.CoordinatorStatus;
 import io.froe.protocol.ServerList;
 import io.froe.protocol.ServerQuery;
 import io.froe.protocol.ServerState;
+import io.froe.runtime.Settings;
 import io.froe.runtime.process.Ports;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.Reader;
-import java.net.Proxy;
-import java.net.URI;
-import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Comparator;
@@ -35,10 +33,12 @@ final class ClusterProbe {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final Supplier<AdminClient> adminClient;
+  private final NameNodeHttpClient httpClient;
 
   private record ActiveCoordinator(Node node, CoordinatorStatus status) {}
 
-  ClusterProbe(Supplier<AdminClient> adminClient) {
+  ClusterProbe(Supplier<AdminClient> adminClient, Settings settings) {
+    httpClient = new NameNodeHttpClient(settings, TIMEOUT);
     this.adminClient = adminClient;
   }
 
@@ -148,27 +148,19 @@ final class ClusterProbe {
     }
   }
 
-  private static Optional<String> readNameNodeBean(Node node, String bean, String attribute) {
+  private Optional<String> readNameNodeBean(Node node, String bean, String attribute) {
     String query = "get=Hadoop:service=NameNode,name=" + bean + "::" + attribute;
-    try {
-      URLConnection connection =
-          URI.create("http://" + node.getHttpEndpoint() + "/jmx?" + query)
-              .toURL()
-              .openConnection(Proxy.NO_PROXY);
-      connection.setConnectTimeout((int) TIMEOUT.toMillis());
-      connection.setReadTimeout((int) TIMEOUT.toMillis());
-      try (Reader reader =
-          new InputStreamReader(connection.getInputStream(), StandardCharsets.UTF_8)) {
-        return JsonParser.parseReader(reader)
-            .getAsJsonObject()
-            .getAsJsonArray("beans")
-            .asList()
-            .stream()
-            .findFirst()
-            .map(element -> element.getAsJsonObject().get(attribute))
-            .filter(JsonElement::isJsonPrimitive)
-            .map(JsonElement::getAsString);
-      }
+    try (Reader reader =
+        new InputStreamReader(httpClient.openPath(node, "/jmx?" + query), StandardCharsets.UTF_8)) {
+      return JsonParser.parseReader(reader)
+          .getAsJsonObject()
+          .getAsJsonArray("beans")
+          .asList()
+          .stream()
+          .findFirst()
+          .map(element -> element.getAsJsonObject().get(attribute))
+          .filter(JsonElement::isJsonPrimitive)
+          .map(JsonElement::getAsString);
     } catch (IOException | JsonParseException | IllegalStateException e) {
       return Optional.empty();
     }

@@ -53,7 +53,7 @@ public final class LocalCluster implements AutoCloseable {
   private final @Nullable PortRange portRange;
   private final Topology topology;
   private final Map<String, NodeProcess> processesByName = new LinkedHashMap<>();
-  private final ClusterProbe probe = new ClusterProbe(this::getAdminClient);
+  private final ClusterProbe probe;
   private @Nullable AdminClient adminClient;
 
   private LocalCluster(ClusterSpec spec, boolean isDetached, @Nullable PortRange portRange) {
@@ -68,6 +68,7 @@ public final class LocalCluster implements AutoCloseable {
     // HDFS maps host names to racks, and never connects to them.
     List<Node> dataNodes = getNodes(Role.DATANODE);
     topology = new Topology(nodes, overrides, node -> "127.0.0." + (11 + dataNodes.indexOf(node)));
+    probe = new ClusterProbe(this::getAdminClient, getSettings());
   }
 
   /** Starts the cluster, with the data that its directory holds, and returns when it serves. */

@@ -7,12 +7,10 @@ import com.google.common.base.Enums;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Setting;
 import io.froe.runtime.Settings;
-import io.froe.storage.filestore.HdfsSettings;
 import io.froe.transport.security.SecuritySettings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * A kind of process. Each uses {@link #getPortCount} consecutive ports from {@code node.port}: the
@@ -79,20 +77,9 @@ public enum Role {
    * ZooKeeper.
    */
   public void checkProtected(Settings settings) {
-    String key =
-        switch (this) {
-          case SERVER, COORDINATOR -> SecuritySettings.CA_FILE.key();
-          case ZOOKEEPER -> DaemonSettings.ZOOKEEPER_PREFIX + "enforce.auth.enabled";
-          case DATANODE, NAMENODE, JOURNALNODE ->
-              HdfsSettings.PASS_THROUGH_PREFIX + "hadoop.security.authentication";
-        };
-    String value = Ascii.toLowerCase(settings.getExplicitValues().getOrDefault(key, "").strip());
-    checkArgument(
-        settings.get(SecuritySettings.INSECURE) || !Set.of("", "simple", "false").contains(value),
-        "a %s at node.host=%s would accept anyone: set %s, or pass --insecure",
-        this,
-        settings.get(RuntimeSettings.NODE_HOST),
-        key);
+    if (!settings.get(SecuritySettings.INSECURE)) {
+      new RequiredSecurity(this, settings).checkSettings();
+    }
   }
 
   /** Returns the name that the command line uses. */

@@ -12,9 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DFSUtilClient;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider;
+import org.apache.hadoop.security.SecurityUtil;
+import org.apache.hadoop.security.UserGroupInformation.AuthenticationMethod;
 
 /**
  * Builds Hadoop configurations. Later sources override earlier ones: Hadoop's defaults, the Hadoop
@@ -100,6 +103,11 @@ public final class HdfsDefaults {
       }
     }
     applyPassThroughSettings(configuration, settings);
+    if (SecurityUtil.getAuthenticationMethod(configuration) != AuthenticationMethod.SIMPLE) {
+      String key = HdfsSettings.PASS_THROUGH_PREFIX + FsPermission.UMASK_LABEL;
+      configuration.set(
+          FsPermission.UMASK_LABEL, settings.getExplicitValues().getOrDefault(key, "077").strip());
+    }
     return configuration;
   }
 

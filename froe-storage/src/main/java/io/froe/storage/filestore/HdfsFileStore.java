@@ -69,6 +69,7 @@ public final class HdfsFileStore implements FileStore, Closeable {
 
   private final Closer closer = Closer.create();
   private final String root;
+  private final RootDirectoryMode rootMode = new RootDirectoryMode();
   private final String writerHost;
   private final String writerRack;
   private final long dataBlockSize;
@@ -145,6 +146,7 @@ public final class HdfsFileStore implements FileStore, Closeable {
   @Override
   public void createDirectories(String path) throws IOException {
     client.mkdirs(resolvePath(path), null, /* createParent= */ true);
+    rootMode.restrictMode(client, root);
     checkDurable(path);
   }
 
@@ -355,7 +357,7 @@ public final class HdfsFileStore implements FileStore, Closeable {
   }
 
   /** Hadoop logs in again from the keytab before the ticket expires. */
-  private static void logInToKerberos(Configuration configuration, Settings settings)
+  public static void logInToKerberos(Configuration configuration, Settings settings)
       throws IOException {
     String keytab = settings.get(HdfsSettings.KERBEROS_KEYTAB);
     String principal = settings.get(HdfsSettings.KERBEROS_PRINCIPAL);

@@ -28,7 +28,7 @@ public final class TestClusters {
   private TestClusters() {}
 
   /** Returns an empty directory under {@code target}, where the logs outlast a failed test. */
-  static Path createDirectory(Class<?> testClass) throws IOException {
+  public static Path createDirectory(Class<?> testClass) throws IOException {
     Path directory = Path.of("target", "clusters", testClass.getSimpleName()).toAbsolutePath();
     deleteDirectory(directory);
     return Files.createDirectories(directory);

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /** A program whose output goes to files, and which ends with its test. */
-final class ChildProcess implements AutoCloseable {
+public final class ChildProcess implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   private final String name;
@@ -23,7 +23,8 @@ final class ChildProcess implements AutoCloseable {
   private final Path errorFile;
 
   /** Starts {@code command} with the client environment and {@code variables}. */
-  ChildProcess(Path directory, String name, List<String> command, Map<String, String> variables)
+  public ChildProcess(
+      Path directory, String name, List<String> command, Map<String, String> variables)
       throws IOException {
     this.name = name;
     outputFile = Files.createTempFile(directory, name, ".out");
@@ -53,7 +54,7 @@ final class ChildProcess implements AutoCloseable {
   }
 
   /** Returns the output, after an exit with code 0. */
-  List<String> waitForSuccess() throws IOException {
+  public List<String> waitForSuccess() throws IOException {
     Polling.waitUntil("exit of " + name, TIMEOUT, () -> !process.isAlive());
     assertThat(process.exitValue()).as(describeFailure()).isZero();
     return readLines();
