@@ -125,7 +125,9 @@ record AccessChecks(LocalCluster cluster, UserGroupInformation otherUser) {
     assertThat(listZooKeeperRoot(node, "Client")).contains("froe");
     assertThatThrownBy(() -> listZooKeeperRoot(node, KerberosRealm.OTHER_JAAS_SECTION))
         .isInstanceOf(KeeperException.class);
-    assertThat(cluster.getLogFile(node.name())).content().contains("Refused principal=" + KerberosRealm.OTHER_PRINCIPAL);
+    assertThat(cluster.getLogFile(node.name()))
+        .content()
+        .contains("Refused principal=" + KerberosRealm.OTHER_PRINCIPAL);
 
     authenticateAsMember(node, "QuorumLearner");
     assertThatThrownBy(() -> authenticateAsMember(node, KerberosRealm.OTHER_JAAS_SECTION))
@@ -179,7 +181,8 @@ record AccessChecks(LocalCluster cluster, UserGroupInformation otherUser) {
     try (Socket election = new Socket(node.host(), node.port() + 3)) {
       // A connection starts with the caller's server id.
       election.getOutputStream().write(Longs.toByteArray(100));
-      new SaslQuorumAuthLearner(/* quorumRequireSasl= */ true, KerberosRealm.FROE_PRINCIPAL, jaasSection)
+      new SaslQuorumAuthLearner(
+              /* quorumRequireSasl= */ true, KerberosRealm.FROE_PRINCIPAL, jaasSection)
           .authenticate(election, node.host());
     }
   }
