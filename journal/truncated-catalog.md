@@ -15,3 +15,5 @@ A copy of a running cluster's root had the catalog's open log at the length that
 | **The durable index as the name of a directory** | Chosen. Names are exact in a snapshot, unlike the lengths of open files |
 
 The mark is written in the background, so that no commit waits for the NameNode. A truncation within its lag of 0.25 s goes unnoticed. That is far below `gc.delete-delay`, so such a catalog still has all its data files.
+
+The [mirror](catalog-mirror.md) has since replaced the mark: its file names are the same evidence, and deletions wait for it, so a truncation that goes unnoticed has all its logs too.

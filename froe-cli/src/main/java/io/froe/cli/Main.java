@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.froe.cli.admin.AdminCommand;
 import io.froe.cli.backup.BackupCommand;
+import io.froe.cli.backup.CatalogCommand;
 import io.froe.cli.cluster.ClusterCommand;
 import io.froe.cli.command.ByteText;
 import io.froe.cli.command.ExitCodes;
@@ -118,6 +119,7 @@ public final class Main {
     factories.put("import", ImportCommand::new);
     factories.put("export", ExportCommand::new);
     factories.put("backup", BackupCommand::new);
+    factories.put("catalog", CatalogCommand::new);
     factories.put("log", LogCommand::new);
     factories.put("deploy", DeployCommand::new);
     factories.put("settings", SettingsCommand::new);

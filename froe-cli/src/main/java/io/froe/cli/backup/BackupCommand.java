@@ -290,12 +290,11 @@ public final class BackupCommand {
               .anyMatch(saved -> saved.getBackupName().equals(name))) {
             throw new FroeException(Code.ALREADY_EXISTS, "backup " + name + " exists");
           }
-          ImportBackupRequest.Builder request = copier.uploadBackup(manifest);
-          request
-              .getManifestBuilder()
-              .getBackupBuilder()
-              .setBackupName(name)
-              .setExpireMicros(computeExpireMicros(expiry.retention));
+          ImportBackupRequest.Builder request =
+              ImportBackupRequest.newBuilder()
+                  .setUploadId(copier.uploadBackup(manifest))
+                  .setBackupName(name)
+                  .setExpireMicros(computeExpireMicros(expiry.retention));
           return callAdmin(backup.connection, stub -> stub.importBackup(request.build()))
               .getBackupName();
         });

@@ -14,7 +14,6 @@ import io.froe.protocol.BackupManifest;
 import io.froe.protocol.CopiedFile;
 import io.froe.protocol.DataFile;
 import io.froe.protocol.FileId;
-import io.froe.protocol.ImportBackupRequest;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.runtime.Failures;
 import io.froe.runtime.filestore.FileStore;
@@ -114,8 +113,8 @@ final class BackupCopier {
     return manifest;
   }
 
-  /** Uploads the files that no earlier attempt has, and returns the request that adopts them. */
-  ImportBackupRequest.Builder uploadBackup(BackupManifest manifest) throws IOException {
+  /** Uploads the files that no earlier attempt has, then the manifest. Returns the upload id. */
+  String uploadBackup(BackupManifest manifest) throws IOException {
     String uploadId = computeDigest(manifest);
     String uploadDirectory = StorePaths.IMPORT_ROOT + "/" + uploadId;
     Map<FileId, FileId> newIdsByOldId = new HashMap<>();
@@ -129,7 +128,11 @@ final class BackupCopier {
       newIdsByOldId.put(file.getId(), id);
       tasks.add(
           () -> {
-            uploadFile(file, uploadDirectory + "/" + StorePaths.getDataFileName(id.getNumber()));
+            if (uploadFile(
+                uploadDirectory + "/" + StorePaths.getDataFileName(id.getNumber()),
+                target -> readVerified(file.getName(), file.getSha256(), target))) {
+              copiedFileCount.incrementAndGet();
+            }
             return id;
           });
     }
@@ -144,7 +147,11 @@ final class BackupCopier {
     }
     fileStore.createDirectories(uploadDirectory);
     runTasks(tasks);
-    return ImportBackupRequest.newBuilder().setManifest(renumbered).setUploadId(uploadId);
+    byte[] bytes = renumbered.build().toByteArray();
+    uploadFile(
+        uploadDirectory + "/" + StorePaths.IMPORT_MANIFEST_NAME,
+        target -> target.acceptChunk(bytes, 0, bytes.length));
+    return uploadId;
   }
 
   Report createReport(String backupName) {
@@ -191,16 +198,16 @@ final class BackupCopier {
     return CopiedFile.newBuilder().setId(id).setName(name).setSha256(checksum).build();
   }
 
-  private void uploadFile(CopiedFile file, String path) throws IOException {
+  /** Returns false if the file is already there. */
+  @CanIgnoreReturnValue
+  private boolean uploadFile(String path, BackupDirectory.ChunkSource content) throws IOException {
     if (fileStore.exists(path)) {
-      return;
+      return false;
     }
     String temporaryPath = path + ".tmp-" + UUID.randomUUID();
     WritableFile output = fileStore.createDataFile(temporaryPath);
     try {
-      readVerified(
-          file.getName(),
-          file.getSha256(),
+      content.readChunks(
           (bytes, offset, length) -> {
             output.write(bytes, offset, length);
             copiedBytes.addAndGet(length);
@@ -211,7 +218,7 @@ final class BackupCopier {
       throw e;
     }
     fileStore.rename(temporaryPath, path);
-    copiedFileCount.incrementAndGet();
+    return true;
   }
 
   private void readVerified(

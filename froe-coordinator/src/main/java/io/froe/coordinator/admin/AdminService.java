@@ -1,5 +1,7 @@
 package io.froe.coordinator.admin;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.bigtable.admin.v2.CreateBackupRequest;
 import com.google.bigtable.admin.v2.CreateTableRequest;
 import com.google.bigtable.admin.v2.DeleteBackupRequest;
@@ -49,6 +51,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -59,6 +62,7 @@ import java.util.function.Supplier;
 
 /** The gRPC service for administration. It outlives terms; a standby answers UNAVAILABLE. */
 public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
+  private static final Duration MIRROR_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_OPEN_QUERY_COUNT = 100;
 
   private final Executor queryThread;
@@ -91,24 +95,23 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
   @Override
   public void createTable(CreateTableRequest request, StreamObserver<TableChange> observer) {
-    runOperation(observer, term -> term.tables().createTable(request, watchCancellation(observer)));
+    runChange(observer, term -> term.tables().createTable(request, watchCancellation(observer)));
   }
 
   @Override
   public void deleteTable(DeleteTableRequest request, StreamObserver<TableChange> observer) {
-    runOperation(observer, term -> term.tables().deleteTable(request, watchCancellation(observer)));
+    runChange(observer, term -> term.tables().deleteTable(request, watchCancellation(observer)));
   }
 
   @Override
   public void modifyColumnFamilies(
       ModifyColumnFamiliesRequest request, StreamObserver<TableChange> observer) {
-    runOperation(
-        observer, term -> term.tables().modifyFamilies(request, watchCancellation(observer)));
+    runChange(observer, term -> term.tables().modifyFamilies(request, watchCancellation(observer)));
   }
 
   @Override
   public void updateTable(UpdateTableRequest request, StreamObserver<TableChange> observer) {
-    runQuery(observer, term -> term.tables().updateTable(request));
+    runChange(observer, term -> completedFuture(term.tables().updateTable(request)));
   }
 
   @Override
@@ -118,17 +121,17 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
   @Override
   public void createBackup(CreateBackupRequest request, StreamObserver<SavedTable> observer) {
-    runOperation(observer, term -> term.backups().createBackup(request));
+    runChange(observer, term -> term.backups().createBackup(request));
   }
 
   @Override
   public void updateBackup(UpdateBackupRequest request, StreamObserver<SavedTable> observer) {
-    runQuery(observer, term -> term.backups().updateBackup(request));
+    runChange(observer, term -> completedFuture(term.backups().updateBackup(request)));
   }
 
   @Override
   public void deleteBackup(DeleteBackupRequest request, StreamObserver<SavedTable> observer) {
-    runQuery(observer, term -> term.backups().deleteBackup(request));
+    runChange(observer, term -> completedFuture(term.backups().deleteBackup(request)));
   }
 
   @Override
@@ -143,19 +146,17 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
   @Override
   public void restoreTable(RestoreTableRequest request, StreamObserver<TableChange> observer) {
-    runOperation(
-        observer, term -> term.tables().restoreTable(request, watchCancellation(observer)));
+    runChange(observer, term -> term.tables().restoreTable(request, watchCancellation(observer)));
   }
 
   @Override
   public void undeleteTable(DeletedTableSelection request, StreamObserver<TableChange> observer) {
-    runOperation(
-        observer, term -> term.tables().undeleteTable(request, watchCancellation(observer)));
+    runChange(observer, term -> term.tables().undeleteTable(request, watchCancellation(observer)));
   }
 
   @Override
   public void purgeTables(DeletedTableSelection request, StreamObserver<SavedTableList> observer) {
-    runQuery(observer, term -> term.tables().purgeTables(request));
+    runChange(observer, term -> completedFuture(term.tables().purgeTables(request)));
   }
 
   @Override
@@ -282,6 +283,19 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
           openQueryCount.decrementAndGet();
           return answer.get();
         });
+  }
+
+  /** Answers once a restore of the catalog would keep the change, unless the mirror is stalled. */
+  private <R> void runChange(
+      StreamObserver<R> observer, Function<AdminHandlers, CompletableFuture<R>> change) {
+    runOperation(
+        observer,
+        term ->
+            change
+                .apply(term)
+                .thenCompose(
+                    response ->
+                        term.log().awaitMirror(MIRROR_TIMEOUT).thenApply(unused -> response)));
   }
 
   private <R> void runOperation(

@@ -1,6 +1,7 @@
 package io.froe.coordinator.admin;
 
 import static io.froe.coordinator.catalog.RequestErrors.checkRequest;
+import static io.froe.coordinator.catalog.RequestErrors.createError;
 
 import com.google.bigtable.admin.v2.CreateBackupRequest;
 import com.google.bigtable.admin.v2.DeleteBackupRequest;
@@ -22,6 +23,7 @@ import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.StorePaths;
 import io.grpc.Status;
 import java.io.IOException;
@@ -38,6 +40,7 @@ import java.util.regex.Pattern;
  */
 public final class BackupAdmin {
   private static final Duration CREATION_WAIT_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_MANIFEST_BYTES = 200 << 20;
   private static final Pattern UPLOAD_ID = Pattern.compile("[0-9a-f]{1,64}");
 
   private final Environment environment;
@@ -116,42 +119,70 @@ public final class BackupAdmin {
     return Environment.submitTask(
         executor,
         () -> {
-          String directory = findUpload(request);
-          long incarnation =
-              environment.await(log.submitRequest(() -> startImport(request.getManifest())));
           try {
-            fileStore.rename(directory, StorePaths.getDataDirectory(incarnation));
-            return environment.await(
-                log.submitRequest(() -> finishImport(request.getManifest(), incarnation)));
-          } finally {
-            log.getLoop()
-                .execute(
-                    () -> {
-                      if (catalog.getAllocatedIncarnations().contains(incarnation)) {
-                        log.appendRecord(
-                            CatalogRecord.newBuilder().setIncarnationExpired(incarnation));
-                      }
-                    });
+            return adoptUpload(request);
+          } catch (IOException e) {
+            throw createError(
+                Status.FAILED_PRECONDITION,
+                "cannot adopt the uploaded files; unless the backup exists, repeat the import: %s",
+                e);
           }
         });
   }
 
-  /** Returns the directory of the upload, if it has every file of the manifest. Blocks. */
-  private String findUpload(ImportBackupRequest request) throws IOException {
+  /** Blocks. */
+  private SavedTable adoptUpload(ImportBackupRequest request) throws IOException {
     checkRequest(
         UPLOAD_ID.matcher(request.getUploadId()).matches(),
         Status.INVALID_ARGUMENT,
         "upload_id does not match %s",
         UPLOAD_ID);
     String directory = StorePaths.IMPORT_ROOT + "/" + request.getUploadId();
-    checkRequest(
-        fileStore.exists(directory), Status.NOT_FOUND, "directory=%s does not exist", directory);
+    BackupManifest.Builder named = readManifest(directory).toBuilder();
+    named
+        .getBackupBuilder()
+        .setBackupName(request.getBackupName())
+        .setExpireMicros(request.getExpireMicros());
+    BackupManifest manifest = named.build();
+    checkFiles(directory, manifest);
+    long incarnation = environment.await(log.submitRequest(() -> startImport(manifest)));
+    try {
+      fileStore.rename(directory, StorePaths.getDataDirectory(incarnation));
+      return environment.await(log.submitRequest(() -> finishImport(manifest, incarnation)));
+    } finally {
+      log.getLoop()
+          .execute(
+              () -> {
+                if (catalog.getAllocatedIncarnations().contains(incarnation)) {
+                  log.appendRecord(CatalogRecord.newBuilder().setIncarnationExpired(incarnation));
+                }
+              });
+    }
+  }
+
+  private BackupManifest readManifest(String directory) throws IOException {
+    String path = directory + "/" + StorePaths.IMPORT_MANIFEST_NAME;
+    try (ReadableFile file = fileStore.openFile(path)) {
+      checkRequest(
+          file.getLength() <= MAX_MANIFEST_BYTES,
+          Status.INVALID_ARGUMENT,
+          "file=%s has length=%s, but the limit is %s",
+          path,
+          file.getLength(),
+          MAX_MANIFEST_BYTES);
+      byte[] bytes = new byte[(int) file.getLength()];
+      file.readFully(0, bytes, 0, bytes.length);
+      return BackupManifest.parseFrom(bytes);
+    }
+  }
+
+  private void checkFiles(String directory, BackupManifest manifest) throws IOException {
     Map<Long, Long> lengthsByNumber = new HashMap<>();
     for (FileEntry entry : fileStore.listDirectory(directory)) {
       StorePaths.parseDataFileNumber(entry.name())
           .ifPresent(number -> lengthsByNumber.put(number, entry.length()));
     }
-    for (RangeDescriptor range : request.getManifest().getRangesList()) {
+    for (RangeDescriptor range : manifest.getRangesList()) {
       for (DataFile file : range.getFilesList()) {
         long number = file.getId().getNumber();
         checkRequest(
@@ -163,7 +194,6 @@ public final class BackupAdmin {
             file.getLength());
       }
     }
-    return directory;
   }
 
   private long startImport(BackupManifest manifest) {

@@ -20,7 +20,6 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.storage.wal.PrefixCopy;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -109,7 +108,7 @@ final class CatalogCheck {
 
   private void checkDataDirectory(String directory, List<DataFile> files) throws IOException {
     Map<String, Long> lengthsByPath = new HashMap<>();
-    for (FileEntry entry : listIfPresent(directory)) {
+    for (FileEntry entry : fileStore.listIfPresent(directory)) {
       lengthsByPath.put(directory + "/" + entry.name(), entry.length());
     }
     Set<String> referencedPaths = new HashSet<>();
@@ -148,14 +147,6 @@ final class CatalogCheck {
       } catch (IOException e) {
         problems.add(new Problem("file=" + path + " cannot be opened: " + e, isPending));
       }
-    }
-  }
-
-  private List<FileEntry> listIfPresent(String directory) throws IOException {
-    try {
-      return fileStore.listDirectory(directory);
-    } catch (FileNotFoundException e) {
-      return List.of();
     }
   }
 

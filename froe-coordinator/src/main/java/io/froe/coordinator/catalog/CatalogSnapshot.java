@@ -2,8 +2,10 @@ package io.froe.coordinator.catalog;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import io.froe.protocol.CatalogVersion;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.SavedTable;
+import io.froe.protocol.ServerFencing;
 import io.froe.protocol.ServerSnapshot;
 import io.froe.protocol.SnapshotHeader;
 import io.froe.protocol.TableDescriptor;
@@ -17,6 +19,8 @@ public record CatalogSnapshot(
     List<RangeDescriptor> ranges,
     List<SavedTable> savedTables,
     List<RangeDescriptor> savedRanges) {
+  public static final long SKIPPED_ID_COUNT = 10_000_000;
+
   /** The catalog before its first record. */
   public static final CatalogSnapshot EMPTY =
       new CatalogSnapshot(
@@ -35,6 +39,50 @@ public record CatalogSnapshot(
   /** Returns every range that refers to data files: those of tables, and the saved ones. */
   public List<RangeDescriptor> listAllRanges() {
     return ImmutableList.copyOf(Iterables.concat(ranges, savedRanges));
+  }
+
+  /**
+   * Returns the state from which a cluster continues if the records after this snapshot are lost.
+   * It reuses no identifier that they may have assigned (I4), and fences every server, because the
+   * servers may have acted on them. The arguments are the highest values that other files show.
+   */
+  public CatalogSnapshot skipLostRecords(
+      long lastIndex, long lastIncarnation, long lastEpoch, long nowMicros) {
+    long index = lastIndex + SKIPPED_ID_COUNT;
+    SnapshotHeader.Builder newHeader =
+        header.toBuilder()
+            .setVersion(CatalogVersion.newBuilder().setIndex(index))
+            .setRoutingIndex(index)
+            .clearAllocatedIncarnations()
+            .setNextIncarnation(
+                Math.max(header.getNextIncarnation(), lastIncarnation) + SKIPPED_ID_COUNT)
+            .setNextEpoch(Math.max(header.getNextEpoch(), lastEpoch) + SKIPPED_ID_COUNT)
+            .setNextRangeId(header.getNextRangeId() + SKIPPED_ID_COUNT)
+            .setNextTableId(header.getNextTableId() + SKIPPED_ID_COUNT);
+    ServerFencing fencing =
+        ServerFencing.newBuilder()
+            .setReason("the catalog was restored")
+            .setTimeMicros(nowMicros)
+            .build();
+    return new CatalogSnapshot(
+        newHeader.build(),
+        servers.stream()
+            .map(
+                server ->
+                    server.hasFencing()
+                        ? server
+                        : server.toBuilder()
+                            .setFencing(
+                                fencing.toBuilder()
+                                    .setIncarnation(server.getAddress().getIncarnation()))
+                            .build())
+            .toList(),
+        tables.stream()
+            .map(table -> FamilyEditor.skipIdentifiers(table, SKIPPED_ID_COUNT))
+            .toList(),
+        ranges,
+        savedTables,
+        savedRanges);
   }
 
   public CatalogSnapshot withFirstLogFileNumber(long number) {

@@ -47,6 +47,14 @@ final class FamilyEditor {
     lastFamilyId = original.getLastFamilyId();
   }
 
+  /** Skips the family ids and schema versions that lost catalog records may have used. */
+  static TableDescriptor skipIdentifiers(TableDescriptor table, long versionCount) {
+    return table.toBuilder()
+        .setSchemaVersion(table.getSchemaVersion() + versionCount)
+        .setLastFamilyId(Math.min(MAX_FAMILY_ID, table.getLastFamilyId() + MAX_FAMILY_COUNT))
+        .build();
+  }
+
   void createFamily(String name, ColumnFamily family) {
     checkRequest(
         FAMILY_NAME.matcher(name).matches(),

@@ -29,10 +29,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Deletes garbage files (I9).
  *
- * <p>A deletion needs a durable catalog state that proves the file unreachable. Such a proof holds
- * forever, so a late deletion, or one by a superseded coordinator, is safe. No deletion follows
- * from a failed or missing listing (F35). Deletions are not recorded: what a failure, a takeover or
- * a full queue leaves behind, the periodic scan finds.
+ * <p>A deletion needs a catalog state that proves the file unreachable, and is in the mirror too.
+ * Such a proof holds forever, so a late deletion, or one by a superseded coordinator, is safe. No
+ * deletion follows from a failed or missing listing (F35). Deletions are not recorded: what a
+ * failure, a takeover or a full queue leaves behind, the periodic scan finds.
  *
  * <p>The listener methods run on the event loop, and all file operations on {@code executor}.
  */
@@ -80,30 +80,26 @@ public final class FileCollector implements CatalogListener {
   @Override
   public void onFileUnreferenced(FileId file) {
     String path = StorePaths.getDataFile(file.getIncarnation(), file.getNumber());
-    log.runWhenDurable(() -> queueDeletion(path));
+    queueDeletion(path);
   }
 
   @Override
   public void onLogTrimmed(CatalogServer server) {
     long firstFileNumber = server.getFirstLogFileNumber();
-    log.runWhenDurable(
-        () -> queueTask(Duration.ZERO, () -> trimLog(server.getIncarnation(), firstFileNumber)));
+    queueTask(Duration.ZERO, () -> trimLog(server.getIncarnation(), firstFileNumber));
   }
 
   @Override
   public void onLogRetired(CatalogServer server) {
     long incarnation = server.getIncarnation();
-    log.runWhenDurable(
+    queueTask(
+        Duration.ZERO,
         () -> {
-          queueTask(
-              Duration.ZERO,
-              () -> {
-                fileStore.delete(StorePaths.getSealedLogDirectory(incarnation));
-                environment.reachProbe("gc.sealed-log-deleted");
-                logger.info("Deleted the log of {}", server);
-              });
-          queueTask(deleteDelay, () -> scanDataDirectory(incarnation));
+          fileStore.delete(StorePaths.getSealedLogDirectory(incarnation));
+          environment.reachProbe("gc.sealed-log-deleted");
+          logger.info("Deleted the log of {}", server);
         });
+    queueTask(deleteDelay, () -> scanDataDirectory(incarnation));
   }
 
   private void scheduleScan(Duration delay) {
@@ -128,9 +124,13 @@ public final class FileCollector implements CatalogListener {
 
   private void scanLog(long incarnation) throws IOException {
     if (readCatalog(() -> catalog.isLogGarbage(incarnation))) {
-      environment.reachProbe("gc.orphan-log-deleted");
-      fileStore.delete(StorePaths.getLogDirectory(incarnation));
-      fileStore.delete(StorePaths.getSealedLogDirectory(incarnation));
+      queueTask(
+          Duration.ZERO,
+          () -> {
+            environment.reachProbe("gc.orphan-log-deleted");
+            fileStore.delete(StorePaths.getLogDirectory(incarnation));
+            fileStore.delete(StorePaths.getSealedLogDirectory(incarnation));
+          });
       return;
     }
     long firstFileNumber =
@@ -140,7 +140,7 @@ public final class FileCollector implements CatalogListener {
               return server != null && server.isLive() ? server.getFirstLogFileNumber() : 0;
             });
     if (firstFileNumber > 0) {
-      trimLog(incarnation, firstFileNumber);
+      queueTask(Duration.ZERO, () -> trimLog(incarnation, firstFileNumber));
     }
   }
 
@@ -192,19 +192,20 @@ public final class FileCollector implements CatalogListener {
         });
   }
 
+  /** Runs {@code task} at {@code delay} after the current state is mirrored. Thread-safe. */
   private void queueTask(Duration delay, FileTask task) {
     if (queuedTaskCount.incrementAndGet() > MAX_QUEUED_TASK_COUNT) {
       queuedTaskCount.decrementAndGet();
       return;
     }
-    environment.schedule(
-        delay,
+    Runnable start =
         () ->
             executor.execute(
                 () -> {
                   queuedTaskCount.decrementAndGet();
                   runTask(task);
-                }));
+                });
+    loop.execute(() -> log.runWhenMirrored(() -> environment.schedule(delay, start)));
   }
 
   private void runTask(FileTask task) {

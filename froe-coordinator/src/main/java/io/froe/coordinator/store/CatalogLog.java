@@ -26,14 +26,14 @@ import java.util.function.Supplier;
  * <p>Confined to the event loop, except for the {@code submit} methods.
  */
 public final class CatalogLog {
-  private record Waiter(long index, Runnable action) {}
+  record Waiter(long index, Runnable action) {}
 
   private final Catalog catalog;
   private final LogWriter writer;
   private final EventLoop loop;
   private final CatalogFiles files;
   private final SnapshotWriter snapshots;
-  private final IndexMark mark;
+  private final MirrorWriter mirror;
   private final List<Runnable> batchListeners = new ArrayList<>();
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private long durableIndex;
@@ -46,13 +46,13 @@ public final class CatalogLog {
       EventLoop loop,
       CatalogFiles files,
       SnapshotWriter snapshots,
-      IndexMark mark) {
-    this.mark = mark;
+      MirrorWriter mirror) {
     this.catalog = catalog;
     this.writer = writer;
     this.loop = loop;
     this.files = files;
     this.snapshots = snapshots;
+    this.mirror = mirror;
     durableIndex = catalog.getIndex();
     loop.addStopListener(writer::close);
   }
@@ -91,6 +91,7 @@ public final class CatalogLog {
 
   public void appendRecord(CatalogRecord.Builder record) {
     writeRecord(catalog, writer, record.setDurableIndex(durableIndex));
+    mirror.addRecord(record.build());
     openBatch();
   }
 
@@ -106,6 +107,23 @@ public final class CatalogLog {
     } else {
       waiters.add(new Waiter(catalog.getIndex(), action));
     }
+  }
+
+  /**
+   * Runs {@code action} once the current state is durable and in the mirror, so that it outlasts a
+   * restore of the catalog.
+   */
+  public void runWhenMirrored(Runnable action) {
+    mirror.runWhenMirrored(catalog.getIndex(), action);
+  }
+
+  /** Updates the mirror at once. Completes when that is done, or else at {@code timeout}. */
+  public CompletableFuture<Void> awaitMirror(Duration timeout) {
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    runWhenMirrored(() -> end.complete(null));
+    loop.schedule(timeout, () -> end.complete(null));
+    loop.execute(() -> mirror.skipPause(this));
+    return end;
   }
 
   /** Adds a step to the end of each batch. Its own records are part of that batch. */
@@ -167,6 +185,7 @@ public final class CatalogLog {
     batchListeners.forEach(Runnable::run);
     isBatchOpen = false;
     snapshots.startSnapshotIfDue(this);
+    mirror.startWriteIfDue(this);
     long index = catalog.getIndex();
     if (index > durableIndex) {
       // A failure means that the log is fenced, which ends the term.
@@ -176,8 +195,11 @@ public final class CatalogLog {
 
   private void markDurable(long index) {
     durableIndex = Math.max(durableIndex, index);
-    mark.advanceMark(durableIndex);
-    while (!waiters.isEmpty() && waiters.element().index <= durableIndex) {
+    runWaiters(waiters, durableIndex);
+  }
+
+  static void runWaiters(Queue<Waiter> waiters, long reachedIndex) {
+    while (!waiters.isEmpty() && waiters.element().index <= reachedIndex) {
       waiters.remove().action.run();
     }
   }

@@ -58,7 +58,7 @@ public final class CatalogStore {
   private final LogSealer serverLogSealer;
   private final Executor executor;
   private final BooleanSupplier mayServersRun;
-  private final IndexMark mark;
+  private final Executor mirrorExecutor;
   private @Nullable StandbyCatalog standby;
   private boolean hasLoadFailed;
 
@@ -75,7 +75,7 @@ public final class CatalogStore {
     this.serverLogSealer = serverLogSealer;
     sealer = new LogSealer(environment, fileStore, this.settings);
     executor = environment.createExecutor("catalog-files", 4);
-    mark = new IndexMark(environment, fileStore);
+    mirrorExecutor = environment.createExecutor("catalog-mirror", 2);
   }
 
   /** Brings the standby's catalog up to date, so that a takeover has little to replay. */
@@ -133,7 +133,7 @@ public final class CatalogStore {
         snapshot.catalog.getIndex() - loadedIndex,
         extents.size(),
         term);
-    mark.checkComplete(snapshot.catalog);
+    new MirrorDirectory(fileStore).checkComplete(environment, snapshot.catalog);
     hasLoadFailed = false;
     mayCreateLog.complete(null);
     environment.reachProbe("catalog.takeover-loaded");
@@ -167,7 +167,7 @@ public final class CatalogStore {
         new CatalogFiles(directory, extents),
         new SnapshotWriter(
             environment, settings, fileStore, executor, directory, writer, inheritedBytes),
-        mark);
+        new MirrorWriter(environment, fileStore, mirrorExecutor, directory));
   }
 
   /**

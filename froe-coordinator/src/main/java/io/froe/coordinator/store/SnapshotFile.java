@@ -3,12 +3,9 @@ package io.froe.coordinator.store;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.froe.coordinator.catalog.CatalogSnapshot;
-import io.froe.protocol.RangeDescriptor;
-import io.froe.protocol.SavedTable;
-import io.froe.protocol.ServerSnapshot;
+import io.froe.protocol.CatalogRecord;
 import io.froe.protocol.SnapshotChunk;
 import io.froe.protocol.SnapshotHeader;
-import io.froe.protocol.TableDescriptor;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.WritableFile;
@@ -16,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 
 /**
  * Writes and reads a snapshot as checksummed frames. See docs/internals/formats/catalog.md. Blocks.
@@ -32,24 +30,45 @@ final class SnapshotFile {
   /** Returns the length of the file, which is synced and closed. */
   static long writeSnapshot(FileStore fileStore, String path, CatalogSnapshot snapshot)
       throws IOException {
+    List<SnapshotChunk.Builder> chunks = new ArrayList<>();
+    chunks.add(SnapshotChunk.newBuilder().setHeader(snapshot.header()));
+    addChunks(chunks, snapshot.servers(), SnapshotChunk.Builder::addAllServers);
+    addChunks(chunks, snapshot.tables(), SnapshotChunk.Builder::addAllTables);
+    addChunks(chunks, snapshot.ranges(), SnapshotChunk.Builder::addAllRanges);
+    addChunks(chunks, snapshot.savedTables(), SnapshotChunk.Builder::addAllSavedTables);
+    addChunks(chunks, snapshot.savedRanges(), SnapshotChunk.Builder::addAllSavedRanges);
+    return writeChunks(fileStore, path, chunks);
+  }
+
+  /** Writes records in the frames of a snapshot, and returns the length of the closed file. */
+  static long writeRecords(FileStore fileStore, String path, List<CatalogRecord> records)
+      throws IOException {
+    List<SnapshotChunk.Builder> chunks = new ArrayList<>();
+    addChunks(chunks, records, SnapshotChunk.Builder::addAllRecords);
+    return writeChunks(fileStore, path, chunks);
+  }
+
+  static List<CatalogRecord> readRecords(FileStore fileStore, String path) throws IOException {
+    return readChunks(fileStore, path, Integer.MAX_VALUE).stream()
+        .flatMap(chunk -> chunk.getRecordsList().stream())
+        .toList();
+  }
+
+  private static <T> void addChunks(
+      List<SnapshotChunk.Builder> chunks,
+      List<T> entries,
+      BiFunction<SnapshotChunk.Builder, List<T>, SnapshotChunk.Builder> adder) {
+    Lists.partition(entries, ENTRIES_PER_CHUNK)
+        .forEach(part -> chunks.add(adder.apply(SnapshotChunk.newBuilder(), part)));
+  }
+
+  private static long writeChunks(
+      FileStore fileStore, String path, List<SnapshotChunk.Builder> chunks) throws IOException {
     WritableFile file = fileStore.createDataFile(path);
     try {
-      long length = writeFrame(file, SnapshotChunk.newBuilder().setHeader(snapshot.header()));
-      for (List<ServerSnapshot> part : Lists.partition(snapshot.servers(), ENTRIES_PER_CHUNK)) {
-        length += writeFrame(file, SnapshotChunk.newBuilder().addAllServers(part));
-      }
-      for (List<TableDescriptor> part : Lists.partition(snapshot.tables(), ENTRIES_PER_CHUNK)) {
-        length += writeFrame(file, SnapshotChunk.newBuilder().addAllTables(part));
-      }
-      for (List<RangeDescriptor> part : Lists.partition(snapshot.ranges(), ENTRIES_PER_CHUNK)) {
-        length += writeFrame(file, SnapshotChunk.newBuilder().addAllRanges(part));
-      }
-      for (List<SavedTable> part : Lists.partition(snapshot.savedTables(), ENTRIES_PER_CHUNK)) {
-        length += writeFrame(file, SnapshotChunk.newBuilder().addAllSavedTables(part));
-      }
-      for (List<RangeDescriptor> part :
-          Lists.partition(snapshot.savedRanges(), ENTRIES_PER_CHUNK)) {
-        length += writeFrame(file, SnapshotChunk.newBuilder().addAllSavedRanges(part));
+      long length = 0;
+      for (SnapshotChunk.Builder chunk : chunks) {
+        length += writeFrame(file, chunk);
       }
       length += writeFrame(file, SnapshotChunk.newBuilder().setIsLast(true));
       file.close();

@@ -1,6 +1,7 @@
 package io.froe.runtime.filestore;
 
 import com.google.common.collect.Sets;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +80,15 @@ public interface FileStore {
 
   /** Returns the entries in name order. */
   List<FileEntry> listDirectory(String path) throws IOException;
+
+  /** Like {@link #listDirectory}, but a missing directory has no entries. */
+  default List<FileEntry> listIfPresent(String path) throws IOException {
+    try {
+      return listDirectory(path);
+    } catch (FileNotFoundException e) {
+      return List.of();
+    }
+  }
 
   /** Asks the active NameNode whether {@code path} exists. */
   boolean exists(String path) throws IOException;

@@ -10,6 +10,7 @@ public final class StorePaths {
   public static final String DATA_ROOT = "/data";
   public static final String PROBE_ROOT = "/probes";
   public static final String IMPORT_ROOT = "/imports";
+  public static final String IMPORT_MANIFEST_NAME = "manifest";
   public static final String SEALED_SUFFIX = "-sealed";
 
   private static final Pattern DATA_FILE_NAME = Pattern.compile("([0-9]{1,18})\\.sst");

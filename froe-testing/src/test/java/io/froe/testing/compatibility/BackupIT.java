@@ -9,7 +9,9 @@ import io.froe.cli.Main;
 import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.cli.command.ExitCodes;
+import io.froe.daemon.config.Role;
 import io.froe.storage.filestore.HdfsDefaults;
+import io.froe.storage.filestore.HdfsFileStore;
 import io.froe.testing.cluster.TestClusters;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -135,6 +137,34 @@ final class BackupIT {
     runCommand(0, "admin compact --table samples");
     assertThat(runCommand(0, "read samples")).contains("first").doesNotContain("second");
     runCommand(0, "admin check");
+  }
+
+  @Test
+  void restoresADeletedCatalogFromItsMirror() throws IOException {
+    runCommand(0, "table create events --family f");
+    runCommand(0, "set events a f:q=flushed");
+    runCommand(0, "backup create events before-loss");
+    runCommand(0, "set events b f:q=logged");
+    List<String> names =
+        Stream.of(Role.COORDINATOR, Role.SERVER)
+            .flatMap(role -> cluster.getNodes(role).stream())
+            .map(node -> node.name())
+            .toList();
+    cluster.killNodes(names);
+    try (HdfsFileStore fileStore = HdfsFileStore.connect(cluster.getSettings())) {
+      fileStore.delete("/catalog");
+    }
+
+    assertThat(runCommand(0, "catalog restore")).contains("No lost edits", "Nothing has changed");
+    assertThat(runCommand(0, "catalog restore --confirm --json"))
+        .contains("\"keeps_all_edits\":true");
+    for (String name : names) {
+      cluster.startNode(name);
+    }
+    cluster.awaitServing(LocalCluster.START_TIMEOUT);
+
+    assertThat(runCommand(0, "read events")).contains("flushed", "logged");
+    runCommand(0, "backup delete before-loss --yes");
   }
 
   private static Path findDataFile(Path archive) throws IOException {

@@ -22,7 +22,7 @@ final class TruncatedCatalogTest {
     cluster.close();
   }
 
-  /** Without an index mark, as in a root that release 0.1.0 wrote. */
+  /** Without a mirror, as in a root that release 0.1.0 wrote. */
   @Test
   void refusesAnEmptyCatalogBesideTheFilesOfServers() throws IOException {
     cluster.startNode("coordinator-0");
@@ -31,7 +31,7 @@ final class TruncatedCatalogTest {
     cluster.startStoppedNodes();
     writeTable();
     stopCluster();
-    store.delete("/catalog-index");
+    store.delete("/mirror");
 
     verifyRefusal(emptyCatalog);
   }

@@ -1,0 +1,106 @@
+package io.froe.coordinator.store;
+
+import com.google.protobuf.ByteString;
+import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.coordinator.catalog.RangeChanges;
+import io.froe.runtime.Environment;
+import io.froe.runtime.filestore.FileEntry;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.StorePaths;
+import io.froe.storage.edit.EditReader;
+import io.froe.storage.wal.LogFileNames;
+import io.froe.storage.wal.LogReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * Finds the logged edits that a catalog would not replay, because the records that assigned their
+ * epochs are lost. Thread-safe; blocks.
+ */
+public final class LostEdits {
+  /** The edits of one epoch, with the lowest and the highest key of their rows. */
+  public record Epoch(
+      long incarnation, long epoch, long editCount, ByteString firstKey, ByteString lastKey) {
+    private Epoch mergeWith(Epoch other) {
+      return new Epoch(
+          incarnation,
+          epoch,
+          Math.max(editCount, other.editCount),
+          Collections.min(List.of(firstKey, other.firstKey), RangeChanges.KEY_ORDER),
+          Collections.max(List.of(lastKey, other.lastKey), RangeChanges.KEY_ORDER));
+    }
+  }
+
+  final NavigableMap<Long, Epoch> epochsByNumber = new ConcurrentSkipListMap<>();
+  final Set<String> filePaths = new ConcurrentSkipListSet<>();
+
+  private final FileStore fileStore;
+  private final long firstLostEpoch;
+  private final Consumer<String> onProblem;
+
+  LostEdits(FileStore fileStore, long firstLostEpoch, Consumer<String> onProblem) {
+    this.fileStore = fileStore;
+    this.firstLostEpoch = firstLostEpoch;
+    this.onProblem = onProblem;
+  }
+
+  /** Reads the log of every server that {@code catalog} does not know to be dead. */
+  void scanLogs(Environment environment, Executor executor, Catalog catalog) throws IOException {
+    List<CompletableFuture<Void>> scans = new ArrayList<>();
+    for (FileEntry log : fileStore.listIfPresent(StorePaths.LOG_ROOT)) {
+      long incarnation = StorePaths.parseIncarnation(log.name()).orElse(0);
+      CatalogServer server = catalog.findServer(incarnation);
+      if (server == null ? catalog.isLogGarbage(incarnation) : server.isDead()) {
+        continue;
+      }
+      String directory = StorePaths.LOG_ROOT + "/" + log.name();
+      for (FileEntry file : fileStore.listDirectory(directory)) {
+        if (LogFileNames.parseFileNumber(file.name()).isPresent()) {
+          scans.add(
+              CompletableFuture.runAsync(
+                  () -> scanFile(incarnation, directory + "/" + file.name()), executor));
+        }
+      }
+    }
+    environment.await(CompletableFuture.allOf(scans.toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private void scanFile(long incarnation, String path) {
+    EditReader edit = new EditReader();
+    try {
+      LogReader.readUnsealed(
+          fileStore,
+          path,
+          0,
+          (bytes, offset, length) -> {
+            if (EditReader.getEpoch(bytes, offset) >= firstLostEpoch) {
+              edit.reset(bytes, offset, length);
+              ByteString key = ByteString.copyFrom(bytes, edit.getRowOffset(), edit.getRowLength());
+              // Counters are dense, so the highest is the number of edits, however often each is
+              // logged.
+              epochsByNumber.merge(
+                  edit.getEpoch(),
+                  new Epoch(incarnation, edit.getEpoch(), edit.getCounter(), key, key),
+                  Epoch::mergeWith);
+              filePaths.add(path);
+            }
+          });
+    } catch (IOException e) {
+      onProblem.accept(
+          "file="
+              + path
+              + " may hold more lost edits, because it cannot be read to its end: "
+              + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package io.froe.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.froe.coordinator.store.CatalogRestorer;
+import io.froe.runtime.Environment;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.simulation.FileOperation;
+import io.froe.simulation.SimulatedProcess;
+import io.froe.simulation.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class CatalogRestoreTest {
+  private static final String EVIDENCE = "/evidence";
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.createBuilder(1)
+          .putSetting("log.file-size", "4KB")
+          .putSetting("gc.scan-interval", "5s")
+          .startCluster();
+  private final Simulation simulation = cluster.getSimulation();
+  private final FileStore store = cluster.getHdfs().connectDirectly();
+  private SimulatedTable table;
+
+  @BeforeEach
+  void writeTable() throws IOException {
+    table = cluster.createTable("m");
+    table.putRows("a", 40);
+    table.flushRanges("");
+    table.putRows("a", 40);
+    table.putRows("z", 10);
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsEveryWriteAfterTheCatalogIsDeleted(boolean stopsNodes) throws IOException {
+    SimulatedTable lastTable = cluster.createTable();
+    store.delete("/catalog");
+    simulation.runFor(Duration.ofSeconds(10));
+    lastTable.putRows("row", 5);
+    assertThat(cluster.findActiveCoordinator()).isEmpty();
+    if (stopsNodes) {
+      stopNodes();
+    }
+
+    assertThat(restoreCatalog().keepsAllEdits()).isTrue();
+
+    table.putRows("a", 5);
+    lastTable.verifyRows();
+    table.verifyRowsAcrossPowerLoss();
+    assertThat(cluster.getAdmin().findCatalogProblems()).isEmpty();
+  }
+
+  @Test
+  void keepsEveryWriteIfTheMirrorLacksFlushesAndCompactions() throws IOException {
+    cluster.getHdfs().addBreakpoint(FileOperation.RENAME, "/mirror/");
+    table.putRows("a", 60);
+    table.compactRanges("");
+    table.putRows("a", 5);
+    simulation.runFor(Duration.ofSeconds(20));
+    stopNodes();
+
+    CatalogRestorer.Plan plan = restoreCatalog();
+
+    assertThat(plan.lastKnownIndex()).isGreaterThan(plan.mirror().header().getVersion().getIndex());
+    assertThat(plan.keepsAllEdits()).isTrue();
+    table.verifyRows();
+  }
+
+  @Test
+  void reportsAndKeepsTheEditsOfAnAssignmentThatTheMirrorLacks() throws IOException {
+    SimulatedTable survivingRows = table.copyModel(table.getName());
+    cluster.getHdfs().addBreakpoint(FileOperation.RENAME, "/mirror/");
+    String newServer = cluster.addServer();
+    cluster.getAdmin().awaitServing();
+    table.moveRange("a", newServer);
+    table.putRows("b", 7);
+    stopNodes();
+
+    CatalogRestorer.Plan plan = restoreCatalog();
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(plan.lostEpochs())
+        .map(
+            epoch ->
+                epoch.editCount()
+                    + " "
+                    + epoch.firstKey().toStringUtf8()
+                    + " "
+                    + epoch.lastKey().toStringUtf8())
+        .containsExactly("7 b-0 b-6");
+    assertThat(cluster.getHdfs().listFiles(EVIDENCE + "/logs/")).isNotEmpty();
+    survivingRows.verifyRows();
+  }
+
+  @Test
+  void reportsAGapInTheMirrorAndKeepsTheFilesThatItDoesNotKnow() throws IOException {
+    List<String> earlierFiles = cluster.getHdfs().listFiles("/mirror/");
+    table.compactRanges("");
+    simulation.runFor(Duration.ofSeconds(20));
+    stopNodes();
+    List<String> dataFiles = cluster.getHdfs().listFiles("/data/");
+    store.delete(
+        cluster.getHdfs().listFiles("/mirror/").stream()
+            .filter(path -> !earlierFiles.contains(path))
+            .min(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
+            .orElseThrow());
+
+    CatalogRestorer.Plan plan = restoreCatalog();
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(plan.problems())
+        .anyMatch(problem -> problem.contains("the mirror is unreadable"))
+        .anyMatch(problem -> problem.contains(".sst is missing"));
+    assertThat(cluster.getHdfs().listFiles(EVIDENCE + "/data/")).hasSameSizeAs(dataFiles);
+  }
+
+  @Test
+  void changesNothingWithoutAMirror() throws IOException {
+    stopNodes();
+    store.delete("/mirror");
+
+    assertThatThrownBy(this::restoreCatalog).hasMessageContaining("no copy of the catalog");
+
+    cluster.startStoppedNodes();
+    table.verifyRows();
+  }
+
+  private void stopNodes() {
+    cluster.getNodeNames().forEach(name -> cluster.getProcess(name).crash());
+  }
+
+  private CatalogRestorer.Plan restoreCatalog() throws IOException {
+    SimulatedProcess tool = simulation.createProcess("tool");
+    CatalogRestorer restorer = new CatalogRestorer(tool, cluster.getHdfs().connect(tool));
+    CatalogRestorer.Plan plan =
+        simulation.await(
+            Environment.submitTask(
+                tool.createExecutor("main", 1), () -> restorer.restoreCatalog(EVIDENCE)));
+    cluster.startStoppedNodes();
+    // Servers that still ran are fenced, and exit.
+    simulation.runFor(Duration.ofSeconds(10));
+    cluster.startStoppedNodes();
+    return plan;
+  }
+}
