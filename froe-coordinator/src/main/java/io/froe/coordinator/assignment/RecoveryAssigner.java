@@ -44,6 +44,7 @@ public final class RecoveryAssigner {
   private final LoadTracker loads;
   private final long bytesPerOwner;
   private final Set<Long> waitingRangeIds = new HashSet<>();
+  private final List<Runnable> retries = new ArrayList<>();
 
   public RecoveryAssigner(
       Environment environment,
@@ -103,9 +104,10 @@ public final class RecoveryAssigner {
             rangeIds.stream().map(catalog::findRange).filter(Objects::nonNull).toList());
     if (!ranges.isEmpty() && pool.shouldDelayAssignment(startNanos)) {
       environment.reachProbe("assignment.delayed");
-      log.getLoop()
-          .schedule(
-              Assigner.RETRY_DELAY, () -> assignWhenPossible(deadServer, rangeIds, startNanos));
+      if (retries.isEmpty()) {
+        log.getLoop().schedule(Assigner.RETRY_DELAY, this::runRetries);
+      }
+      retries.add(() -> assignWhenPossible(deadServer, rangeIds, startNanos));
       return;
     }
     rangeIds.forEach(waitingRangeIds::remove);
@@ -137,6 +139,13 @@ public final class RecoveryAssigner {
       Assigner.appendAssignment(log, standby, rangeIdsByStandby.get(standby));
     }
     ranges.removeIf(range -> catalog.getRange(range.getId()).getOwner() != 0);
+  }
+
+  /** Uses one event, so that no replay ends between two logs and skews the replay counts. */
+  private void runRetries() {
+    List<Runnable> dueRetries = List.copyOf(retries);
+    retries.clear();
+    dueRetries.forEach(Runnable::run);
   }
 
   /** Adds the owner of each range with a pending log, once for each such log. */
