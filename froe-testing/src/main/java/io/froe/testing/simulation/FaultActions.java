@@ -1,8 +1,12 @@
 package io.froe.testing.simulation;
 
+import com.google.bigtable.admin.v2.CreateBackupRequest;
+import com.google.bigtable.admin.v2.DeleteBackupRequest;
 import com.google.bigtable.admin.v2.DeleteTableRequest;
+import com.google.bigtable.admin.v2.RestoreTableRequest;
 import com.google.protobuf.ByteString;
 import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.DeletedTableSelection;
 import io.froe.protocol.DrainServerRequest;
 import io.froe.protocol.FenceServerRequest;
 import io.froe.protocol.MoveRangeRequest;
@@ -14,11 +18,13 @@ import io.froe.simulation.Simulation;
 import io.froe.simulation.StorageNode;
 import io.froe.testing.history.RowCodec;
 import io.froe.testing.history.WorkloadOptions;
+import io.froe.transport.ApiTimes;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The single faults and operator actions from which random runs are composed. None blocks, and each
@@ -266,7 +272,7 @@ final class FaultActions {
   /** Changes the workload's families, or creates or deletes another table. */
   Runnable changeSchema() {
     String otherTable = options.tableName() + "-other";
-    switch (random.nextInt(4)) {
+    switch (random.nextInt(8)) {
       case 0 ->
           startCall(
               AdminServiceGrpc.getCreateTableMethod(),
@@ -275,6 +281,11 @@ final class FaultActions {
           startCall(
               AdminServiceGrpc.getDeleteTableMethod(),
               DeleteTableRequest.newBuilder().setName(otherTable).build());
+      case 2 ->
+          startCall(
+              AdminServiceGrpc.getUndeleteTableMethod(),
+              DeletedTableSelection.newBuilder().setTable(otherTable).build());
+      case 3, 4 -> cycleBackup();
       default ->
           startCall(
               AdminServiceGrpc.getModifyColumnFamiliesMethod(),
@@ -285,6 +296,52 @@ final class FaultActions {
 
   static Runnable combineRepairs(List<Runnable> repairs) {
     return () -> repairs.forEach(Runnable::run);
+  }
+
+  /** Backs up the workload's table, restores it, and deletes all that shares its files again. */
+  private void cycleBackup() {
+    String id = "copy-" + simulation.getNowNanos();
+    String instance = "projects/p/instances/i";
+    CreateBackupRequest.Builder creation =
+        CreateBackupRequest.newBuilder().setParent(instance + "/clusters/c").setBackupId(id);
+    creation
+        .getBackupBuilder()
+        .setSourceTable(options.tableName())
+        .setExpireTime(
+            ApiTimes.convertToTimestamp(simulation.getWallMicros() + TimeUnit.DAYS.toMicros(1)));
+    SimulatedAdmin admin = cluster.getAdmin();
+    var unused =
+        admin
+            .startCall(AdminServiceGrpc.getCreateBackupMethod(), creation.build())
+            .thenCompose(
+                backup ->
+                    admin.startCall(
+                        AdminServiceGrpc.getRestoreTableMethod(),
+                        RestoreTableRequest.newBuilder()
+                            .setParent(instance)
+                            .setTableId(id)
+                            .setBackup(id)
+                            .build()))
+            .thenCompose(
+                table ->
+                    admin.startCall(
+                        AdminServiceGrpc.getDeleteBackupMethod(),
+                        DeleteBackupRequest.newBuilder().setName(id).build()))
+            .thenCompose(
+                backup ->
+                    admin.startCall(
+                        AdminServiceGrpc.getCompactRangesMethod(),
+                        RangeSelection.newBuilder().setTable(id).build()))
+            .thenCompose(
+                response ->
+                    admin.startCall(
+                        AdminServiceGrpc.getDeleteTableMethod(),
+                        DeleteTableRequest.newBuilder().setName(id).build()))
+            .thenCompose(
+                table ->
+                    admin.startCall(
+                        AdminServiceGrpc.getPurgeTablesMethod(),
+                        DeletedTableSelection.newBuilder().setTable(id).build()));
   }
 
   private void fenceServer(String name) {

@@ -49,9 +49,9 @@ final class LivenessTest {
         .isGreaterThan(200_000);
     assertThat(recovery.getServingRangeCount()).isEqualTo(4);
     assertThat(cluster.listLiveServers()).extracting(ServerStatus::getRangeCount).containsOnly(5);
-// The deletion waits for the next write of the mirror.
-cluster.runSeconds(1);
-assertThat(cluster.hdfs.listFiles("/logs")).isEmpty();
+    // The deletion waits for the next write of the mirror.
+    cluster.runSeconds(1);
+    assertThat(cluster.hdfs.listFiles("/logs")).isEmpty();
   }
 
   @Test
