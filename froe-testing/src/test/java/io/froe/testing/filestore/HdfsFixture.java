@@ -305,6 +305,7 @@ final class HdfsFixture implements AutoCloseable {
                     if (attemptCount == 20) {
                       result.completeExceptionally(e);
                     }
+                    environment.sleep(Duration.ofMillis(500L * attemptCount));
                   }
                 }
               });
