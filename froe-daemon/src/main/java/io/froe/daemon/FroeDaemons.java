@@ -42,7 +42,7 @@ final class FroeDaemons {
             settings,
             fileStore,
             new LocalScratchStore(directory.resolve("scratch")),
-            CuratorLockService.connect(settings, transport),
+            CuratorLockService.connect(settings),
             transport);
     ClassPreloader.schedulePreload(
         environment,
@@ -81,11 +81,7 @@ final class FroeDaemons {
     SealWarmUp.scheduleWarmUp(
         environment, fileStore, settings, RuntimeSettings.getNodeName(settings));
     Coordinator.start(
-        environment,
-        settings,
-        fileStore,
-        CuratorLockService.connect(settings, transport),
-        transport);
+        environment, settings, fileStore, CuratorLockService.connect(settings), transport);
     ClassPreloader.schedulePreload(environment, List.of(GrpcTransport.class, Coordinator.class));
     new Monitor(environment, settings, registry).startWithStatusPage(transport);
     Thread.currentThread().join();

@@ -87,7 +87,7 @@ final class ZooKeeperDaemon {
     discardUnloadableDatabase(
         Path.of(values.getOrDefault("dataLogDir", snapshotDirectory)), Path.of(snapshotDirectory));
     ZooKeeperAuthorization.restrictAccess(settings);
-    new ReconnectingQuorumPeer().runServer(configFile);
+    new ReconnectingQuorumPeer(settings).runServer(configFile);
   }
 
   /**

@@ -34,6 +34,9 @@ import org.slf4j.LoggerFactory;
  * <p>The controller does not survive ZooKeeper's faults by itself: it exits during an outage, and
  * after a wipe it keeps offering its old session to servers that refuse it. The supervisor starts a
  * new one when it has exited, or when the election's parent node is not the one that it began with.
+ *
+ * <p>The standby of a pair becomes active without ZooKeeper when the other has failed, because
+ * ZooKeeper may have lost its leader with the same host. The JournalNodes fence the predecessor.
  */
 final class FailoverController {
   private static final Logger logger = LoggerFactory.getLogger(FailoverController.class);
@@ -41,14 +44,15 @@ final class FailoverController {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(30);
 
+  private final Settings settings;
   private final Configuration configuration;
   private final NameNode nameNode;
   private final int timeoutMillis;
   private final String electionPath;
   private final CuratorFramework client;
-  private boolean hasJoinedElection;
 
-  FailoverController(Configuration configuration, NameNode nameNode) {
+  FailoverController(Settings settings, Configuration configuration, NameNode nameNode) {
+    this.settings = settings;
     this.configuration = configuration;
     this.nameNode = nameNode;
     electionPath =
@@ -116,14 +120,15 @@ final class FailoverController {
       runController("-formatZK", "-nonInteractive");
       return;
     }
-    if (hasJoinedElection && !nameNode.isActiveState()) {
+    if (!nameNode.isActiveState()) {
       // A wiped ZooKeeper does not know the active NameNode, which would exit if it lost.
       String lockPath = ZKPaths.makePath(electionPath, "ActiveStandbyElectorLock");
       Polling.pollUntil(STANDBY_TIMEOUT, () -> readCreationTime(lockPath) != 0 || !hasActivePeer());
     }
-    hasJoinedElection = true;
+
     Thread controller = DaemonThreads.startThread("froe-failover-controller", this::runController);
-    try {
+    PeerFailover failover = new PeerFailover(settings, nameNode, controller::interrupt);
+    try (failover) {
       while (controller.isAlive() && readCreationTime(electionPath) == creationTime) {
         Uninterruptibles.joinUninterruptibly(controller, POLL_INTERVAL);
       }
@@ -132,6 +137,20 @@ final class FailoverController {
         controller.interrupt();
         Uninterruptibles.joinUninterruptibly(controller, STOP_TIMEOUT);
       }
+    }
+    if (failover.hasTakenOver()) {
+      deleteElectionNodes();
+    }
+  }
+
+  /** Removes the predecessor's lock, so that the next controller keeps this NameNode active. */
+  private void deleteElectionNodes() throws IOException {
+    try {
+      for (String name : List.of("ActiveBreadCrumb", "ActiveStandbyElectorLock")) {
+        client.delete().quietly().forPath(ZKPaths.makePath(electionPath, name));
+      }
+    } catch (Exception e) {
+      throw new IOException("cannot delete the children of path=" + electionPath + ": " + e, e);
     }
   }
 

@@ -124,7 +124,7 @@ public final class HdfsDaemons {
     new CorrelatedFailureMonitor(nameNode)
         .startMonitoring(settings.get(HdfsDaemonSettings.CORRELATED_FAILURE_TIMEOUT));
     if (nameNodes.size() > 1) {
-      new FailoverController(configuration, nameNode).startSupervisor();
+      new FailoverController(settings, configuration, nameNode).startSupervisor();
       new JournalRejoiner(nameNode, journalNodes).startRejoining();
     }
     return nameNode;
@@ -148,9 +148,13 @@ public final class HdfsDaemons {
     }
     setDefault("dfs.nameservice.id", service);
     setDefault("dfs.ha.namenode.id", ids[ownIndex]);
-    setDefault(
-        "dfs.namenode.shared.edits.dir",
-        "qjournal://" + Joiner.on(';').join(journalNodes) + "/" + service);
+    String journalUri = "qjournal://" + Joiner.on(';').join(journalNodes) + "/" + service;
+    setDefault("dfs.namenode.shared.edits.dir", journalUri);
+    // Every edit would wait for the local disk, for a second copy on a JournalNode's host.
+    if (journalNodes.stream()
+        .anyMatch(node -> node.getHost().equals(nameNodes.get(ownIndex).getHost()))) {
+      setDefault("dfs.namenode.edits.dir", journalUri);
+    }
     FailoverController.getDefaults(settings).forEach(this::setDefault);
   }
 

@@ -1,5 +1,6 @@
 package io.froe.runtime;
 
+import com.google.common.collect.Comparators;
 import com.google.common.net.HostAndPort;
 import java.time.Duration;
 import java.util.List;
@@ -52,7 +53,10 @@ public final class RuntimeSettings {
           "zookeeper.root", "/froe", "Parent of this cluster's nodes in ZooKeeper.");
   public static final Setting<Duration> LOCK_SESSION_TIMEOUT =
       Setting.defineDuration(
-          "lock.session-timeout", "4s", "Silence after which a process loses its ZooKeeper lock.");
+          "lock.session-timeout",
+          "4s",
+          "Silence after which a process loses its ZooKeeper lock. A silent host is replaced after"
+              + " a quarter of it, and a hung server after two thirds.");
   public static final Setting<Duration> HEARTBEAT_INTERVAL =
       Setting.defineDuration(
           "server.heartbeat-interval",
@@ -64,6 +68,11 @@ public final class RuntimeSettings {
   /** Returns the {@code host:port} at which this process serves gRPC. */
   public static String getEndpoint(Settings settings) {
     return settings.get(NODE_HOST) + ":" + settings.get(NODE_PORT);
+  }
+
+  /** Returns the time without an answer from a host's kernel after which its roles are replaced. */
+  public static Duration getSilentHostTimeout(Duration sessionTimeout) {
+    return Comparators.max(sessionTimeout.dividedBy(4), Duration.ofSeconds(1));
   }
 
   public static String getNodeName(Settings settings) {

@@ -54,6 +54,9 @@ final class HealthView {
   private static final int MIN_REMAINING_SERVER_COUNT = 2;
   private static final int CRASH_LOOP_FAILURE_COUNT = 3;
 
+  private static final ImmutableSet<Cause> LINK_CAUSES =
+      Sets.immutableEnumSet(Cause.PARTITIONED, Cause.PACKET_LOSS);
+
   /** Faults of a host's kernel or link, which its DataNode shares. */
   private static final ImmutableSet<Cause> HOST_CAUSES =
       Sets.immutableEnumSet(Cause.HOST_SILENT, Cause.PACKET_LOSS);
@@ -146,6 +149,7 @@ final class HealthView {
     witness.sessionTimeoutNanos = MILLISECONDS.toNanos(report.getSessionTimeoutMillis());
     witness.nameNodeSilenceMillis = report.getNameNodeSilenceMillis();
     witness.cpuUsage = report.getCpuUsage();
+    witness.logBytesPerSecond = report.getLogBytesPerSecond();
     report.getPipelinesList().forEach(evidence -> pipelines.addEvidence(witness.id, evidence));
     for (PeerEvidence evidence : report.getPeersList()) {
       ObservedServer peer = serversByIncarnation.get(evidence.getIncarnation());
@@ -309,8 +313,11 @@ final class HealthView {
   }
 
   private void startDrain(ObservedServer server, Finding finding, long now) {
-    server.drainDeadlineNanos =
-        now + (server.heartbeat.getUnflushedBytes() > MAX_DRAINED_BYTES ? 0 : DRAIN_TIMEOUT_NANOS);
+    // Requests on a broken link end only when their server leaves the routes.
+    boolean canDrain =
+        !LINK_CAUSES.contains(finding.cause())
+            && server.heartbeat.getUnflushedBytes() <= MAX_DRAINED_BYTES;
+    server.drainDeadlineNanos = now + (canDrain ? DRAIN_TIMEOUT_NANOS : 0);
     evictDataNodesOfHost(server, finding);
   }
 

@@ -15,8 +15,8 @@ public final class LivenessSettings {
       Setting.defineDuration(
           "liveness.unresponsive-timeout",
           "15s",
-          "Time without a heartbeat, or without a log sync, after which a server that holds its"
-              + " lock is fenced, provided that most other servers work.");
+          "Time without a heartbeat after which a server that holds its lock and answers other"
+              + " servers is fenced, provided that most servers work.");
 
   private LivenessSettings() {}
 }

@@ -13,12 +13,14 @@ final class LoadRatios {
   // Added to both sides of a ratio, so that differences between nearly idle servers do not count.
   private static final double BASE_OPERATIONS_PER_SECOND = 200;
   private static final double BASE_CPU_USAGE = 0.25;
+  private static final double BASE_LOG_BYTES_PER_SECOND = 20_000;
 
   private final Map<NodeId, Double> ratiosByServer = new TreeMap<>();
 
   LoadRatios(Collection<ObservedServer> servers) {
     addRatios(servers, server -> server.operationsPerSecond + BASE_OPERATIONS_PER_SECOND);
     addRatios(servers, server -> server.cpuUsage + BASE_CPU_USAGE);
+    addRatios(servers, server -> server.logBytesPerSecond + BASE_LOG_BYTES_PER_SECOND);
   }
 
   /** Returns at least 1. */

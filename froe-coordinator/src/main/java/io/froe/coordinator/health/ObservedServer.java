@@ -28,6 +28,8 @@ final class ObservedServer {
   Heartbeat heartbeat = Heartbeat.getDefaultInstance();
   long nameNodeSilenceMillis;
   double cpuUsage;
+  double logBytesPerSecond;
+  // A moving average, which follows a new hot range only after several seconds.
   double operationsPerSecond;
 
   ObservedServer(ServerAddress address, Duration sessionTimeout) {

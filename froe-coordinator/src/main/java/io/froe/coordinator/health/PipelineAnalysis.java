@@ -4,6 +4,7 @@ import io.froe.protocol.Latency;
 import io.froe.protocol.NodeHealth.Cause;
 import io.froe.protocol.PipelineEvidence;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -109,8 +110,18 @@ final class PipelineAnalysis {
                         peerMillis)));
           }
         });
+    List<NodeId> candidateNodes = candidates.stream().map(Candidate::node).toList();
+    if (2 * countDataNodes(candidateNodes) > countDataNodes(samplesByNode.keySet())) {
+      // A few of them would explain all pipelines, although most may be slow.
+      result.ambiguousNodes.addAll(candidateNodes);
+      candidates.removeIf(candidate -> !isKnownFaulty.test(candidate.node));
+    }
     selectFaultyNodes(candidates, isKnownFaulty, result);
     return result;
+  }
+
+  private static long countDataNodes(Collection<NodeId> nodes) {
+    return nodes.stream().filter(node -> !node.isServer()).count();
   }
 
   private List<Sample> createSortedSamples() {

@@ -8,6 +8,7 @@ import io.froe.protocol.NodeHealth.Cause;
 import io.froe.protocol.PeerEvidence;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -91,7 +92,9 @@ final class SilenceRules {
   }
 
   private Optional<Finding> checkWitnesses(ObservedServer server, long now) {
-    long hostTimeoutNanos = Math.max(server.sessionTimeoutNanos / 4, 2 * heartbeatNanos);
+    long hostTimeoutNanos =
+        RuntimeSettings.getSilentHostTimeout(Duration.ofNanos(server.sessionTimeoutNanos))
+            .toNanos();
     List<String> witnesses =
         findAgreeingWitnesses(server, PeerEvidence::getHostSilenceMillis, hostTimeoutNanos, now);
     if (!witnesses.isEmpty()) {

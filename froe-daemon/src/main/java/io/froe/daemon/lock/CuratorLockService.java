@@ -6,13 +6,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.base.Joiner;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.froe.runtime.Cancellable;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.lock.LockService;
-import io.froe.transport.Transport;
+import io.froe.runtime.network.PortMonitor;
+import io.froe.runtime.network.PortState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -54,7 +56,7 @@ public final class CuratorLockService implements LockService, AutoCloseable {
   private static final int RUNS_PER_SESSION_TIMEOUT = 16;
 
   private final CuratorFramework client;
-  private final Transport transport;
+  private final Settings settings;
   private final Duration sessionTimeout;
   private final String serversPath;
   private final String electionPath;
@@ -68,8 +70,8 @@ public final class CuratorLockService implements LockService, AutoCloseable {
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("froe-locks").build(),
           new ThreadPoolExecutor.DiscardPolicy());
 
-  private CuratorLockService(Settings settings, Transport transport) {
-    this.transport = transport;
+  private CuratorLockService(Settings settings) {
+    this.settings = settings;
     sessionTimeout = settings.get(RuntimeSettings.LOCK_SESSION_TIMEOUT);
     serversPath = ZKPaths.makePath(settings.get(RuntimeSettings.ZOOKEEPER_ROOT), "servers");
     electionPath = ZKPaths.makePath(settings.get(RuntimeSettings.ZOOKEEPER_ROOT), "election");
@@ -80,6 +82,14 @@ public final class CuratorLockService implements LockService, AutoCloseable {
             .sessionTimeoutMs(timeoutMillis)
             .connectionTimeoutMs(timeoutMillis / 4)
             .retryPolicy(new RetryNTimes(0, 0))
+            .zookeeperFactory(
+                (hosts, timeout, defaultWatcher, isReadOnly) ->
+                    new ZooKeeper(
+                        hosts,
+                        timeout,
+                        defaultWatcher,
+                        isReadOnly,
+                        new ResponsiveHostProvider(hosts)))
             .ensembleTracker(false)
             .dontUseContainerParents()
             .defaultData(new byte[0])
@@ -87,8 +97,8 @@ public final class CuratorLockService implements LockService, AutoCloseable {
   }
 
   /** Returns at once, and connects in the background for as long as it takes. */
-  public static CuratorLockService connect(Settings settings, Transport transport) {
-    CuratorLockService service = new CuratorLockService(settings, transport);
+  public static CuratorLockService connect(Settings settings) {
+    CuratorLockService service = new CuratorLockService(settings);
     service.startClient();
     return service;
   }
@@ -135,7 +145,9 @@ public final class CuratorLockService implements LockService, AutoCloseable {
     addReconciler(
         new Election(
             client,
-            transport,
+            leader ->
+                PortMonitor.startMonitor(
+                    leader, settings, state -> handleLeaderState(leader, state)),
             watcher,
             electionPath,
             sessionTimeout,
@@ -159,6 +171,7 @@ public final class CuratorLockService implements LockService, AutoCloseable {
   @Override
   public void close() {
     executor.shutdownNow();
+    Iterables.filter(reconcilers, Election.class).forEach(Election::stopMonitor);
     client.close();
   }
 
@@ -197,6 +210,21 @@ public final class CuratorLockService implements LockService, AutoCloseable {
       executor.execute(() -> reconcilers.forEach(Reconciler::handleDisconnection));
     }
     handleEvent();
+  }
+
+  private void handleLeaderState(String leaderEndpoint, PortState state) {
+    String host = HostAndPort.fromString(leaderEndpoint).getHost();
+    if (state == PortState.SILENT
+        && settings.get(RuntimeSettings.ZOOKEEPER_ENDPOINTS).stream()
+            .anyMatch(member -> member.getHost().equals(host))) {
+      // The session may be connected to the same host, which it would notice much later.
+      try {
+        client.getZookeeperClient().getZooKeeper().getTestable().closeSocket();
+      } catch (Exception e) {
+        logger.debug("The ZooKeeper session has no connection to close", e);
+      }
+    }
+    queueRun();
   }
 
   private void handleEvent() {

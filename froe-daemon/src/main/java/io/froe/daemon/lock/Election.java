@@ -3,18 +3,19 @@ package io.froe.daemon.lock;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Stopwatch;
-import io.froe.transport.Transport;
+import io.froe.runtime.network.PortMonitor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.CuratorOp;
 import org.apache.curator.utils.ZKPaths;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.data.Stat;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,14 +25,14 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Leadership ends only when another candidate is seen to hold the node: an outage of ZooKeeper
  * causes no failover, and after one the standbys give the leader time to take the node again. A
- * standby does not wait for the session of a crashed leader to expire: it takes over when the
- * leader's port, which accepted connections before, refuses them.
+ * standby does not wait for the session of a failed leader to expire: it takes over when the
+ * leader's port, which accepted connections before, refuses them or is silent.
  */
 final class Election implements Reconciler {
   private static final Logger logger = LoggerFactory.getLogger(Election.class);
 
   private final CuratorFramework client;
-  private final Transport transport;
+  private final Function<String, PortMonitor> monitorFactory;
   private final Watcher watcher;
   private final String electionPath;
   private final String leaderPath;
@@ -44,19 +45,18 @@ final class Election implements Reconciler {
   private boolean isLeader;
   private boolean hasSeenLeader;
   private long probedLeaderZxid = -1;
-  private boolean hasLeaderAccepted;
-  private CompletableFuture<Boolean> refusalProbe = CompletableFuture.completedFuture(false);
+  private volatile @Nullable PortMonitor leaderMonitor;
 
   Election(
       CuratorFramework client,
-      Transport transport,
+      Function<String, PortMonitor> monitorFactory,
       Watcher watcher,
       String electionPath,
       Duration sessionTimeout,
       String endpoint,
       Consumer<Boolean> leadershipListener) {
     this.client = client;
-    this.transport = transport;
+    this.monitorFactory = monitorFactory;
     this.watcher = watcher;
     this.electionPath = electionPath;
     this.leaderPath = getLeaderPath(electionPath);
@@ -78,7 +78,10 @@ final class Election implements Reconciler {
     }
     Stat leader = client.checkExists().usingWatcher(watcher).forPath(leaderPath);
     if (leader == null) {
-      if (!isRecent(sinceYield) && (isLeader || !isRecent(sinceDisconnection))) {
+      if (!isRecent(sinceYield)
+          && (isLeader
+              || !isRecent(sinceDisconnection)
+              || (leaderMonitor != null && leaderMonitor.hasFailed()))) {
         acquireLeadership(parent, /* replacesLeader= */ false);
       }
       return;
@@ -98,8 +101,8 @@ final class Election implements Reconciler {
     }
     hasSeenLeader = true;
     setLeadership(false);
-    if (hasLeaderCrashed(leader.getCzxid(), leaderEndpoint)) {
-      logger.info("The coordinator at {} refuses connections; replacing it", leaderEndpoint);
+    if (hasLeaderFailed(leader.getCzxid(), leaderEndpoint)) {
+      logger.info("The coordinator at {} has exited or is silent; replacing it", leaderEndpoint);
       acquireLeadership(parent, /* replacesLeader= */ true);
     }
   }
@@ -116,24 +119,27 @@ final class Election implements Reconciler {
     sinceYield.reset().start();
   }
 
+  void stopMonitor() {
+    PortMonitor monitor = leaderMonitor;
+    leaderMonitor = null;
+    if (monitor != null) {
+      monitor.close();
+    }
+  }
+
   private boolean isRecent(Stopwatch sinceEvent) {
     return sinceEvent.isRunning() && sinceEvent.elapsed().compareTo(sessionTimeout) < 0;
   }
 
-  /** Evaluates the previous probe of the leader's port, and starts the next one. Never blocks. */
-  private boolean hasLeaderCrashed(long leaderZxid, String leaderEndpoint) {
-    if (leaderZxid != probedLeaderZxid) {
+  private boolean hasLeaderFailed(long leaderZxid, String leaderEndpoint) {
+    PortMonitor monitor = leaderMonitor;
+    if (monitor == null || leaderZxid != probedLeaderZxid) {
+      stopMonitor();
       probedLeaderZxid = leaderZxid;
-      hasLeaderAccepted = false;
-    } else if (!refusalProbe.isDone()) {
-      return false;
-    } else if (!refusalProbe.join()) {
-      hasLeaderAccepted = true;
-    } else if (hasLeaderAccepted) {
-      return true;
+      monitor = monitorFactory.apply(leaderEndpoint);
+      leaderMonitor = monitor;
     }
-    refusalProbe = transport.checkConnectionRefused(leaderEndpoint, sessionTimeout);
-    return false;
+    return monitor.hasFailed();
   }
 
   private void acquireLeadership(Stat parent, boolean replacesLeader) throws Exception {
@@ -150,6 +156,7 @@ final class Election implements Reconciler {
             .withMode(CreateMode.EPHEMERAL)
             .forPath(leaderPath, endpoint.getBytes(UTF_8)));
     client.transaction().forOperations(operations);
+    stopMonitor();
     setLeadership(true);
   }
 

@@ -8,7 +8,6 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.process.Polling;
 import io.froe.runtime.process.PortRange;
 import io.froe.runtime.process.Ports;
-import io.froe.transport.GrpcTransport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -37,7 +36,7 @@ class CuratorLockServiceTest {
 
   @TempDir Path directory;
   private final List<CuratorLockService> services = new ArrayList<>();
-  private final GrpcTransport transport = GrpcTransport.create(Settings.DEFAULTS);
+
   private PortRange ports;
   private ServerCnxnFactory zooKeeper;
 
@@ -51,7 +50,7 @@ class CuratorLockServiceTest {
   void stopEverything() throws IOException {
     services.forEach(CuratorLockService::close);
     zooKeeper.shutdown();
-    transport.close();
+
     ports.close();
   }
 
@@ -160,7 +159,7 @@ class CuratorLockServiceTest {
         Settings.DEFAULTS
             .withValue(RuntimeSettings.ZOOKEEPER_ENDPOINTS, formatEndpoint(0))
             .withValue(RuntimeSettings.LOCK_SESSION_TIMEOUT, sessionTimeout);
-    services.add(CuratorLockService.connect(settings, transport));
+    services.add(CuratorLockService.connect(settings));
     return Iterables.getLast(services);
   }
 

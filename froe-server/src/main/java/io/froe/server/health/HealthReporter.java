@@ -34,7 +34,7 @@ public final class HealthReporter {
   private static final Logger logger = LoggerFactory.getLogger(HealthReporter.class);
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
   private static final int INTERVALS_PER_REPORT = 2;
-  private static final int INTERVALS_PER_CPU_SAMPLE = 5;
+  private static final int INTERVALS_PER_LOAD_SAMPLE = 5;
 
   private final Environment environment;
   private final ServerAddress address;
@@ -50,11 +50,13 @@ public final class HealthReporter {
   private volatile HealthVerdicts verdicts = HealthVerdicts.getDefaultInstance();
   private volatile boolean hasReportFailed;
   private volatile double cpuUsage;
+  private volatile double logBytesPerSecond;
 
   // Confined to the timer.
   private long intervalCount;
-  private long cpuSampleNanos;
+  private long loadSampleNanos;
   private long sampledCpuNanos;
+  private long sampledLogPosition;
 
   public HealthReporter(
       Environment environment,
@@ -75,7 +77,7 @@ public final class HealthReporter {
     peers = new PeerProber(environment, transport, address);
     pipelines = new PipelineProber(environment, fileStore, log, address.getIncarnation());
     sessionTimeout = settings.get(RuntimeSettings.LOCK_SESSION_TIMEOUT);
-    cpuSampleNanos = environment.getMonotonicNanos();
+    loadSampleNanos = environment.getMonotonicNanos();
     sampledCpuNanos = environment.getProcessCpuNanos();
   }
 
@@ -100,8 +102,8 @@ public final class HealthReporter {
   }
 
   private void runInterval() {
-    if (++intervalCount % INTERVALS_PER_CPU_SAMPLE == 0) {
-      sampleCpuUsage();
+    if (++intervalCount % INTERVALS_PER_LOAD_SAMPLE == 0) {
+      sampleLoad();
     }
     if ((intervalCount % INTERVALS_PER_REPORT == 0 || peers.hasSilentPeer())
         && isReporting.compareAndSet(false, true)) {
@@ -113,11 +115,14 @@ public final class HealthReporter {
         getEvictedNames(NodeHealth.Role.SERVER));
   }
 
-  private void sampleCpuUsage() {
+  private void sampleLoad() {
     long now = environment.getMonotonicNanos();
     long cpuNanos = environment.getProcessCpuNanos();
-    cpuUsage = (double) (cpuNanos - sampledCpuNanos) / (now - cpuSampleNanos);
-    cpuSampleNanos = now;
+    cpuUsage = (double) (cpuNanos - sampledCpuNanos) / (now - loadSampleNanos);
+    long logPosition = log.getAppendPosition();
+    logBytesPerSecond = (logPosition - sampledLogPosition) * 1e9 / (now - loadSampleNanos);
+    sampledLogPosition = logPosition;
+    loadSampleNanos = now;
     sampledCpuNanos = cpuNanos;
   }
 
@@ -128,6 +133,7 @@ public final class HealthReporter {
             .setSessionTimeoutMillis(sessionTimeout.toMillis())
             .setNameNodeSilenceMillis(log.getNameNodeSilence().toMillis())
             .setCpuUsage(cpuUsage)
+            .setLogBytesPerSecond(logBytesPerSecond)
             .addAllPeers(peers.takeEvidence())
             .addAllPipelines(log.getSyncRecorder().takeEvidence())
             .addAllEarlierVerdicts(includesVerdicts ? verdicts.getNodesList() : List.of());

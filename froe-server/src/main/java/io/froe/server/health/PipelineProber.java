@@ -82,6 +82,9 @@ final class PipelineProber {
       for (int index = 0; index < SYNCS_PER_FILE && requestedProbes.contains(probe); index++) {
         file.write(bytes, 0, bytes.length);
         file.sync();
+        if (!file.getPipelineNodes().contains(probe.getDataNodes(0))) {
+          throw new IOException("the file store replaced node=" + probe.getDataNodes(0));
+        }
         environment.sleep(probe.getIsIntensive() ? INTENSIVE_SYNC_DELAY : SYNC_DELAY);
       }
       file.close();

@@ -15,6 +15,7 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider;
 import org.apache.hadoop.hdfs.server.namenode.ha.HAProxyFactory;
 import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.net.NetUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +74,10 @@ public final class NameNodeProxyProvider<T> extends ConfiguredFailoverProxyProvi
   protected NNProxyInfo<T> createProxyIfNeeded(NNProxyInfo<T> info) {
     if (info.proxy == null) {
       T target = super.createProxyIfNeeded(info).proxy;
-      info.proxy = Reflection.newProxy(xface, new NameNodeCallHandler(target, info.proxyInfo));
+      info.proxy =
+          Reflection.newProxy(
+              xface,
+              new NameNodeCallHandler(target, NetUtils.getHostPortString(info.getAddress())));
     }
     return info;
   }

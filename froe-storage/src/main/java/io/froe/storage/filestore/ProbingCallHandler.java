@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.net.ConnectException;
+import java.net.SocketTimeoutException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.ipc.Client;
@@ -27,6 +28,7 @@ class ProbingCallHandler implements RpcInvocationHandler {
 
   private final Object target;
   private final String address;
+  private final SilentHostGuard guard;
 
   /** Completes with null if the daemon has responded to the probe, or else with the failure. */
   private final AtomicReference<@Nullable CompletableFuture<@Nullable Throwable>> runningProbe =
@@ -37,6 +39,7 @@ class ProbingCallHandler implements RpcInvocationHandler {
   ProbingCallHandler(Object target, String address) {
     this.target = target;
     this.address = address;
+    guard = new SilentHostGuard(address);
   }
 
   @Override
@@ -62,6 +65,7 @@ class ProbingCallHandler implements RpcInvocationHandler {
 
   @Override
   public void close() {
+    guard.close();
     RPC.stopProxy(target);
   }
 
@@ -83,11 +87,14 @@ class ProbingCallHandler implements RpcInvocationHandler {
   private void awaitProbe(CompletableFuture<@Nullable Throwable> probe) throws Throwable {
     Throwable failure = probe.join();
     if (failure != null) {
-      // Only a sent call consumes the thread's call id, and the retry requires it to be unset.
-      Client.setCallIdAndRetryCountUnprotected(null, 0, null);
-      throw new ConnectException("address=" + address + " did not respond to a concurrent call")
-          .initCause(failure);
+      throw abandonCall("did not respond to a concurrent call").initCause(failure);
     }
+  }
+
+  private ConnectException abandonCall(String reason) {
+    // Only a sent call consumes the thread's call id, and the retry requires it to be unset.
+    Client.setCallIdAndRetryCountUnprotected(null, 0, null);
+    return new ConnectException("address=" + address + " " + reason);
   }
 
   private static boolean isResponse(Throwable failure) {
@@ -95,14 +102,25 @@ class ProbingCallHandler implements RpcInvocationHandler {
   }
 
   private @Nullable Object sendCall(Method method, Object[] arguments) throws Throwable {
-    boolean hasResponded = true;
-    try {
-      return method.invoke(target, arguments);
-    } catch (InvocationTargetException e) {
-      hasResponded = isResponse(e.getTargetException());
-      throw e.getTargetException();
-    } finally {
-      responseExpiryNanos = System.nanoTime() + (hasResponded ? RESPONSE_VALIDITY_NANOS : 0);
+    if (!guard.tryStartCall()) {
+      throw abandonCall("is silent");
     }
+    Object result = null;
+    Throwable failure = null;
+    try {
+      result = method.invoke(target, arguments);
+    } catch (Throwable e) {
+      failure = e instanceof InvocationTargetException wrapper ? wrapper.getTargetException() : e;
+    }
+    boolean hasResponded = failure == null || isResponse(failure);
+    responseExpiryNanos = System.nanoTime() + (hasResponded ? RESPONSE_VALIDITY_NANOS : 0);
+    if (guard.finishCall(hasResponded) && !hasResponded) {
+      // As after a timeout, the call may have been executed, and its retry keeps the call id.
+      throw new SocketTimeoutException("address=" + address + " fell silent during the call");
+    }
+    if (failure != null) {
+      throw failure;
+    }
+    return result;
   }
 }

@@ -72,6 +72,7 @@ final class FaultSchedule {
   static List<Fault> selectFaults(List<String> names, boolean isHighlyAvailable) {
     List<Fault> all = new ArrayList<>(ProcessFaults.listFaults(isHighlyAvailable));
     all.addAll(DiskFaults.listFaults());
+    all.addAll(GrayFaults.listFaults());
     List<String> knownNames = all.stream().map(Fault::name).toList();
     for (String name : names) {
       checkArgument(knownNames.contains(name), "unknown fault %s; expected %s", name, knownNames);

@@ -19,7 +19,7 @@ final class GrayFaults {
   }
 
   /** Injects one of the faults, with a random severity. */
-  Runnable degradeServer(String name) {
+  Runnable degradeNode(String name) {
     Duration delay = Duration.ofMillis(simulation.drawLogUniform(10, 1000));
     return switch (simulation.getRandom().nextInt(7)) {
       case 0 -> degradeLink(name, LinkQuality.createDelayed(delay));

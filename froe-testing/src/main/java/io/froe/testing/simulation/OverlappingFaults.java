@@ -132,6 +132,8 @@ final class OverlappingFaults {
         () -> actions.cutCoordinators(actions.drawServer()),
         () -> actions.createZombie(actions.drawServer()),
         () -> actions.createZombie(actions.drawServer()),
+        () -> new GrayFaults(cluster).degradeNode(actions.drawServer()),
+        () -> new GrayFaults(cluster).degradeNode(actions.drawNode()),
         actions::changeSchema,
         actions::changeSchema,
         actions::cutAllPower,

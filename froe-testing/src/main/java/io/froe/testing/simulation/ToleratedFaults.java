@@ -41,9 +41,10 @@ final class ToleratedFaults {
     Set<String> servers = new TreeSet<>(Set.of(server));
     List<Runnable> repairs = new ArrayList<>();
     repairs.add(
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(10)) {
           case 0 -> actions.cutFileStore(server);
           case 1 -> actions.cutAllButClients(server);
+          case 2, 3 -> degradeServer(server);
           default -> actions.failNode(server);
         });
     List<StorageNode> dataNodes = new ArrayList<>(cluster.getHdfs().getNodes());
@@ -82,6 +83,13 @@ final class ToleratedFaults {
                 true,
                 true,
                 servers));
+  }
+
+  /** Returns before, during or after the server's eviction. */
+  private Runnable degradeServer(String server) {
+    Runnable repair = new GrayFaults(cluster).degradeNode(server);
+    simulation.runFor(Duration.ofMillis(random.nextInt(15_000)));
+    return repair;
   }
 
   private void waitAtRandom() {

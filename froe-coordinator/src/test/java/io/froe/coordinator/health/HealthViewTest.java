@@ -1,0 +1,108 @@
+package io.froe.coordinator.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.froe.protocol.HealthReport;
+import io.froe.protocol.Heartbeat;
+import io.froe.protocol.Latency;
+import io.froe.protocol.ServerAddress;
+import io.froe.runtime.Settings;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Rounds of scripted evidence from 400 servers and 400 DataNodes. */
+final class HealthViewTest {
+  private static final int HOST_COUNT = 400;
+  private static final int RACK_COUNT = 20;
+
+  private final HealthView view = new HealthView(Settings.DEFAULTS, incarnation -> false, 0);
+  private final Random random = new Random(1);
+  private long nowNanos;
+  private double slowHostCpuUsage = 1;
+
+  HealthViewTest() {
+    Map<String, String> hostsByDataNode = new TreeMap<>();
+    for (int host = 0; host < HOST_COUNT; host++) {
+      view.addServer(
+          ServerAddress.newBuilder()
+              .setIncarnation(host + 1L)
+              .setName("server-" + host)
+              .setEndpoint("host-" + host + ":1")
+              .setRack("rack-" + host % RACK_COUNT)
+              .build(),
+          /* isNew= */ false);
+      hostsByDataNode.put("datanode-" + host, "host-" + host);
+    }
+    view.setDataNodes(hostsByDataNode);
+  }
+
+  @Test
+  void evictsExactlyTheNodesOfSlowRack() {
+    List<String> evictedNames = runRounds(8, host -> host % RACK_COUNT == 7);
+
+    assertThat(evictedNames)
+        .hasSize(40)
+        .allMatch(name -> Integer.parseInt(name.replaceFirst(".*-", "")) % RACK_COUNT == 7);
+  }
+
+  @Test
+  void evictsNobodyWhenHalfOfTheHostsAreSlow() {
+    assertThat(runRounds(8, host -> host % RACK_COUNT < 10)).isEmpty();
+  }
+
+  @Test
+  void sparesSlowServerThatUsesMuchMoreProcessorTime() {
+    slowHostCpuUsage = 8;
+
+    assertThat(runRounds(8, host -> host == 3)).doesNotContain("server-3");
+  }
+
+  /** Returns the names of the nodes that were evicted. */
+  private List<String> runRounds(int roundCount, IntPredicate isSlow) {
+    for (int round = 0; round < roundCount; round++) {
+      for (int host = 0; host < HOST_COUNT; host++) {
+        view.recordHeartbeat(host + 1L, Heartbeat.getDefaultInstance(), 1000, nowNanos);
+        view.recordReport(createReport(host, isSlow), nowNanos);
+      }
+      nowNanos += HealthView.ROUND_DURATION.toNanos();
+      view.advanceTime(LockView.UNREACHABLE, /* isElected= */ true, nowNanos);
+    }
+    return view.takeVerdicts().stream()
+        .filter(verdict -> verdict.action() == Verdict.Action.EVICT)
+        .map(verdict -> verdict.node().name())
+        .toList();
+  }
+
+  private HealthReport createReport(int host, IntPredicate isSlow) {
+    HealthReport.Builder report =
+        HealthReport.newBuilder()
+            .setIncarnation(host + 1L)
+            .setSessionTimeoutMillis(4000)
+            .setCpuUsage(isSlow.test(host) ? slowHostCpuUsage : 1);
+    List<Integer> peers =
+        IntStream.rangeClosed(1, 4).mapToObj(distance -> (host + distance) % HOST_COUNT).toList();
+    for (int peer : peers) {
+      report
+          .addPeersBuilder()
+          .setIncarnation(peer + 1L)
+          .setConnectCount(5)
+          .setPings(drawLatency(isSlow.test(host) || isSlow.test(peer)));
+    }
+    List<Integer> pipeline = peers.subList(0, 3);
+    report
+        .addPipelinesBuilder()
+        .addAllDataNodes(pipeline.stream().map(peer -> "datanode-" + peer).toList())
+        .setSyncs(drawLatency(isSlow.test(host) || pipeline.stream().anyMatch(isSlow::test)));
+    return report.build();
+  }
+
+  private Latency drawLatency(boolean isSlow) {
+    long micros = 1000 + random.nextInt(8000) + (isSlow ? 100_000L : 0);
+    return Latency.newBuilder().setCompletedCount(5).setTotalMicros(5 * micros).build();
+  }
+}

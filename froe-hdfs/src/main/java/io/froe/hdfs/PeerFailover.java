@@ -1,0 +1,79 @@
+package io.froe.hdfs;
+
+import com.google.common.net.HostAndPort;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import io.froe.runtime.network.PortMonitor;
+import io.froe.runtime.network.PortState;
+import io.froe.storage.filestore.HdfsDefaults;
+import java.io.IOException;
+import java.util.List;
+import org.apache.hadoop.ha.HAServiceProtocol.RequestSource;
+import org.apache.hadoop.ha.HAServiceProtocol.StateChangeRequestInfo;
+import org.apache.hadoop.hdfs.server.namenode.NameNode;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the standby of two NameNodes active when the other has exited or its host is silent. Among
+ * more than two, only ZooKeeper can choose the successor. Thread-safe.
+ */
+final class PeerFailover implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(PeerFailover.class);
+
+  private final NameNode nameNode;
+  private final Runnable electionStopper;
+  private final @Nullable PortMonitor monitor;
+  private boolean hasPeerAccepted;
+  private boolean hasTakenOver;
+  private boolean isClosed;
+
+  /** {@code electionStopper} ends the failover controller, which would undo the transition. */
+  PeerFailover(Settings settings, NameNode nameNode, Runnable electionStopper) {
+    this.nameNode = nameNode;
+    this.electionStopper = electionStopper;
+    // A NameNode would log each probe of its RPC port.
+    List<String> peers =
+        HdfsDefaults.getNameNodeAddresses(settings).stream()
+            .filter(address -> !address.equals(RuntimeSettings.getEndpoint(settings)))
+            .map(HostAndPort::fromString)
+            .map(peer -> peer.getHost() + ":" + (peer.getPort() + RuntimeSettings.HTTP_PORT_OFFSET))
+            .toList();
+    monitor =
+        peers.size() == 1
+            ? PortMonitor.startMonitor(peers.get(0), settings, this::handleState)
+            : null;
+  }
+
+  synchronized boolean hasTakenOver() {
+    return hasTakenOver;
+  }
+
+  /** Waits for a transition in progress. */
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    if (monitor != null) {
+      monitor.close();
+    }
+  }
+
+  private synchronized void handleState(PortState state) {
+    hasPeerAccepted |= state == PortState.OPEN;
+    if (state == PortState.OPEN || !hasPeerAccepted || isClosed || !nameNode.isStandbyState()) {
+      return;
+    }
+    try {
+      nameNode.getRpcServer().monitorHealth();
+      logger.warn("The port of the other NameNode has state={}; becoming active", state);
+      electionStopper.run();
+      nameNode
+          .getRpcServer()
+          .transitionToActive(new StateChangeRequestInfo(RequestSource.REQUEST_BY_ZKFC));
+      hasTakenOver = true;
+    } catch (IOException e) {
+      logger.warn("Cannot become active; ZooKeeper decides: {}", e.toString());
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package io.froe.runtime.network;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.net.HostAndPort;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Probes one port until it is closed, for the roles that must act while no coordinator is active.
+ *
+ * <p>The host is silent once it has answered no probe for the timeout, while most witnesses
+ * answered each time. A fault of this host's own link is therefore no silence. Thread-safe.
+ */
+public final class PortMonitor implements AutoCloseable {
+  private static final Duration INTERVAL = Duration.ofMillis(200);
+
+  /** After a lost probe this many are sent at once, so that packet loss is no silence. */
+  private static final int CONFIRMING_PROBE_COUNT = 3;
+
+  private final String endpoint;
+  private final List<String> witnessEndpoints;
+  private final long requiredSilentCount;
+  private final Consumer<PortState> listener;
+
+  // Only one round of probes runs at a time.
+  private int silentCount;
+  private volatile @Nullable PortState state;
+  private volatile boolean hasAccepted;
+  private volatile boolean isClosed;
+
+  private PortMonitor(
+      String endpoint,
+      List<String> witnessEndpoints,
+      Duration timeout,
+      Consumer<PortState> listener) {
+    this.endpoint = endpoint;
+    this.witnessEndpoints = witnessEndpoints;
+    this.listener = listener;
+    requiredSilentCount = timeout.dividedBy(INTERVAL);
+  }
+
+  /**
+   * Starts a monitor that reports each change of the state to {@code listener}, on a probe thread.
+   */
+  public static PortMonitor startMonitor(
+      String endpoint,
+      List<String> witnessEndpoints,
+      Duration timeout,
+      Consumer<PortState> listener) {
+    PortMonitor monitor = new PortMonitor(endpoint, witnessEndpoints, timeout, listener);
+    monitor.startRound();
+    return monitor;
+  }
+
+  /** Starts a monitor whose witnesses are the ZooKeeper servers. */
+  public static PortMonitor startMonitor(
+      String endpoint, Settings settings, Consumer<PortState> listener) {
+    return startMonitor(
+        endpoint,
+        settings.get(RuntimeSettings.ZOOKEEPER_ENDPOINTS).stream()
+            .map(HostAndPort::toString)
+            .toList(),
+        RuntimeSettings.getSilentHostTimeout(settings.get(RuntimeSettings.LOCK_SESSION_TIMEOUT)),
+        listener);
+  }
+
+  public boolean isSilent() {
+    return state == PortState.SILENT;
+  }
+
+  /**
+   * Returns whether the port has accepted a connection, and now refuses them or is silent. One that
+   * never has may be behind a partition, across which two standbys would replace each other in
+   * turn.
+   */
+  public boolean hasFailed() {
+    return hasAccepted && state != PortState.OPEN;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+
+  private void startRound() {
+    if (isClosed) {
+      return;
+    }
+    boolean isConfirming = silentCount > 0;
+    probePorts(Collections.nCopies(isConfirming ? CONFIRMING_PROBE_COUNT : 1, endpoint))
+        .thenAcceptBoth(probePorts(isConfirming ? witnessEndpoints : List.of()), this::finishRound)
+        .runAfterBoth(
+            new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, INTERVAL.toMillis(), MILLISECONDS),
+            this::startRound);
+  }
+
+  private void finishRound(List<PortState> answers, List<PortState> witnessAnswers) {
+    if (!answers.isEmpty()) {
+      silentCount = 0;
+      setState(answers.get(0));
+      return;
+    }
+    boolean hasWitnesses =
+        witnessEndpoints.isEmpty() || 2 * witnessAnswers.size() > witnessEndpoints.size();
+    silentCount = hasWitnesses ? silentCount + 1 : 1;
+    if (silentCount >= requiredSilentCount) {
+      setState(PortState.SILENT);
+    }
+  }
+
+  private void setState(PortState newState) {
+    if (newState != state && !isClosed) {
+      state = newState;
+      if (newState == PortState.OPEN) {
+        hasAccepted = true;
+      }
+      listener.accept(newState);
+    }
+  }
+
+  /** Completes with the states of the ports that are not silent. */
+  private static CompletableFuture<List<PortState>> probePorts(List<String> endpoints) {
+    List<CompletableFuture<PortState>> probes =
+        endpoints.stream().map(each -> PortProbes.probePort(each, INTERVAL)).toList();
+    return CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            unused ->
+                probes.stream()
+                    .map(CompletableFuture::join)
+                    .filter(each -> each != PortState.SILENT)
+                    .toList());
+  }
+}
