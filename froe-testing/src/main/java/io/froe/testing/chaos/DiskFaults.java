@@ -111,9 +111,7 @@ final class DiskFaults {
   private static void stallDisks(Injection fault) throws IOException {
     for (Node node :
         fault.drawLogReplicas(fault.drawOwner(), fault.random.nextInt(4) == 0 ? 1 : 2)) {
-      fault.markFailed("stall the disk of", node);
-      fault.addRepair(
-          Disks.stallFsyncs(fault.cluster.findProcess(node.name()).orElseThrow().pid()));
+      fault.stallDisk(node);
     }
     fault.waitUpTo(Injection.PIPELINE_FAILURE_WINDOW);
   }

@@ -109,7 +109,7 @@ final class Disks {
                 "--attach=" + pid,
                 "--output=/dev/null",
                 "--trace=fsync,fdatasync",
-                "--inject=fsync,fdatasync:delay_enter=600s")
+                "--inject=fsync,fdatasync:delay_enter=120s")
             .start();
     String firstLine = tracer.errorReader(UTF_8).readLine();
     if (firstLine == null || !firstLine.contains(pid + " attached")) {

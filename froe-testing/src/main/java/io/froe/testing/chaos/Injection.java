@@ -12,8 +12,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -46,6 +48,7 @@ final class Injection {
   private final Set<Node> failedNodes = new LinkedHashSet<>();
   private final Set<String> affectedServers = new TreeSet<>();
   private final List<Step> repairs = new ArrayList<>();
+  private final Map<Node, Step> stallRepairsByNode = new HashMap<>();
   private boolean isTolerated = true;
   private boolean sparesOtherServers = true;
 
@@ -114,6 +117,14 @@ final class Injection {
     List<String> names = nodes.stream().map(Node::name).toList();
     addStep("kill " + (nodes.equals(cluster.getNodes()) ? "all nodes" : String.join(" ", names)));
     nodes.forEach(this::markFailed);
+    for (Node node : nodes) {
+      Step endStall = stallRepairsByNode.remove(node);
+      if (endStall != null) {
+        // A killed process cannot exit while its tracer delays one of its calls.
+        cluster.findProcess(node.name()).ifPresent(ProcessHandle::destroyForcibly);
+        endStall.run();
+      }
+    }
     cluster.killNodes(names);
   }
 
@@ -167,6 +178,13 @@ final class Injection {
     long pid = cluster.findProcess(node.name()).orElseThrow().pid();
     Disks.setDiskFull(pid, true);
     repairs.add(() -> Disks.setDiskFull(pid, false));
+  }
+
+  void stallDisk(Node node) throws IOException {
+    markFailed("stall the disk of", node);
+    Step endStall = Disks.stallFsyncs(cluster.findProcess(node.name()).orElseThrow().pid());
+    stallRepairsByNode.put(node, endStall);
+    repairs.add(endStall);
   }
 
   void startNodes(List<Node> nodes) throws IOException {
