@@ -26,6 +26,8 @@ import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.epoll.EpollIoHandler;
 import io.grpc.netty.shaded.io.netty.channel.epoll.EpollServerSocketChannel;
 import io.grpc.netty.shaded.io.netty.channel.epoll.EpollSocketChannel;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Error;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Exception;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.lang.management.BufferPoolMXBean;
@@ -41,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /** The transport of a real process: one HTTP/2 connection for each peer and connection index. */
@@ -49,6 +52,18 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
   private static final long RECONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final int KEEPALIVE_SECONDS = 10;
+
+  /** Referenced so that its filter is not collected with it. */
+  private static final Logger STREAM_LOGGER =
+      Logger.getLogger(NettyServerBuilder.class.getPackageName() + ".NettyServerHandler");
+
+  static {
+    // Otherwise each cancelled call with unsent bytes logs a stack trace on a network thread.
+    STREAM_LOGGER.setFilter(
+        record ->
+            !(record.getThrown() instanceof Http2Exception failure
+                && failure.error() == Http2Error.STREAM_CLOSED));
+  }
 
   private final Credentials credentials;
   private final SocketBulkStreams bulkStreams;

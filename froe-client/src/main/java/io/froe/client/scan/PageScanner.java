@@ -290,8 +290,10 @@ public final class PageScanner {
     CompletableFuture<RangeResponse> response =
         dispatcher.executeRequest(message, deadlineSupplier.getAsLong());
     if (!response.isDone()) {
-      pendingResponses.removeIf(CompletableFuture::isDone);
       pendingResponses.add(response);
+      // An answered future would keep a page that no budget counts.
+      response.whenComplete(
+          (page, failure) -> pendingResponses.removeIf(CompletableFuture::isDone));
       if (isCancelled) {
         response.cancel(false);
       }

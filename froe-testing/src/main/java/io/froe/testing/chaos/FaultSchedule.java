@@ -73,6 +73,7 @@ final class FaultSchedule {
     List<Fault> all = new ArrayList<>(ProcessFaults.listFaults(isHighlyAvailable));
     all.addAll(DiskFaults.listFaults());
     all.addAll(GrayFaults.listFaults());
+    all.addAll(MemoryFaults.listFaults());
     List<String> knownNames = all.stream().map(Fault::name).toList();
     for (String name : names) {
       checkArgument(knownNames.contains(name), "unknown fault %s; expected %s", name, knownNames);

@@ -16,6 +16,7 @@ import io.froe.storage.row.Cell;
 import io.froe.storage.row.CellSink;
 import io.froe.storage.row.Family;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -160,6 +161,16 @@ final class ChunkWriter implements CellSink {
         parts.add(last.substring(0, (int) (committedBytes - partsBytes)));
         partsBytes = committedBytes;
       }
+    }
+  }
+
+  /** Frees a buffer that is mostly unused, as after {@link #abortRow}. */
+  void trimBuffer() {
+    if (buffer.length > 4 * getTotalBytes()) {
+      parts.replaceAll(part -> unsafeWrap(part.toByteArray()));
+      buffer = Arrays.copyOfRange(buffer, partStart, position);
+      partStart = 0;
+      position = buffer.length;
     }
   }
 

@@ -300,12 +300,12 @@ public final class LocalOwner implements OwnerConnection {
     }
     long bytes = (long) response.getSerializedSize() + RESPONSE_OVERHEAD_BYTES;
     leaseWaitBudget.addUsedBytes(bytes);
-    return log.awaitReadLease()
-        .handle(
-            (unused, failure) -> {
-              leaseWaitBudget.releaseBytes(bytes);
-              return failure == null ? response : Rejections.createResponse(Rejections.WRONG_OWNER);
-            });
+    CompletableFuture<Void> lease = log.awaitReadLease();
+    // A stage of its own, because the caller can cancel the returned one, which then never runs.
+    lease.whenComplete((unused, failure) -> leaseWaitBudget.releaseBytes(bytes));
+    return lease.handle(
+        (unused, failure) ->
+            failure == null ? response : Rejections.createResponse(Rejections.WRONG_OWNER));
   }
 
   private @Nullable Range findRange(RangeRequest request, ByteString key) {

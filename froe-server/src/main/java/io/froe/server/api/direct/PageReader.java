@@ -86,6 +86,7 @@ final class PageReader {
     } catch (WouldBlockException | MemoryShortageException e) {
       // Until the next attempt, only the finished rows and a small filter stay in memory.
       writer.abortRow();
+      writer.trimBuffer();
       if (budget.getFilterBytes() > MAX_UNRESERVED_BYTES) {
         compiledFilter = null;
       }
