@@ -21,9 +21,12 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,6 +38,7 @@ final class UnsentResponseLimiterTest {
   private static final int LIMIT_RESPONSE_COUNT = 4;
 
   private final BlockingQueue<Status.Code> codes = new LinkedBlockingQueue<>();
+  private final Semaphore answeredCalls = new Semaphore(0);
   private Server server;
   private ManagedChannel channel;
 
@@ -49,6 +53,7 @@ final class UnsentResponseLimiterTest {
             ByteString key = ByteString.copyFrom(new byte[RESPONSE_BYTES]);
             observer.onNext(ReadRowsResponse.newBuilder().setLastScannedRowKey(key).build());
             observer.onCompleted();
+            answeredCalls.release();
           }
         };
     server =
@@ -77,16 +82,17 @@ final class UnsentResponseLimiterTest {
     int callCount = 20;
     List<ClientCall<?, ?>> calls = startStalledCalls(callCount);
 
-    int minResetCount = callCount - 2 * LIMIT_RESPONSE_COUNT;
-    for (int index = 0; index < minResetCount; index++) {
-      assertThat(codes.poll(30, SECONDS)).isEqualTo(Status.Code.CANCELLED);
-    }
+    assertThat(answeredCalls.tryAcquire(callCount, 30, SECONDS)).isTrue();
+
+    // A client learns of a reset only after it has asked for the bytes that preceded it.
     calls.forEach(call -> call.request(2));
-    int completedCount = 0;
-    for (int index = minResetCount; index < callCount; index++) {
-      completedCount += codes.poll(30, SECONDS) == Status.Code.OK ? 1 : 0;
+    List<Status.Code> actualCodes = new ArrayList<>();
+    for (int index = 0; index < callCount; index++) {
+      actualCodes.add(codes.poll(30, SECONDS));
     }
-    assertThat(completedCount).isGreaterThanOrEqualTo(LIMIT_RESPONSE_COUNT - 1);
+    assertThat(actualCodes).containsOnly(Status.Code.OK, Status.Code.CANCELLED);
+    assertThat(Collections.frequency(actualCodes, Status.Code.OK))
+        .isBetween(LIMIT_RESPONSE_COUNT - 1, 2 * LIMIT_RESPONSE_COUNT);
   }
 
   @Test

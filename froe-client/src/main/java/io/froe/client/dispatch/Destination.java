@@ -37,6 +37,9 @@ final class Destination {
 
   private static final int SMALL_BATCH_BYTES = 8 << 10;
 
+  /** Far below what the smallest server parses, so that no entry is refused for its neighbors. */
+  private static final int MAX_BATCH_HEAP_BYTES = 6 << 20;
+
   private static final int MAX_TIMEOUT_DOUBLINGS = 10;
 
   private final Dispatcher dispatcher;
@@ -227,10 +230,14 @@ final class Destination {
     Deque<WriteCall.Entry> queue = first.getValue();
     List<WriteCall.Entry> batch = new ArrayList<>(Math.min(queue.size(), 4096));
     long bytes = 0;
+    long heapBytes = 0;
     do {
       bytes += queue.element().payloadBytes;
+      heapBytes += queue.element().getMemoryBytes();
       batch.add(queue.remove());
-    } while (!queue.isEmpty() && bytes + queue.element().payloadBytes <= options.batchBytes());
+    } while (!queue.isEmpty()
+        && bytes + queue.element().payloadBytes <= options.batchBytes()
+        && heapBytes + queue.element().getMemoryBytes() <= MAX_BATCH_HEAP_BYTES);
     queuedPayloadBytes -= bytes;
     queuesByTable.remove(tableName);
     if (!queue.isEmpty()) {

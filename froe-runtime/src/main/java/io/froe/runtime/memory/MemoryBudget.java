@@ -100,6 +100,10 @@ public final class MemoryBudget {
     return Math.max(currentBytes, share.guaranteedBytes()) + freeBytes - share.headroomBytes();
   }
 
+  long getBorrowedBytes() {
+    return Math.max(0, usedBytes.get() - share.guaranteedBytes());
+  }
+
   /** The owner of a fixed share keeps within it by itself, so all of it counts as used. */
   long getOccupiedBytes() {
     return share.guaranteedBytes() == share.maxBytes()

@@ -6,7 +6,9 @@ import io.froe.runtime.Environment;
 import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
@@ -29,6 +31,7 @@ public final class MemoryPool {
   private final int cacheStepShift;
   private final Map<MemoryUse, MemoryBudget> budgetsByUse = new EnumMap<>(MemoryUse.class);
   private final AtomicLong freeBytes;
+  private final List<Runnable> demandListeners = new CopyOnWriteArrayList<>();
 
   // Guarded by this.
   private long cacheBytes;
@@ -75,6 +78,18 @@ public final class MemoryPool {
     return (long) ((double) limitBytes / memtables.getMaxBytes() * plan.getFlushBytes());
   }
 
+  /** Runs {@code listener}, which must not block, whenever the pool lacks a reservation. */
+  public void addDemandListener(Runnable listener) {
+    demandListeners.add(listener);
+  }
+
+  /** Returns whether a recently refused reservation would not fit even without any memtable. */
+  public boolean isDemandBeyondFlushes() {
+    long byteCount = getDemandBytes();
+    return byteCount > 0
+        && byteCount > getFreeBytes() + getBudget(MemoryUse.MEMTABLES).getBorrowedBytes();
+  }
+
   Environment getEnvironment() {
     return environment;
   }
@@ -88,11 +103,14 @@ public final class MemoryPool {
     freeBytes.addAndGet(-byteCount);
   }
 
-  synchronized void recordDemand(long byteCount) {
-    if (byteCount >= getDemandBytes()) {
-      demandBytes = byteCount;
-      demandNanos = environment.getMonotonicNanos();
+  void recordDemand(long byteCount) {
+    synchronized (this) {
+      if (byteCount >= getDemandBytes()) {
+        demandBytes = byteCount;
+        demandNanos = environment.getMonotonicNanos();
+      }
     }
+    demandListeners.forEach(Runnable::run);
   }
 
   private synchronized long getDemandBytes() {

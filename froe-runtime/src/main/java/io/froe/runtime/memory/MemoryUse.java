@@ -34,7 +34,7 @@ public enum MemoryUse {
   UNSENT_PAGES,
   /** Pages that were read ahead of a scan, and parts of pages that wait for a thread. */
   PREFETCHED_PAGES,
-  /** What running reads and compactions need beyond their threads' buffers. */
+  /** What running reads, splits and replays need beyond their threads' buffers. */
   LARGE_ROWS,
   /** The pages, blocks and read-ahead of the threads that read, flush and compact. */
   THREAD_BUFFERS;

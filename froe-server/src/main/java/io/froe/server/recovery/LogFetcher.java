@@ -13,6 +13,7 @@ import io.froe.protocol.WatchOutputsResponse;
 import io.froe.runtime.Environment;
 import io.froe.server.recovery.FetchPlanner.Fetch;
 import io.froe.server.recovery.FetchPlanner.Source;
+import io.froe.storage.logsplit.BlockReceiver;
 import io.froe.storage.logsplit.RunAssembler;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -204,7 +205,7 @@ final class LogFetcher {
       runsByEpoch.put(epoch, subscription.run);
       task.putFlushedCounters(epoch, subscription.run.getFlushedCounter(epoch));
     }
-    PieceFetcher.BlockConsumer consumer =
+    BlockReceiver.BlockConsumer consumer =
         decoder -> {
           RunAssembler run = runsByEpoch.get(decoder.getEpoch());
           if (run == null) {

@@ -8,6 +8,8 @@ import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.storage.logsplit.BlockCompressor;
 import io.froe.storage.logsplit.BlockDecoder;
+import io.froe.storage.logsplit.BlockReceiver;
+import io.froe.storage.logsplit.BlockReceiver.BlockConsumer;
 import io.froe.storage.logsplit.SplitSettings;
 import io.froe.storage.wal.RecordConsumer;
 import io.froe.transport.FrameConsumer;
@@ -20,10 +22,6 @@ import java.time.Duration;
  * else over a bulk stream. Not thread-safe.
  */
 final class PieceFetcher {
-  /** May block. */
-  interface BlockConsumer {
-    void acceptBlock(BlockDecoder block) throws IOException;
-  }
 
   private final Environment environment;
   private final Transport transport;
@@ -58,23 +56,30 @@ final class PieceFetcher {
             .setIsCompressed(!isLocal && needsCompression(output.getWorker()))
             .build();
     byteCount = 0;
-    RecordConsumer decodeBlock =
-        (buffer, offset, length) -> {
-          decoder.decodeBlock(buffer, offset, length);
-          consumer.acceptBlock(decoder);
-          byteCount += length;
+    BlockConsumer countingConsumer =
+        block -> {
+          consumer.acceptBlock(block);
           environment.reachProbe("replay.blocks-added");
         };
-    FrameConsumer blocks =
-        request.getIsCompressed()
-            ? new BlockCompressor(decodeBlock)::decompressBlock
-            : decodeBlock::acceptRecord;
-    if (isLocal) {
-      localWorker.readAllBlocks(request, blocks);
-    } else {
-      transport
-          .getBulkStreams()
-          .readResponse(output.getBulkEndpoint(), request.toByteArray(), fetchTimeout, blocks);
+    try (BlockReceiver receiver =
+        new BlockReceiver(localWorker.getLargeRecordBudget(), decoder, countingConsumer)) {
+      RecordConsumer addFragment =
+          (buffer, offset, length) -> {
+            byteCount += length;
+            receiver.addFragment(buffer, offset, length);
+          };
+      FrameConsumer frames =
+          request.getIsCompressed()
+              ? new BlockCompressor(addFragment)::decompressBlock
+              : addFragment::acceptRecord;
+      if (isLocal) {
+        localWorker.readAllBlocks(request, frames);
+      } else {
+        transport
+            .getBulkStreams()
+            .readResponse(output.getBulkEndpoint(), request.toByteArray(), fetchTimeout, frames);
+      }
+      receiver.checkComplete();
     }
     return byteCount;
   }

@@ -82,6 +82,7 @@ public final class RangeReplayer implements Replayer {
     int threadCount = settings.get(SplitSettings.REPLAY_THREADS);
     int remoteThreadCount = settings.get(SplitSettings.REMOTE_FETCH_THREADS);
     ReplayMemory memory = new ReplayMemory(environment, settings, rangeContext.getMemoryPool());
+    memory.yieldToDemand(rangeContext.getMemoryPool());
     context =
         new ReplayContext(
             environment,

@@ -58,6 +58,7 @@ public final class SplitWorker {
   private final QueueClient.PollLoop claimLoop;
   private final OutputStore outputs;
   private final TaskRunner runner;
+  private final MemoryBudget largeRecordBudget;
   private final int threadCount;
   private final Executor taskExecutor;
   private final Executor deleteExecutor;
@@ -85,7 +86,15 @@ public final class SplitWorker {
     long bufferBytes = (long) (BUFFER_FRACTION * budget.getMaxBytes());
     budget.addUsedBytes(bufferBytes);
     outputs = new OutputStore(scratchStore, budget);
-    runner = new TaskRunner(environment, settings, fileStore, outputs, bufferBytes / threadCount);
+    largeRecordBudget = memory.getBudget(MemoryUse.LARGE_ROWS);
+    runner =
+        new TaskRunner(
+            environment,
+            settings,
+            fileStore,
+            outputs,
+            largeRecordBudget,
+            bufferBytes / threadCount);
     taskExecutor = environment.createBackgroundExecutor("split-task", threadCount);
     deleteExecutor = environment.createBackgroundExecutor("split-delete", 1);
     bulkStreams = transport.getBulkStreams();
@@ -123,6 +132,10 @@ public final class SplitWorker {
   /** Runs {@code task} on the calling thread, without a claim. Blocks. */
   TaskOutput runTask(SplitTask task) throws IOException {
     return describeOutput(runner.runTask(task));
+  }
+
+  MemoryBudget getLargeRecordBudget() {
+    return largeRecordBudget;
   }
 
   /** Blocks. */

@@ -6,7 +6,10 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.froe.protocol.LogPosition;
 import io.froe.runtime.Environment;
+import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemoryUse;
 import io.froe.storage.logsplit.BlockDecoder;
+import io.froe.storage.logsplit.BlockReceiver;
 import io.froe.storage.logsplit.ReplayMemory;
 import io.froe.storage.logsplit.RunAssembler;
 import io.froe.storage.range.RangeContext;
@@ -40,6 +43,7 @@ final class StandbyLoader {
   private final StandbyStore store;
   private final BlockCache blockCache;
   private final ReplayMemory memory;
+  private final MemoryBudget largeRecordBudget;
   private final Executor executor;
 
   /**
@@ -57,6 +61,7 @@ final class StandbyLoader {
   StandbyLoader(RangeContext context, StandbyStore store, ReplayMemory memory, Executor executor) {
     environment = context.getEnvironment();
     blockCache = context.getBlockCache();
+    largeRecordBudget = context.getMemoryPool().getBudget(MemoryUse.LARGE_ROWS);
     this.store = store;
     this.memory = memory;
     this.executor = executor;
@@ -121,16 +126,18 @@ final class StandbyLoader {
   }
 
   private void loadChunk(SpoolChunk chunk, Map<Long, RunAssembler> runsByEpoch) throws IOException {
-    BlockDecoder decoder = new BlockDecoder();
-    chunk.readBlocks(
-        (block, offset, length) -> {
-          decoder.decodeBlock(block, offset, length);
+    BlockReceiver.BlockConsumer consumer =
+        decoder -> {
           RunAssembler run = runsByEpoch.get(decoder.getEpoch());
           if (run != null) {
             run.addBlock(decoder);
             memory.enforceBudget();
           }
-        });
+        };
+    try (BlockReceiver receiver =
+        new BlockReceiver(largeRecordBudget, new BlockDecoder(), consumer)) {
+      chunk.readBlocks(receiver::addBlock);
+    }
   }
 
   /** Dense counters alone would not reveal that the last edits are missing. */

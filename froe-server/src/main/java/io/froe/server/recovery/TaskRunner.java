@@ -4,6 +4,8 @@ import io.froe.protocol.SplitTask;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemoryReservation;
 import io.froe.storage.logsplit.LogPartitioner;
 import io.froe.storage.logsplit.OutputStore;
 import io.froe.storage.logsplit.SplitOutput;
@@ -19,6 +21,7 @@ final class TaskRunner {
   private final Environment environment;
   private final FileStore fileStore;
   private final OutputStore outputs;
+  private final MemoryBudget largeRecordBudget;
   private final long bufferBytesPerTask;
   private final long maxBytesPerSecond;
   private final Counter splitBytes;
@@ -30,10 +33,12 @@ final class TaskRunner {
       Settings settings,
       FileStore fileStore,
       OutputStore outputs,
+      MemoryBudget largeRecordBudget,
       long bufferBytesPerTask) {
     this.environment = environment;
     this.fileStore = fileStore;
     this.outputs = outputs;
+    this.largeRecordBudget = largeRecordBudget;
     this.bufferBytesPerTask = bufferBytesPerTask;
     maxBytesPerSecond = settings.get(SplitSettings.MAX_BYTES_PER_SECOND);
     splitBytes = environment.getMeterRegistry().counter("froe.split.bytes");
@@ -43,11 +48,13 @@ final class TaskRunner {
   /** Returns the output, which is then in the store. Blocks. */
   SplitOutput runTask(SplitTask task) throws IOException {
     LogPartitioner partitioner = takePartitioner();
-    try (OutputStore.Writer writer = outputs.createWriter(environment.nextRandomLong(), task)) {
+    try (OutputStore.Writer writer = outputs.createWriter(environment.nextRandomLong(), task);
+        MemoryReservation reservation = new MemoryReservation(largeRecordBudget)) {
       environment.reachProbe("split.attempt-started");
       partitioner.runTask(
           fileStore,
           task,
+          reservation,
           (epoch, block, length) -> {
             splitBytes.increment(length);
             if (maxBytesPerSecond > 0) {

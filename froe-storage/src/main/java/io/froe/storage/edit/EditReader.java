@@ -143,6 +143,15 @@ public final class EditReader {
         + (int) Bytes.getVarint(buffer, cursor);
   }
 
+  /** Moves past the next mutation. */
+  public void skipNextEntry() {
+    position = Bytes.skipVarint(buffer, position + 1);
+    int qualifierLength = readLength();
+    position += qualifierLength + Long.BYTES;
+    int valueLength = readLength();
+    position += valueLength;
+  }
+
   /** Appends the entry of the next mutation, and returns its offset in the output's buffer. */
   @CanIgnoreReturnValue
   public int addNextEntry(EntryEncoder output) {

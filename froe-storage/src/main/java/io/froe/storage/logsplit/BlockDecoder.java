@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.EntryEncoder;
 import io.froe.storage.edit.EditReader;
@@ -16,26 +17,72 @@ import java.io.IOException;
  */
 public final class BlockDecoder {
   private final EditReader reader = new EditReader();
-  private final EntryEncoder entries = new EntryEncoder(0);
+  private final EntryEncoder entries;
   private final RangeSet<Long> counters = TreeRangeSet.create();
   private byte[] block = {};
   private int recordsStart;
   private int blockEnd;
   private long epoch;
   private int entryCount;
+  private int maxEntryBytes;
   private long maxServerTimestamp;
   private TokenTable tokens = new TokenTable();
+
+  public BlockDecoder() {
+    this(0);
+  }
+
+  BlockDecoder(int entryCapacity) {
+    entries = new EntryEncoder(entryCapacity);
+  }
+
+  /** Returns an upper bound on the entries of a block. */
+  public static long estimateEntryBytes(byte[] buffer, int offset, int length) throws IOException {
+    BlockDecoder decoder = new BlockDecoder();
+    decoder.openBlock(buffer, offset, length);
+    long byteCount = 0;
+    try {
+      decoder.epoch = EditReader.getEpoch(buffer, Bytes.skipVarint(buffer, decoder.recordsStart));
+      for (int position = decoder.recordsStart; position < decoder.blockEnd; ) {
+        position = decoder.openRecord(position);
+        for (EditReader edit = decoder.reader; edit.hasNextEntry(); edit.skipNextEntry()) {
+          byteCount += edit.getMaxNextEntryLength();
+        }
+      }
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw decoder.createMalformedException(e);
+    }
+    return byteCount;
+  }
 
   /**
    * Decodes all records of a block; a counter that occurs twice is decoded once. The bytes must not
    * change until the block has been added to its run.
    */
   public void decodeBlock(byte[] buffer, int offset, int length) throws IOException {
+    tryDecodeBlock(buffer, offset, length, Integer.MAX_VALUE);
+  }
+
+  /** Returns false, with an incomplete result, once the entries exceed {@code limitBytes}. */
+  @CanIgnoreReturnValue
+  public boolean tryDecodeBlock(byte[] buffer, int offset, int length, int limitBytes)
+      throws IOException {
+    openBlock(buffer, offset, length);
+    maxEntryBytes = limitBytes;
+    decodeExcept(ImmutableRangeSet.of());
+    return entries.getLength() <= limitBytes;
+  }
+
+  private IOException createMalformedException(RuntimeException cause) {
+    return new IOException(
+        "piece block of epoch=" + epoch + " has a malformed edit: " + cause, cause);
+  }
+
+  private void openBlock(byte[] buffer, int offset, int length) throws IOException {
     PieceBlock.verifyBlock(buffer, offset, length);
     block = buffer;
     recordsStart = offset + PieceBlock.HEADER_LENGTH;
     blockEnd = offset + length;
-    decodeExcept(ImmutableRangeSet.of());
   }
 
   /** Drops the records in {@code known}, and adds the others to it. Returns whether any is new. */
@@ -60,7 +107,7 @@ public final class BlockDecoder {
         position = decodeInterval(position, skipped);
       }
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-      throw new IOException("piece block of epoch=" + epoch + " has a malformed edit: " + e, e);
+      throw createMalformedException(e);
     }
   }
 
@@ -114,7 +161,7 @@ public final class BlockDecoder {
   private void decodeRecord() {
     maxServerTimestamp = Math.max(maxServerTimestamp, reader.getServerTimestamp());
     reader.addTokenTo(tokens);
-    while (reader.hasNextEntry()) {
+    while (reader.hasNextEntry() && entries.getLength() <= maxEntryBytes) {
       reader.addNextEntry(entries);
       entryCount++;
     }

@@ -7,6 +7,7 @@ import io.froe.protocol.LogExtent;
 import io.froe.protocol.LogSpan;
 import io.froe.protocol.SplitTask;
 import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.memory.MemoryReservation;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.wal.AcknowledgedSync;
@@ -54,7 +55,9 @@ public final class LogPartitioner {
   }
 
   /** Passes the blocks of {@code task} to {@code sink}. After a failure they are incomplete. */
-  public void runTask(FileStore fileStore, SplitTask task, BlockSink sink) throws IOException {
+  public void runTask(
+      FileStore fileStore, SplitTask task, MemoryReservation reservation, BlockSink sink)
+      throws IOException {
     prepareTable(task.getFlushedCountersMap());
     LogSpan span = task.getSpan();
     LogReader.read(
@@ -62,6 +65,7 @@ public final class LogPartitioner {
         LogExtent.newBuilder().setPath(span.getPath()).setLength(span.getFileLength()).build(),
         span.getStart(),
         span.getEnd(),
+        reservation,
         (record, offset, length) -> addRecord(record, offset, length, sink));
     finishBlocks(sink);
   }

@@ -1,6 +1,7 @@
 package io.froe.storage.logsplit;
 
 import io.froe.storage.cell.Bytes;
+import io.froe.storage.wal.LogWriter;
 import java.io.IOException;
 import java.util.zip.CRC32C;
 
@@ -18,6 +19,9 @@ final class PieceBlock {
   static final int HEADER_LENGTH = 5;
   static final int MAX_RECORD_PREFIX_LENGTH = 5;
 
+  /** A longer block, which always has one record, travels in fragments of this length. */
+  static final int FRAGMENT_LENGTH = 256 << 10;
+
   private static final int VERSION = 1;
   private static final int VERSION_OFFSET = 4;
 
@@ -27,6 +31,18 @@ final class PieceBlock {
   static void writeHeader(byte[] block, int length) {
     block[VERSION_OFFSET] = VERSION;
     Bytes.putInt(block, 0, computeChecksum(block, 0, length));
+  }
+
+  /** Returns the length of the block that starts with the given fragment. */
+  static int getBlockLength(byte[] buffer, int offset, int length) throws IOException {
+    if (length != FRAGMENT_LENGTH) {
+      return length;
+    }
+    long recordLength = Bytes.getVarint(buffer, offset + HEADER_LENGTH);
+    if (recordLength < 0 || recordLength > LogWriter.MAX_RECORD_LENGTH) {
+      throw new IOException("piece block has an invalid recordLength=" + recordLength);
+    }
+    return Bytes.skipVarint(buffer, offset + HEADER_LENGTH) - offset + (int) recordLength;
   }
 
   static void verifyBlock(byte[] buffer, int offset, int length) throws IOException {

@@ -6,9 +6,13 @@ import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryPool;
 import io.froe.runtime.memory.MemoryUse;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The memory of all replays on one server, until their ranges take it over.
@@ -36,6 +40,29 @@ public final class ReplayMemory {
 
     // Small enough that several threads can write segments of a single range at once.
     maxSegmentBytes = budget.getMaxBytes() / 16;
+  }
+
+  /** From now on, spills segments for a reservation that flushes cannot make room for. */
+  public void yieldToDemand(MemoryPool memory) {
+    Executor executor = environment.createExecutor("replay-spill", 1);
+    AtomicBoolean isQueued = new AtomicBoolean();
+    memory.addDemandListener(
+        () -> {
+          if (budget.getUsedBytes() > 0
+              && memory.isDemandBeyondFlushes()
+              && !isQueued.getAndSet(true)) {
+            executor.execute(
+                () -> {
+                  Optional<RunAssembler> largest =
+                      getAssemblers().stream()
+                          .max(Comparator.comparingLong(RunAssembler::getLargestSegmentBytes));
+                  if (largest.isPresent() && !largest.get().spillLargestSegment()) {
+                    awaitSpillRetry();
+                  }
+                  isQueued.set(false);
+                });
+          }
+        });
   }
 
   public long getUsedBytes() {

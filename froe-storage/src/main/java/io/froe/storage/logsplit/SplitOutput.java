@@ -39,7 +39,7 @@ public final class SplitOutput {
   }
 
   /**
-   * Passes the blocks of the epochs of {@code request} to {@code consumer}.
+   * Passes the blocks of the epochs of {@code request} to {@code consumer}, long ones in fragments.
    *
    * @throws IOException if this output may lack an edit that {@code request} asks for
    */
@@ -53,14 +53,20 @@ public final class SplitOutput {
         continue;
       }
       if (block instanceof FileBlock stored) {
-        if (buffer.length < stored.length) {
-          buffer = new byte[stored.length + stored.length / 16];
+        for (int start = 0; start < stored.length; start += PieceBlock.FRAGMENT_LENGTH) {
+          int length = Math.min(PieceBlock.FRAGMENT_LENGTH, stored.length - start);
+          if (buffer.length < length) {
+            buffer = new byte[length + length / 16];
+          }
+          stored.file.readFully(stored.position + start, buffer, 0, length);
+          consumer.acceptRecord(buffer, 0, length);
         }
-        stored.file.readFully(stored.position, buffer, 0, stored.length);
-        consumer.acceptRecord(buffer, 0, stored.length);
       } else {
         Slice slice = ((MemoryBlock) block).slice;
-        consumer.acceptRecord(slice.slab(), slice.offset(), slice.length());
+        for (int start = 0; start < slice.length(); start += PieceBlock.FRAGMENT_LENGTH) {
+          int length = Math.min(PieceBlock.FRAGMENT_LENGTH, slice.length() - start);
+          consumer.acceptRecord(slice.slab(), slice.offset() + start, length);
+        }
       }
     }
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.WritableFile;
+import io.froe.runtime.memory.MemoryReservation;
 import io.froe.storage.cell.CellCursor;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.ReadMode;
@@ -25,6 +26,9 @@ import java.util.Set;
  */
 final class RunWriter implements WritableFile {
   private static final int BUFFER_LENGTH = 64 << 10;
+
+  /** Each entry repeats its row key, so long keys can expand a block several hundred times. */
+  private static final int MAX_UNRESERVED_EXPANSION = 4;
 
   private final Settings tableSettings;
   private final SharedFile file;
@@ -52,7 +56,11 @@ final class RunWriter implements WritableFile {
 
   /** Returns runs in the empty {@code file}, which hold no reference to it yet. */
   static List<StandbyRun> writeRuns(
-      Settings tableSettings, StandbyLog.SortTask task, SharedFile file) throws IOException {
+      Settings tableSettings,
+      StandbyLog.SortTask task,
+      SharedFile file,
+      MemoryReservation reservation)
+      throws IOException {
     Map<Long, IntervalSorter> sortersByEpoch = new HashMap<>();
     for (CounterInterval interval : task.intervals()) {
       sortersByEpoch.put(
@@ -62,7 +70,14 @@ final class RunWriter implements WritableFile {
     for (SpoolChunk chunk : sortersByEpoch.isEmpty() ? List.<SpoolChunk>of() : task.chunks()) {
       chunk.readBlocks(
           (block, offset, length) -> {
-            decoder.decodeBlock(block, offset, length);
+            if (!decoder.tryDecodeBlock(block, offset, length, MAX_UNRESERVED_EXPANSION * length)) {
+              long entryBytes = BlockDecoder.estimateEntryBytes(block, offset, length);
+              if (!reservation.tryAddBytes(2 * entryBytes)) {
+                throw new IOException(
+                    "no memory is free for a block with entryBytes=" + entryBytes);
+              }
+              decoder.decodeBlock(block, offset, length);
+            }
             IntervalSorter sorter = sortersByEpoch.get(decoder.getEpoch());
             if (sorter != null) {
               sorter.addBlock(decoder);

@@ -7,6 +7,7 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.ScratchStore;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryPool;
+import io.froe.runtime.memory.MemoryReservation;
 import io.froe.runtime.memory.MemoryUse;
 import io.froe.storage.sstable.SsTableSettings;
 import io.froe.storage.wal.LogPositions;
@@ -43,6 +44,7 @@ public final class StandbyStore {
   private final Settings tableSettings;
   private final ScratchStore scratchStore;
   private final MemoryBudget budget;
+  private final MemoryBudget largeRecordBudget;
   private final long sortBytes;
   private final Executor appendThread;
   private final Executor sortThread;
@@ -56,6 +58,7 @@ public final class StandbyStore {
       MemoryPool memoryPool,
       ScratchStore scratchStore) {
     budget = memoryPool.getBudget(MemoryUse.STANDBY);
+    largeRecordBudget = memoryPool.getBudget(MemoryUse.LARGE_ROWS);
     this.environment = environment;
     this.scratchStore = scratchStore;
     // A read decodes a block of each run, and most runs are never read.
@@ -149,10 +152,10 @@ public final class StandbyStore {
     }
     SharedFile file = null;
     budget.addUsedBytes(task.contentLength());
-    try {
+    try (MemoryReservation reservation = new MemoryReservation(largeRecordBudget)) {
       environment.reachProbe("standby.sort-started");
       file = createFile();
-      log.finishSort(RunWriter.writeRuns(tableSettings, task, file));
+      log.finishSort(RunWriter.writeRuns(tableSettings, task, file, reservation));
       environment.reachProbe("standby.sort-finished");
     } catch (IOException e) {
       appendThread.execute(() -> discardFailedLog(log, e));

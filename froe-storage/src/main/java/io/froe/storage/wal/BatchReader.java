@@ -86,7 +86,7 @@ final class BatchReader {
     }
     readAheadEnd = Math.max(readAheadEnd, batchEnd);
     if (payload.length < header.payloadLength()) {
-      payload = new byte[header.payloadLength() + header.payloadLength() / 8];
+      payload = new byte[getBufferLength(header.payloadLength())];
     }
     int copiedLength = 0;
     for (int chunkIndex = 0; copiedLength < header.payloadLength(); chunkIndex++) {
@@ -97,6 +97,15 @@ final class BatchReader {
       copiedLength += count;
     }
     return payload;
+  }
+
+  void releasePayload() {
+    payload = new byte[0];
+  }
+
+  /** Returns a buffer length with which slightly longer batches need no new one. */
+  static int getBufferLength(int requiredLength) {
+    return requiredLength + Math.min(requiredLength, MAX_WINDOW_LENGTH) / 8;
   }
 
   /** Returns the payload of a batch that must have {@code type} and {@code payloadLength}. */

@@ -6,14 +6,18 @@ import io.froe.protocol.LogExtent;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReadableFile;
+import io.froe.runtime.memory.MemoryReservation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the records of a sealed log. It never skips anything: a read either delivers every record
  * of its interval or throws.
  */
 public final class LogReader {
+  private static final int MAX_UNRESERVED_BATCH_BYTES = 1 << 20;
+
   private final String path;
   private final BatchReader batches;
   private final RecordConsumer consumer;
@@ -43,6 +47,18 @@ public final class LogReader {
   public static void read(
       FileStore fileStore, LogExtent extent, long start, long end, RecordConsumer consumer)
       throws IOException {
+    read(fileStore, extent, start, end, /* reservation= */ null, consumer);
+  }
+
+  /** Also waits until {@code reservation} holds each large batch, and one copy of its records. */
+  public static void read(
+      FileStore fileStore,
+      LogExtent extent,
+      long start,
+      long end,
+      @Nullable MemoryReservation reservation,
+      RecordConsumer consumer)
+      throws IOException {
     checkArgument(0 <= start && start <= end, "invalid interval start=%s, end=%s", start, end);
     String path = extent.getPath();
     if (extent.getLength() < 0 || extent.getLength() % Chunks.LENGTH != 0) {
@@ -50,7 +66,7 @@ public final class LogReader {
     }
     try (ReadableFile file = PrefixCopy.openExtentFile(fileStore, path)) {
       new LogReader(path, new BatchReader(file, path, extent.getLength()), consumer)
-          .readInterval(start, Math.min(end, extent.getLength()));
+          .readInterval(start, Math.min(end, extent.getLength()), reservation);
     }
   }
 
@@ -65,12 +81,14 @@ public final class LogReader {
       FileStore fileStore, String path, long start, RecordConsumer consumer) throws IOException {
     try (ReadableFile file = fileStore.openFile(path)) {
       BatchReader batches = new BatchReader(file, path, file.getLength());
-      new LogReader(path, batches, consumer).readInterval(start, batches.getLength());
+      new LogReader(path, batches, consumer)
+          .readInterval(start, batches.getLength(), /* reservation= */ null);
       return Math.max(start, batches.getLength());
     }
   }
 
-  private void readInterval(long start, long end) throws IOException {
+  private void readInterval(long start, long end, @Nullable MemoryReservation reservation)
+      throws IOException {
     batches.setReadAheadEnd(end);
     long offset = Chunks.roundUpToChunk(start);
     while (offset < end && batches.findBatchStart(offset) != offset) {
@@ -78,7 +96,13 @@ public final class LogReader {
     }
     while (offset < end) {
       BatchHeader header = batches.readHeader(offset);
-      if (header.getRecordBytes() > 0) {
+      if (reservation != null && header.getRecordBytes() > MAX_UNRESERVED_BATCH_BYTES) {
+        reservation.growTo(header.payloadLength() + 2L * header.uncompressedLength());
+        deliverRecords(offset, decompressBatch(offset, header), header.uncompressedLength());
+        records = new byte[0];
+        batches.releasePayload();
+        reservation.close();
+      } else if (header.getRecordBytes() > 0) {
         deliverRecords(offset, decompressBatch(offset, header), header.uncompressedLength());
       }
       offset += header.getStoredLength();
@@ -92,7 +116,7 @@ public final class LogReader {
     }
     int expectedLength = header.uncompressedLength();
     if (records.length < expectedLength) {
-      records = new byte[expectedLength + expectedLength / 8];
+      records = new byte[BatchReader.getBufferLength(expectedLength)];
     }
     long actualLength =
         header.codec().decompressBytes(payload, header.payloadLength(), records, expectedLength);

@@ -1,0 +1,82 @@
+package io.froe.storage.logsplit;
+
+import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemoryReservation;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins the fragments of piece blocks and decodes them. It reserves memory for a block that is
+ * large, or whose entries are, and frees it after that block. Blocks; not thread-safe.
+ */
+public final class BlockReceiver implements AutoCloseable {
+  /** The entries of an ordinary block stay below this, although each repeats its row key. */
+  private static final int MAX_UNRESERVED_BYTES = 1 << 20;
+
+  /** May block. */
+  public interface BlockConsumer {
+    void acceptBlock(BlockDecoder block) throws IOException;
+  }
+
+  private final MemoryReservation reservation;
+  private final BlockDecoder reusedDecoder;
+  private final BlockConsumer consumer;
+  private @Nullable ByteBuffer partialBlock;
+
+  public BlockReceiver(MemoryBudget budget, BlockDecoder reusedDecoder, BlockConsumer consumer) {
+    reservation = new MemoryReservation(budget);
+    this.reusedDecoder = reusedDecoder;
+    this.consumer = consumer;
+  }
+
+  /** Takes a whole block, or the next fragment of one. */
+  public void addFragment(byte[] buffer, int offset, int length) throws IOException {
+    ByteBuffer block = partialBlock;
+    if (block == null) {
+      int blockLength = PieceBlock.getBlockLength(buffer, offset, length);
+      if (blockLength == length) {
+        addBlock(buffer, offset, length);
+        return;
+      }
+      if (blockLength > MAX_UNRESERVED_BYTES / 2) {
+        reservation.growTo(3L * blockLength);
+      }
+      block = ByteBuffer.allocate(blockLength);
+    }
+    if (length > block.remaining()) {
+      throw new IOException("a fragment exceeds its piece block of length=" + block.capacity());
+    }
+    partialBlock = block.put(buffer, offset, length).hasRemaining() ? block : null;
+    if (partialBlock == null) {
+      addBlock(block.array(), 0, block.capacity());
+    }
+  }
+
+  /** Throws if the fragments have ended within a block. */
+  public void checkComplete() throws IOException {
+    if (partialBlock != null) {
+      throw new IOException("a piece block lacks its last byteCount=" + partialBlock.remaining());
+    }
+  }
+
+  @Override
+  public void close() {
+    partialBlock = null;
+    reservation.close();
+  }
+
+  public void addBlock(byte[] buffer, int offset, int length) throws IOException {
+    BlockDecoder decoder = reusedDecoder;
+    if (length > MAX_UNRESERVED_BYTES / 2
+        || !decoder.tryDecodeBlock(buffer, offset, length, MAX_UNRESERVED_BYTES)) {
+      long entryBytes = BlockDecoder.estimateEntryBytes(buffer, offset, length);
+      // The consumer copies the entries.
+      reservation.growTo(length + 2 * entryBytes);
+      decoder = new BlockDecoder(Math.toIntExact(entryBytes));
+      decoder.decodeBlock(buffer, offset, length);
+    }
+    consumer.acceptBlock(decoder);
+    reservation.close();
+  }
+}
