@@ -50,7 +50,7 @@ final class MemoryFaults {
   private static void sendExtremeRequests(Injection fault) throws IOException {
     List<String> endpoints = fault.cluster.getServerEndpoints();
     LiveServers servers = LiveServers.listServers(fault.cluster.getAdminClient());
-    
+
     try (FroeClient client = FroeClient.create(endpoints);
         StressTable table = StressTable.createTable(client, "extreme")) {
       long memoryBytes = fault.cluster.getSettings().get(RuntimeSettings.SERVER_MEMORY);
@@ -67,10 +67,10 @@ final class MemoryFaults {
               .runProcess();
       if (!result.isValid()) {
         addViolation(fault, "extreme requests had wrong outcomes:\n" + result.report());
-}
-} finally {
-checkSurvivors(fault, servers, /* killedCount= */ 0);
-}
+      }
+    } finally {
+      checkSurvivors(fault, servers, /* killedCount= */ 0);
+    }
   }
 
   private static void killServerWithFullMemory(Injection fault) throws IOException {
