@@ -29,6 +29,7 @@ A fixed share for each table would halve the threads of the usual deployment, wh
 ## Other bugs found
 
 - The tokenizer that checks an expression's size is quadratic on a run of `[`. It is now metered like a match.
+- With 100 slow predicates on one row, the writers that waited for its reservation occupied the pools, and one of 200 requests finished in 15 s. A writer now returns to its client after 50 ms.
 - A scan checked its page timeout only at a visible row. It now reports progress among deleted rows.
 - Held requests were resent on the timer thread, or on the heartbeat thread after a change of routes, and a server executes its own ranges' requests inline. They are now resent on a pool.
 - A forwarding server sent a read that had timed out on the shared stream again, because `ForwardingConnection` lacked `executeSlowRead`.

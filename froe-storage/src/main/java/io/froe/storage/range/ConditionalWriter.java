@@ -7,6 +7,7 @@ import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.token.WriteToken;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConditionalWriter {
   private static final int MAX_OPTIMISTIC_ATTEMPTS = 16;
+
+  /** After this time the caller waits for the row instead, which occupies no thread. */
+  private static final Duration RESERVATION_TIMEOUT = Duration.ofMillis(50);
 
   private final RangeCore core;
   private final RangeStateMachine stateMachine;
@@ -45,6 +49,7 @@ final class ConditionalWriter {
     }
     EditWorkspace workspace = new EditWorkspace();
     boolean mayBlock = budget.getMode() != ReadMode.CACHED_ONLY;
+    CompletableFuture<Void> timeout = null;
     for (int attempt = 0; mayBlock || attempt < MAX_OPTIMISTIC_ATTEMPTS; attempt++) {
       budget.checkNotAbandoned();
       TransactionStart start =
@@ -57,7 +62,13 @@ final class ConditionalWriter {
           return createReply(workspace, operation, result);
         }
       } else if (mayBlock) {
-        core.context.environment.await(((TransactionStart.RowReserved) start).release());
+        timeout =
+            timeout != null ? timeout : core.context.environment.createDelay(RESERVATION_TIMEOUT);
+        CompletableFuture<Void> release = ((TransactionStart.RowReserved) start).release();
+        core.context.environment.await(CompletableFuture.anyOf(release, timeout));
+        if (timeout.isDone()) {
+          throw new RangeUnavailableException(core, WriteOutcome.NOT_READY);
+        }
       } else {
         break;
       }

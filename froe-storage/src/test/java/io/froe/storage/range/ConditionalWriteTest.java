@@ -131,6 +131,20 @@ class ConditionalWriteTest extends RangeTestBase {
   }
 
   @Test
+  void freesItsThreadIfItsRowStaysReserved() throws Exception {
+    Range range = createRangeWithUncachedCounter();
+    Breakpoint fileRead = fixture.hdfs.addBreakpoint(FileOperation.READ, "/data/");
+    CompletableFuture<Long> first = startBlockingIncrement(range);
+    runUntilReached(fileRead);
+
+    assertThatThrownBy(() -> simulation.await(startBlockingIncrement(range)))
+        .hasMessageContaining("outcome=NOT_READY");
+    fileRead.resume();
+    assertThat(simulation.await(first)).isEqualTo(2);
+    assertThat(fixture.incrementRow(range, "a", null)).isEqualTo(3);
+  }
+
+  @Test
   void readsAgainIfRowsAreDroppedWhileItReadsFiles() throws Exception {
     Range range = createRangeWithUncachedCounter();
     Breakpoint fileRead = fixture.hdfs.addBreakpoint(FileOperation.READ, "/data/");

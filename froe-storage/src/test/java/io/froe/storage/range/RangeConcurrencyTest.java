@@ -15,6 +15,8 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.simulation.SimulatedHdfs;
+import io.froe.storage.cell.ReadMode;
+import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.row.Cell;
 import io.froe.storage.row.TableSchema;
@@ -111,10 +113,20 @@ class RangeConcurrencyTest {
         throw new IllegalStateException("sum=" + sum + " omits a write after lastSum=" + lastSum);
       }
       lastSum = sum;
-      counterValues.add(
-          getCounterValue(context.environment.await(startIncrement(range, "counter", null))));
+      counterValues.add(incrementCounter(context.environment, range));
     }
     return true;
+  }
+
+  /** As in a server, optimistic attempts race with those that reserve the row. */
+  private static long incrementCounter(Environment environment, Range range) throws Exception {
+    for (ReadMode mode = ReadMode.CACHED_ONLY; ; mode = ReadMode.BLOCKING) {
+      try {
+        return getCounterValue(environment.await(startIncrement(range, "counter", null, mode)));
+      } catch (WouldBlockException | RangeUnavailableException e) {
+        environment.await(range.awaitReady());
+      }
+    }
   }
 
   private static long readSum(Range range) throws Exception {

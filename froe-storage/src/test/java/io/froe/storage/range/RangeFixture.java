@@ -243,10 +243,14 @@ final class RangeFixture implements AutoCloseable {
 
   static CompletableFuture<ReadModifyWriteRowResponse> startIncrement(
       Range range, String key, @Nullable WriteToken token) throws Exception {
+    return startIncrement(range, key, token, ReadMode.BLOCKING);
+  }
+
+  static CompletableFuture<ReadModifyWriteRowResponse> startIncrement(
+      Range range, String key, @Nullable WriteToken token, ReadMode mode) throws Exception {
     ReadModifyWriteRule rule =
         ReadModifyWriteRule.newBuilder().setFamilyName("data").setIncrementAmount(1).build();
-    return range.readModifyWrite(
-        toBytes(key), List.of(rule), token, new ReadBudget(ReadMode.BLOCKING));
+    return range.readModifyWrite(toBytes(key), List.of(rule), token, new ReadBudget(mode));
   }
 
   static long getCounterValue(ReadModifyWriteRowResponse response) {
