@@ -29,7 +29,7 @@ import io.froe.server.recovery.RangeReplayer;
 import io.froe.server.recovery.RecoveryWarmUp;
 import io.froe.server.recovery.SplitWorker;
 import io.froe.server.standby.StandbyHosting;
-import io.froe.storage.range.RangeContext;
+import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.sstable.BlockCache;
 import io.froe.storage.standby.StandbyStore;
 import io.froe.storage.wal.LogWriter;

@@ -7,8 +7,8 @@ import io.froe.protocol.RangeState;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.storage.range.Range;
-import io.froe.storage.range.RangeContext;
-import io.froe.storage.range.RangeStatistics;
+import io.froe.storage.range.context.RangeContext;
+import io.froe.storage.range.state.RangeStatistics;
 
 /** Reports a server's health and its ranges to the coordinator. Confined to the event thread. */
 final class HeartbeatSender {

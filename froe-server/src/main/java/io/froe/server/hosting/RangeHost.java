@@ -2,7 +2,7 @@ package io.froe.server.hosting;
 
 import com.google.protobuf.ByteString;
 import io.froe.storage.range.Range;
-import io.froe.storage.range.RangeContext;
+import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.row.TableSchema;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

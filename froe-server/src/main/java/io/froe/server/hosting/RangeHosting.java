@@ -9,7 +9,7 @@ import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.storage.range.Range;
-import io.froe.storage.range.RangeContext;
+import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.row.TableSchema;
 import io.grpc.ServerServiceDefinition;
 import io.micrometer.core.instrument.Gauge;

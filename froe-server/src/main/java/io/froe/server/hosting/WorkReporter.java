@@ -3,7 +3,7 @@ package io.froe.server.hosting;
 import io.froe.protocol.CoordinatorServiceGrpc;
 import io.froe.protocol.WorkReport;
 import io.froe.runtime.Environment;
-import io.froe.storage.range.WorkTracker;
+import io.froe.storage.range.context.WorkTracker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Executor;

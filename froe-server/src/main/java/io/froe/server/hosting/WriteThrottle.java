@@ -4,7 +4,7 @@ import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryUse;
-import io.froe.storage.range.RangeContext;
+import io.froe.storage.range.context.RangeContext;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

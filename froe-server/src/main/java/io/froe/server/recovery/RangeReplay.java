@@ -5,7 +5,7 @@ import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.SealedLog;
 import io.froe.storage.logsplit.RunAssembler;
 import io.froe.storage.range.Range;
-import io.froe.storage.range.RecoveredRun;
+import io.froe.storage.range.state.RecoveredRun;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

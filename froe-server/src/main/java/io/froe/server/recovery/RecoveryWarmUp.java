@@ -21,7 +21,7 @@ import io.froe.storage.logsplit.ReplayMemory;
 import io.froe.storage.logsplit.RunAssembler;
 import io.froe.storage.logsplit.SpillWriter;
 import io.froe.storage.logsplit.SplitSettings;
-import io.froe.storage.range.RangeContext;
+import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.wal.LogReader;
 import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.LogWriter;

@@ -12,7 +12,7 @@ import io.froe.storage.logsplit.BlockDecoder;
 import io.froe.storage.logsplit.BlockReceiver;
 import io.froe.storage.logsplit.ReplayMemory;
 import io.froe.storage.logsplit.RunAssembler;
-import io.froe.storage.range.RangeContext;
+import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.sstable.BlockCache;
 import io.froe.storage.standby.SpoolChunk;
 import io.froe.storage.standby.StandbySnapshot;

@@ -3,8 +3,8 @@ package io.froe.server.standby;
 import io.froe.protocol.DataFile;
 import io.froe.protocol.DataFileList;
 import io.froe.protocol.StandbyRange;
-import io.froe.storage.range.FlushProgress;
 import io.froe.storage.range.Range;
+import io.froe.storage.range.state.FlushProgress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -14,7 +14,7 @@ import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryUse;
 import io.froe.storage.logsplit.LogPartitioner;
 import io.froe.storage.range.Range;
-import io.froe.storage.range.RangeContext;
+import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.standby.StandbySettings;
 import io.froe.storage.wal.AcknowledgedSync;
 import io.froe.storage.wal.LogPositions;

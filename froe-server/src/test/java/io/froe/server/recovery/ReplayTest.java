@@ -18,7 +18,7 @@ import io.froe.simulation.FileOperation;
 import io.froe.storage.cell.EntryType;
 import io.froe.storage.range.MultiRangeWriter;
 import io.froe.storage.range.Range;
-import io.froe.storage.range.WriteOutcome;
+import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.token.WriteToken;
 import io.froe.storage.wal.LogPositions;
 import java.io.IOException;

@@ -9,7 +9,7 @@ import io.froe.runtime.Environment;
 import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.Sequence;
 import io.froe.storage.logsplit.SpillWriter.Spill;
-import io.froe.storage.range.RecoveredRun;
+import io.froe.storage.range.state.RecoveredRun;
 import io.froe.storage.token.TokenTable;
 import java.io.IOException;
 import java.util.ArrayDeque;

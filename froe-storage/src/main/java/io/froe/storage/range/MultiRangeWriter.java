@@ -3,6 +3,12 @@ package io.froe.storage.range;
 import com.google.bigtable.v2.Mutation;
 import com.google.protobuf.ByteString;
 import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.range.context.RangeContext;
+import io.froe.storage.range.state.EditWorkspace;
+import io.froe.storage.range.state.RangeCore;
+import io.froe.storage.range.state.RangeTokens;
+import io.froe.storage.range.state.WriteOutcome;
+import io.froe.storage.range.write.RangeWriter;
 import io.froe.storage.token.WriteToken;
 import java.util.Arrays;
 import java.util.List;
@@ -28,7 +34,7 @@ public final class MultiRangeWriter {
 
   public MultiRangeWriter(RangeContext context) {
     this.context = context;
-    nowMicros = context.environment.getWallMicros();
+    nowMicros = context.getEnvironment().getWallMicros();
   }
 
   /**
@@ -45,11 +51,11 @@ public final class MultiRangeWriter {
     }
     WriteOutcome outcome = range.writer.writeRow(workspace, rowKey, mutations, token);
     if (outcome == WriteOutcome.ACCEPTED) {
-      lastLogPosition = Math.max(lastLogPosition, workspace.logPosition);
+      lastLogPosition = Math.max(lastLogPosition, workspace.getLogPosition());
       if (rangeCount == 0 || ranges[rangeCount - 1] != range.core) {
         addRange(range.core);
       }
-      counters[rangeCount - 1] = workspace.counter;
+      counters[rangeCount - 1] = workspace.getCounter();
     }
     return outcome;
   }
@@ -63,14 +69,14 @@ public final class MultiRangeWriter {
     long[] writtenCounters = counters;
     int count = rangeCount;
     return RangeWriter.awaitLog(
-        context.log,
+        context.getLog(),
         lastLogPosition,
         () -> {
           for (int index = 0; index < count; index++) {
             writtenRanges[index].publishCounter(writtenCounters[index]);
           }
         },
-        workspace.needsReadLease);
+        workspace.needsReadLease());
   }
 
   private void addRange(RangeCore range) {

@@ -17,6 +17,27 @@ import io.froe.protocol.SequenceNumber;
 import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.range.context.RangeContext;
+import io.froe.storage.range.context.RangeSettings;
+import io.froe.storage.range.context.WorkTracker;
+import io.froe.storage.range.file.FileAttempt;
+import io.froe.storage.range.file.FileReference;
+import io.froe.storage.range.file.KeyBounds;
+import io.froe.storage.range.maintenance.RangeCompactor;
+import io.froe.storage.range.maintenance.RangeFlusher;
+import io.froe.storage.range.maintenance.SplitKeyFinder;
+import io.froe.storage.range.state.FlushProgress;
+import io.froe.storage.range.state.RangeCore;
+import io.froe.storage.range.state.RangeStateMachine;
+import io.froe.storage.range.state.RangeStatistics;
+import io.froe.storage.range.state.RangeUnavailableException;
+import io.froe.storage.range.state.RangeView;
+import io.froe.storage.range.state.RecoveredRun;
+import io.froe.storage.range.write.CheckAndMutate;
+import io.froe.storage.range.write.ConditionalWriter;
+import io.froe.storage.range.write.RangeWriter;
+import io.froe.storage.range.write.ReadModifyWrite;
+import io.froe.storage.range.write.RowPredicate;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.Row;
@@ -69,22 +90,22 @@ public final class Range {
   /** Opens a range without waiting for I/O. With pending logs it needs {@link #completeReplay}. */
   public static Range open(RangeContext context, RangeDescriptor descriptor, TableSchema schema) {
     Range range = new Range(new RangeCore(context, descriptor, schema));
-    context.tokenExpirer.addRange(range.stateMachine);
+    context.getTokenExpirer().addRange(range.stateMachine);
     range.setSchema(schema);
     if (range.getState() == RangeState.SERVING) {
       range.endRecovery();
     }
-    context.environment.reachProbe("range.opened");
+    context.getEnvironment().reachProbe("range.opened");
     return range;
   }
 
   /** Returns the descriptor with which the range was opened. */
   public RangeDescriptor getDescriptor() {
-    return core.descriptor;
+    return core.getDescriptor();
   }
 
   public long getEpoch() {
-    return core.epoch;
+    return core.getEpoch();
   }
 
   public RangeState getState() {
@@ -130,7 +151,7 @@ public final class Range {
         RangeWork.Kind.REPLAY,
         "",
         () -> {
-          core.context.environment.reachProbe("range.replay-step");
+          core.getContext().getEnvironment().reachProbe("range.replay-step");
           return step.runTask();
         });
   }
@@ -138,7 +159,7 @@ public final class Range {
   /** Starts to serve with the edits of all pending logs. A stopped range releases the run. */
   public void completeReplay(RecoveredRun run) {
     checkArgument(
-        Set.copyOf(run.coveredLogs()).equals(Set.copyOf(core.descriptor.getPendingLogsList())),
+        Set.copyOf(run.coveredLogs()).equals(Set.copyOf(core.getDescriptor().getPendingLogsList())),
         "the run for %s has coveredLogs=%s, which are not the range's pending logs",
         core,
         run.coveredLogs());
@@ -147,7 +168,7 @@ public final class Range {
       run.releaseAction().run();
       return;
     }
-    core.context.environment.reachProbe("range.replay-completed");
+    core.getContext().getEnvironment().reachProbe("range.replay-completed");
     endRecovery();
   }
 
@@ -274,35 +295,37 @@ public final class Range {
    * the call can be repeated.
    */
   public void close() throws IOException {
-    long startNanos = core.context.environment.getMonotonicNanos();
+    long startNanos = core.getContext().getEnvironment().getMonotonicNanos();
     stateMachine.stopUnwrittenRecovery();
     if (!core.isStopped()) {
-      core.context.environment.await(recoveryEnd);
+      core.getContext().getEnvironment().await(recoveryEnd);
       flusher.flush();
-      Duration timeout = core.context.settings.get(RangeSettings.WRITE_SUSPENSION_TIMEOUT);
+      Duration timeout =
+          core.getContext().getSettings().get(RangeSettings.WRITE_SUSPENSION_TIMEOUT);
       while (!tryFlushAndStop(timeout)) {
-        core.context.environment.reachProbe("range.writes-resumed");
+        core.getContext().getEnvironment().reachProbe("range.writes-resumed");
         flusher.flush();
         timeout = timeout.multipliedBy(2).plusMillis(1);
       }
     }
-    long stopNanos = core.context.environment.getMonotonicNanos();
+    long stopNanos = core.getContext().getEnvironment().getMonotonicNanos();
     if (core.isReleased()) {
       return;
     }
     RangeClosed.Builder commit =
         RangeClosed.newBuilder()
-            .setRangeId(core.descriptor.getId())
-            .setEpoch(core.epoch)
+            .setRangeId(core.getDescriptor().getId())
+            .setEpoch(core.getEpoch())
             .setLastCounter(stateMachine.getLastCounter());
     recoveryEnd.complete(null);
-    core.context.environment.reachProbe("range.stopped-serving");
+    core.getContext().getEnvironment().reachProbe("range.stopped-serving");
     // Edits of key intervals are not suspended.
     flusher.flush();
-    core.context.environment.reachProbe("range.before-close-commit");
+    core.getContext().getEnvironment().reachProbe("range.before-close-commit");
     if (!core.isReleased()
-        && !core.context.catalog.commit(
-            CommitRequest.newBuilder().setRangeClosed(commit).build())) {
+        && !core.getContext()
+            .getCatalog()
+            .commit(CommitRequest.newBuilder().setRangeClosed(commit).build())) {
       throw new IOException("the catalog rejected the close of " + core);
     }
     drop();
@@ -310,13 +333,13 @@ public final class Range {
         "Closed {}: flushes took {} ms, and the commit {} ms",
         core,
         (stopNanos - startNanos) / 1_000_000,
-        (core.context.environment.getMonotonicNanos() - stopNanos) / 1_000_000);
+        (core.getContext().getEnvironment().getMonotonicNanos() - stopNanos) / 1_000_000);
   }
 
   /** Stops serving and frees memory and files, with no flush: the catalog needs no edit of it. */
   public void drop() {
     stateMachine.releaseAll();
-    core.context.tokenExpirer.removeRange(stateMachine);
+    core.getContext().getTokenExpirer().removeRange(stateMachine);
     recoveryEnd.complete(null);
   }
 
@@ -347,10 +370,10 @@ public final class Range {
    * coordinator, and only a close that has been sent is irrevocable.
    */
   private boolean tryFlushAndStop(Duration timeout) throws IOException {
-    CompletableFuture<Void> suspension = core.context.environment.createDelay(timeout);
+    CompletableFuture<Void> suspension = core.getContext().getEnvironment().createDelay(timeout);
     stateMachine.suspendWritesUntil(suspension);
     try {
-      core.context.environment.reachProbe("range.writes-suspended");
+      core.getContext().getEnvironment().reachProbe("range.writes-suspended");
       flusher.flush();
       return stateMachine.stopIfSuspended();
     } finally {
@@ -362,7 +385,7 @@ public final class Range {
     recoveryEnd.complete(null);
     RangeView view = core.peekView();
     if (view != null && view.getCommittedFiles().stream().anyMatch(FileReference::hasBounds)) {
-      core.context.metadataExecutor.execute(this::measureInheritedFiles);
+      core.getContext().getMetadataExecutor().execute(this::measureInheritedFiles);
     }
   }
 

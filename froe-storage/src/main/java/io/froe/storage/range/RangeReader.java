@@ -1,6 +1,10 @@
 package io.froe.storage.range;
 
 import com.google.protobuf.ByteString;
+import io.froe.storage.range.file.KeyBounds;
+import io.froe.storage.range.state.RangeCore;
+import io.froe.storage.range.state.RangeUnavailableException;
+import io.froe.storage.range.state.RangeView;
 import io.froe.storage.row.CellSink;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
@@ -44,7 +48,7 @@ final class RangeReader {
 
   RowCursor scanRows(KeyBounds interval, boolean isReversed, ReadHints hints, ReadBudget budget)
       throws RangeUnavailableException, IOException {
-    KeyBounds bounds = core.bounds.intersectWith(interval);
+    KeyBounds bounds = core.getBounds().intersectWith(interval);
     core.checkServing();
     RangeView view = core.acquireView();
     RowCursor rows = null;
@@ -68,7 +72,7 @@ final class RangeReader {
   }
 
   private void countRead(byte[] key) {
-    core.keySampler.offerKey(readCount.incrementAndGet(), key, 0, key.length);
+    core.getKeySampler().offerKey(readCount.incrementAndGet(), key, 0, key.length);
   }
 
   /** Holds a view for as long as its cursor is open. */

@@ -3,6 +3,8 @@ package io.froe.storage.range;
 import io.froe.protocol.DataFile;
 import io.froe.protocol.FileId;
 import io.froe.protocol.StandbyRange;
+import io.froe.storage.range.context.RangeContext;
+import io.froe.storage.range.file.OpenFiles;
 import io.froe.storage.sstable.SsTable;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -28,8 +30,8 @@ public final class WarmFiles {
   private boolean isLoading;
 
   public WarmFiles(RangeContext context) {
-    openFiles = context.openFiles;
-    loadThread = context.environment.createBackgroundExecutor("standby-files", 1);
+    openFiles = context.getOpenFiles();
+    loadThread = context.getEnvironment().createBackgroundExecutor("standby-files", 1);
   }
 
   /** Applies the changed file lists of {@code ranges}, and releases the owner's other ranges. */

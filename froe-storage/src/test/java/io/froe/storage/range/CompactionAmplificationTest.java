@@ -5,6 +5,7 @@ import static io.froe.storage.range.RangeFixture.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.bigtable.admin.v2.GcRule;
+import io.froe.storage.range.context.RangeSettings;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;

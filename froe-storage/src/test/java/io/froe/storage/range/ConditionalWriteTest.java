@@ -19,6 +19,8 @@ import io.froe.simulation.FileOperation;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.range.state.WriteOutcome;
+import io.froe.storage.range.write.RowPredicate;
 import io.froe.storage.row.Cell;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;

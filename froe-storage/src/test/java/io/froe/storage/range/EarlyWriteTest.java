@@ -12,6 +12,9 @@ import com.google.bigtable.v2.Mutation;
 import com.google.common.primitives.Longs;
 import io.froe.runtime.memory.MemorySettings;
 import io.froe.storage.range.RangeFixture.Server;
+import io.froe.storage.range.context.RangeSettings;
+import io.froe.storage.range.state.RangeUnavailableException;
+import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.token.WriteToken;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -77,7 +80,7 @@ class EarlyWriteTest extends RangeTestBase {
     assertThat(fixture.writeRow(range, "d", null, largeCell)).isEqualTo(WriteOutcome.NOT_READY);
     fixture.replayLogs(range);
     assertThat(fixture.writeRow(range, "d", null, largeCell)).isEqualTo(WriteOutcome.ACCEPTED);
-    assertThat(fixture.getOwner(range).context.earlyWriteBudget.getUsedBytes()).isZero();
+    assertThat(fixture.getOwner(range).context.getEarlyWriteBudget().getUsedBytes()).isZero();
   }
 
   private Range createRecoveringRange() throws Exception {

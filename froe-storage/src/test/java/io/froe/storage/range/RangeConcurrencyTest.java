@@ -18,6 +18,8 @@ import io.froe.simulation.SimulatedHdfs;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.edit.EditReader;
+import io.froe.storage.range.context.RangeContext;
+import io.froe.storage.range.state.RangeUnavailableException;
 import io.froe.storage.row.Cell;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.sstable.BlockCache;
@@ -87,7 +89,7 @@ class RangeConcurrencyTest {
   }
 
   private void runWritersAndMaintenance(RangeContext context, Range range) throws Exception {
-    Executor executor = context.environment.createExecutor("writer", WRITER_COUNT);
+    Executor executor = context.getEnvironment().createExecutor("writer", WRITER_COUNT);
     List<CompletableFuture<?>> writers = new ArrayList<>();
     for (int index = 0; index < WRITER_COUNT; index++) {
       String name = "writer" + index;
@@ -98,7 +100,7 @@ class RangeConcurrencyTest {
       range.flush();
       range.compact(false);
     }
-    context.environment.await(end);
+    context.getEnvironment().await(end);
   }
 
   /** Returns true, or fails if a read omits a write that was acknowledged before it. */
@@ -107,13 +109,13 @@ class RangeConcurrencyTest {
     for (int round = 0; round < ROUND_COUNT; round++) {
       MultiRangeWriter batch = new MultiRangeWriter(context);
       batch.add(range, toBytes("shared"), List.of(setCell(0, name + round), addToSum(1)), null);
-      context.environment.await(batch.commit());
+      context.getEnvironment().await(batch.commit());
       long sum = readSum(range);
       if (sum <= lastSum) {
         throw new IllegalStateException("sum=" + sum + " omits a write after lastSum=" + lastSum);
       }
       lastSum = sum;
-      counterValues.add(incrementCounter(context.environment, range));
+      counterValues.add(incrementCounter(context.getEnvironment(), range));
     }
     return true;
   }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.bigtable.admin.v2.GcRule;
 import io.froe.protocol.RangeState;
+import io.froe.storage.range.context.RangeSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -18,6 +18,9 @@ import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.range.context.RangeContext;
+import io.froe.storage.range.context.RangeSettings;
+import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.token.WriteToken;
@@ -132,7 +135,7 @@ class RangeTokenTest extends RangeTestBase {
     fixture.writeRow(range, "a", token, setCell(1000, "1"));
     simulation.runFor(Duration.ofSeconds(20));
 
-    assertThat(fixture.getOwner(range).context.tokenMemory.getUsedBytes()).isZero();
+    assertThat(fixture.getOwner(range).context.getTokenMemory().getUsedBytes()).isZero();
     assertRefusal(range, token, Code.FAILED_PRECONDITION);
     Range successor = fixture.moveRange(range);
     fixture.getOwner(successor).process.setClockOffset(Duration.ofSeconds(-20));
@@ -212,7 +215,8 @@ class RangeTokenTest extends RangeTestBase {
     range = fixture.moveRange(range);
     assertRefusal(range, createApiToken(200), Code.RESOURCE_EXHAUSTED);
     RangeContext context = fixture.getOwner(range).context;
-    assertThat(context.tokenMemory.getUsedBytes()).isGreaterThan(context.tokenMemory.getMaxBytes());
+    assertThat(context.getTokenMemory().getUsedBytes())
+        .isGreaterThan(context.getTokenMemory().getMaxBytes());
 
     retryWrite(range, "a", fixture.createToken(1, 1), setCell(1000, "2"));
   }

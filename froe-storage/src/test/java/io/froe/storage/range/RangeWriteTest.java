@@ -17,6 +17,8 @@ import io.froe.simulation.FileOperation;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.RangeFixture.Server;
+import io.froe.storage.range.state.RangeUnavailableException;
+import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.row.Cell;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;

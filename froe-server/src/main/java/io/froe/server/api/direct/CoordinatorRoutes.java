@@ -2,7 +2,7 @@ package io.froe.server.api.direct;
 
 import io.froe.client.routing.RoutingSource;
 import io.froe.client.routing.RoutingTable;
-import io.froe.storage.range.RangeContext;
+import io.froe.storage.range.context.RangeContext;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.concurrent.CompletableFuture;

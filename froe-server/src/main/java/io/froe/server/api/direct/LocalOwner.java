@@ -31,7 +31,7 @@ import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.ApiLimits;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.Range;
-import io.froe.storage.range.RangeUnavailableException;
+import io.froe.storage.range.state.RangeUnavailableException;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.WriteToken;

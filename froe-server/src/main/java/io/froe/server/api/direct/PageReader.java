@@ -19,7 +19,7 @@ import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.Range;
-import io.froe.storage.range.RangeUnavailableException;
+import io.froe.storage.range.state.RangeUnavailableException;
 import io.froe.storage.row.Cell;
 import io.froe.storage.row.MemoryShortageException;
 import io.froe.storage.row.ReadBudget;

@@ -7,7 +7,7 @@ import com.google.common.io.BaseEncoding;
 import com.google.protobuf.ByteString;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeWork;
-import io.froe.storage.range.WorkTracker;
+import io.froe.storage.range.context.WorkTracker;
 import java.io.IOException;
 
 /** Names a request so that every attempt of it, by any client, has the same name. */

@@ -10,7 +10,7 @@ import io.froe.server.hosting.RangeHost;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.MultiRangeWriter;
 import io.froe.storage.range.Range;
-import io.froe.storage.range.WriteOutcome;
+import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.WriteToken;
 import java.util.BitSet;

@@ -1,0 +1,166 @@
+package io.froe.storage.range.context;
+
+import com.google.common.collect.ImmutableSet;
+import io.froe.runtime.ClusterClock;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemoryPlan;
+import io.froe.runtime.memory.MemoryPool;
+import io.froe.runtime.memory.MemoryUse;
+import io.froe.storage.range.file.OpenFiles;
+import io.froe.storage.range.file.RangeCatalog;
+import io.froe.storage.sstable.BlockCache;
+import io.froe.storage.wal.LogSettings;
+import io.froe.storage.wal.LogWriter;
+import java.util.Collection;
+import java.util.Set;
+import java.util.concurrent.Executor;
+
+/** The services, parsed settings and memory counters that a server's ranges share. Thread-safe. */
+public final class RangeContext {
+  private final Environment environment;
+  private final ClusterClock clock;
+  private final Settings settings;
+  private final FileStore fileStore;
+  private final LogWriter log;
+  private final RangeCatalog catalog;
+  private final OpenFiles openFiles;
+  private final WorkTracker workTracker;
+  private final BlockCache blockCache;
+  private final Executor metadataExecutor;
+  private final long tokenWindowMicros;
+  private final TokenMemory tokenMemory;
+  private final TokenExpirer tokenExpirer;
+  private final long maxEarlyWriteBytes;
+
+  private final MemoryPool memory;
+  private final MemoryBudget memtableBudget;
+  private final MemoryBudget earlyWriteBudget;
+
+  private volatile Set<String> suspendedTableNames = Set.of();
+
+  public RangeContext(
+      Environment environment,
+      Settings settings,
+      FileStore fileStore,
+      LogWriter log,
+      BlockCache blockCache,
+      RangeCatalog catalog) {
+    this.environment = environment;
+    clock = new ClusterClock(environment);
+    this.settings = settings;
+    this.fileStore = fileStore;
+    this.log = log;
+    this.catalog = catalog;
+    workTracker = new WorkTracker(environment);
+    this.blockCache = blockCache;
+    openFiles = new OpenFiles(blockCache, fileStore, catalog);
+    metadataExecutor =
+        environment.createExecutor("range-metadata", settings.get(RangeSettings.METADATA_THREADS));
+    tokenWindowMicros = settings.get(RangeSettings.TOKEN_WINDOW).toNanos() / 1000;
+    memory =
+        new MemoryPool(environment, MemoryPlan.createFrom(settings), blockCache::setCapacityBytes);
+    memtableBudget = memory.getBudget(MemoryUse.MEMTABLES);
+    earlyWriteBudget = memory.getBudget(MemoryUse.EARLY_WRITES);
+    tokenMemory = new TokenMemory(memory.getBudget(MemoryUse.TOKENS));
+    tokenExpirer =
+        new TokenExpirer(environment, tokenMemory, settings.get(RangeSettings.TOKEN_WINDOW));
+    maxEarlyWriteBytes =
+        settings.get(RangeSettings.EARLY_WRITES)
+            ? Math.min(settings.get(LogSettings.FILE_SIZE), earlyWriteBudget.getMaxBytes())
+            : 0;
+    environment
+        .getMeterRegistry()
+        .gauge("froe.range.memory.bytes", memtableBudget, MemoryBudget::getUsedBytes);
+    environment
+        .getMeterRegistry()
+        .gauge("froe.token.memory.bytes", tokenMemory, TokenMemory::getUsedBytes);
+    environment
+        .getMeterRegistry()
+        .gauge("froe.range.early.write.bytes", earlyWriteBudget, MemoryBudget::getUsedBytes);
+  }
+
+  /** Returns the memory of all memtables and recovered runs. */
+  public long getMemoryBytes() {
+    return memtableBudget.getUsedBytes();
+  }
+
+  public MemoryPool getMemoryPool() {
+    return memory;
+  }
+
+  /** Returns the tables whose schema the coordinator may already have changed. */
+  public Set<String> getSuspendedTableNames() {
+    return suspendedTableNames;
+  }
+
+  public void setSuspendedTableNames(Collection<String> tableNames) {
+    suspendedTableNames = ImmutableSet.copyOf(tableNames);
+  }
+
+  public ClusterClock getClock() {
+    return clock;
+  }
+
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  public Settings getSettings() {
+    return settings;
+  }
+
+  public WorkTracker getWorkTracker() {
+    return workTracker;
+  }
+
+  public RangeCatalog getCatalog() {
+    return catalog;
+  }
+
+  public LogWriter getLog() {
+    return log;
+  }
+
+  public BlockCache getBlockCache() {
+    return blockCache;
+  }
+
+  public FileStore getFileStore() {
+    return fileStore;
+  }
+
+  public OpenFiles getOpenFiles() {
+    return openFiles;
+  }
+
+  public Executor getMetadataExecutor() {
+    return metadataExecutor;
+  }
+
+  public long getTokenWindowMicros() {
+    return tokenWindowMicros;
+  }
+
+  public TokenMemory getTokenMemory() {
+    return tokenMemory;
+  }
+
+  public TokenExpirer getTokenExpirer() {
+    return tokenExpirer;
+  }
+
+  public long getMaxEarlyWriteBytes() {
+    return maxEarlyWriteBytes;
+  }
+
+  public MemoryBudget getMemtableBudget() {
+    return memtableBudget;
+  }
+
+  public MemoryBudget getEarlyWriteBudget() {
+    return earlyWriteBudget;
+  }
+}

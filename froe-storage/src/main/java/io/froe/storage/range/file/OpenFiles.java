@@ -1,0 +1,83 @@
+package io.froe.storage.range.file;
+
+import io.froe.protocol.DataFile;
+import io.froe.protocol.FileId;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.StorePaths;
+import io.froe.storage.sstable.BlockCache;
+import io.froe.storage.sstable.SsTable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Counts the references to each data file on one server, whose ranges share files after a split.
+ *
+ * <p>Invariant: a compaction input is reported to the catalog as released only when no view of any
+ * range refers to it. Thread-safe; never blocks.
+ */
+public final class OpenFiles {
+  private static final class OpenFile {
+    final SsTable table;
+    int referenceCount;
+    boolean isReplaced;
+
+    OpenFile(SsTable table) {
+      this.table = table;
+    }
+  }
+
+  private final BlockCache blockCache;
+  private final FileStore fileStore;
+  private final RangeCatalog catalog;
+  private final Map<String, OpenFile> filesByPath = new HashMap<>();
+
+  public OpenFiles(BlockCache blockCache, FileStore fileStore, RangeCatalog catalog) {
+    this.blockCache = blockCache;
+    this.fileStore = fileStore;
+    this.catalog = catalog;
+  }
+
+  /** Adds a reference, which {@link #releaseFile} removes. */
+  public synchronized SsTable retainFile(DataFile file) {
+    OpenFile openFile =
+        filesByPath.computeIfAbsent(
+            getPath(file.getId()),
+            path -> new OpenFile(new SsTable(blockCache, fileStore, path, file.getLength())));
+    openFile.referenceCount++;
+    return openFile.table;
+  }
+
+  /** Records that a committed compaction replaced a file, to which the caller has a reference. */
+  public synchronized void markReplaced(FileId id) {
+    getOpenFile(id).isReplaced = true;
+  }
+
+  public void releaseFile(FileId id) {
+    OpenFile openFile;
+    synchronized (this) {
+      openFile = getOpenFile(id);
+      if (--openFile.referenceCount > 0) {
+        return;
+      }
+      filesByPath.remove(getPath(id));
+    }
+    openFile.table.close();
+    if (openFile.isReplaced) {
+      openFile.table.evictCachedBlocks();
+      catalog.releaseFiles(List.of(id));
+    }
+  }
+
+  private OpenFile getOpenFile(FileId id) {
+    OpenFile openFile = filesByPath.get(getPath(id));
+    if (openFile == null) {
+      throw new IllegalStateException("file=" + getPath(id) + " has no reference");
+    }
+    return openFile;
+  }
+
+  private static String getPath(FileId id) {
+    return StorePaths.getDataFile(id.getIncarnation(), id.getNumber());
+  }
+}

@@ -1,0 +1,96 @@
+package io.froe.storage.range.maintenance;
+
+import com.google.common.math.LongMath;
+import io.froe.protocol.FileStatistics;
+import io.froe.storage.cell.Entry;
+import io.froe.storage.row.Family;
+import io.froe.storage.row.TableSchema;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Summarizes the entries of a new file, so that the compaction policy needs no file read.
+ *
+ * <p>Expiry times come from a sample with one point per {@code sampleInterval} bytes of cells. The
+ * interval doubles whenever the sample is full. Not thread-safe.
+ */
+final class FileStatisticsCollector {
+  static final int EXPIRY_QUANTILE_COUNT = 8;
+
+  private static final int MAX_SAMPLE_COUNT = 512;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final TableSchema schema;
+  private final FileStatistics.Builder statistics = FileStatistics.newBuilder();
+  private final Set<Integer> familyIds = new TreeSet<>();
+  private final long[] expirySamples = new long[MAX_SAMPLE_COUNT];
+  private int sampleCount;
+  private long sampleInterval = 1;
+  private long unsampledBytes;
+  private int lastFamilyId;
+  private long cellCount;
+  private long tombstoneCount;
+
+  FileStatisticsCollector(TableSchema schema, boolean isFullCompaction, long nowMicros) {
+    this.schema = schema;
+    statistics
+        .setCreatedMicros(nowMicros)
+        .setSchemaVersion(schema.getVersion())
+        .setIsFullCompaction(isFullCompaction);
+  }
+
+  void addEntry(Entry entry) {
+    if (entry.getType().isCell()) {
+      addCell(entry);
+    } else if (entry.isRangeEdit()) {
+      statistics.setHasRangeEdits(!statistics.getIsFullCompaction());
+    } else {
+      tombstoneCount++;
+    }
+  }
+
+  FileStatistics.Builder createStatistics() {
+    Arrays.sort(expirySamples, 0, sampleCount);
+    for (int quantile = 1; quantile <= EXPIRY_QUANTILE_COUNT && sampleCount > 0; quantile++) {
+      long expiryMicros = expirySamples[(sampleCount * quantile - 1) / EXPIRY_QUANTILE_COUNT];
+      if (expiryMicros != NEVER) {
+        statistics.addExpiryMicros(expiryMicros);
+      }
+    }
+    return statistics
+        .addAllFamilyIds(familyIds)
+        .setCellCount(cellCount)
+        .setTombstoneCount(tombstoneCount);
+  }
+
+  private void addCell(Entry cell) {
+    cellCount++;
+    int familyId = cell.getFamilyId();
+    if (familyId != lastFamilyId) {
+      familyIds.add(familyId);
+      lastFamilyId = familyId;
+    }
+    unsampledBytes += cell.getLength();
+    while (unsampledBytes >= sampleInterval) {
+      unsampledBytes -= sampleInterval;
+      expirySamples[sampleCount++] = getExpiryMicros(cell);
+      if (sampleCount == MAX_SAMPLE_COUNT) {
+        sampleCount /= 2;
+        sampleInterval *= 2;
+        for (int index = 0; index < sampleCount; index++) {
+          expirySamples[index] = expirySamples[2 * index + 1];
+        }
+      }
+    }
+  }
+
+  /** Returns when the cell's age alone removes it, however few newer versions it has. */
+  private long getExpiryMicros(Entry cell) {
+    Family family = schema.findFamily(cell.getFamilyId());
+    long cutoffMicros = family == null ? 0 : family.gcPolicy().getCutoffMicros(0, 0);
+    return cutoffMicros == Long.MIN_VALUE
+        ? NEVER
+        : LongMath.saturatedSubtract(cell.getTimestamp(), cutoffMicros);
+  }
+}

@@ -1,0 +1,234 @@
+package io.froe.storage.range.state;
+
+import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.RangeState;
+import io.froe.protocol.RangeWork;
+import io.froe.runtime.RetentionClock;
+import io.froe.storage.cell.Sequence;
+import io.froe.storage.edit.MutationTranslator;
+import io.froe.storage.range.context.RangeContext;
+import io.froe.storage.range.context.WorkTracker;
+import io.froe.storage.range.file.KeyBounds;
+import io.froe.storage.row.RowResolver;
+import io.froe.storage.row.TableSchema;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What any thread may read of a range without its lock: its constants, and the state, schema and
+ * view that {@link RangeStateMachine} publishes. Thread-safe.
+ *
+ * <p>Invariant: every edit of this epoch up to the visible counter is durable, and every
+ * acknowledged or flushed edit is at or below it.
+ */
+public final class RangeCore {
+  private final RangeContext context;
+
+  /** The descriptor at the time of the assignment. */
+  private final RangeDescriptor descriptor;
+
+  private final long epoch;
+  private final KeyBounds bounds;
+  private final RetentionClock tokenClock;
+  private final KeySampler keySampler = new KeySampler();
+  private final AtomicLong visibleCounter = new AtomicLong();
+
+  private volatile RangeState state;
+  private volatile MutationTranslator translator;
+
+  /** Null once the range is released. */
+  private volatile @Nullable RangeView view;
+
+  public RangeCore(RangeContext context, RangeDescriptor descriptor, TableSchema schema) {
+    this.context = context;
+    this.descriptor = descriptor;
+    epoch = descriptor.getEpoch();
+    bounds = new KeyBounds(descriptor.getStartKey(), descriptor.getEndKey());
+    tokenClock =
+        new RetentionClock(context.getEnvironment(), context.getEnvironment().getWallMicros());
+    state = descriptor.getPendingLogsCount() == 0 ? RangeState.SERVING : RangeState.RECOVERING;
+    translator = createTranslator(context, schema);
+  }
+
+  private static MutationTranslator createTranslator(RangeContext context, TableSchema schema) {
+    return new MutationTranslator(
+        context.getClock(), schema, context.getMemoryPool().getPlan().getMaxEditBytes());
+  }
+
+  public TableSchema getSchema() {
+    return translator.getSchema();
+  }
+
+  public MutationTranslator getTranslator() {
+    return translator;
+  }
+
+  void publishSchema(TableSchema schema) {
+    translator = createTranslator(context, schema);
+  }
+
+  public RangeState getState() {
+    return state;
+  }
+
+  void publishState(RangeState newState) {
+    state = newState;
+  }
+
+  /** Needs no confirmed time: tokens must free their memory, and an early expiry loses no data. */
+  long getTokenMicros() {
+    return Math.min(
+        tokenClock.followTime(context.getEnvironment().getWallMicros()),
+        context.getClock().getMicros());
+  }
+
+  public long getVisibleCounter() {
+    return visibleCounter.get();
+  }
+
+  /** Shows the edits up to {@code counter}, which must be durable, to later reads. */
+  public void publishCounter(long counter) {
+    long current = visibleCounter.get();
+    while (current < counter && !visibleCounter.compareAndSet(current, counter)) {
+      current = visibleCounter.get();
+    }
+  }
+
+  /** Returns whether the range has stopped accepting requests, which is final. */
+  public boolean isStopped() {
+    RangeState current = state;
+    return current != RangeState.SERVING && current != RangeState.RECOVERING;
+  }
+
+  /** Returns whether the range has released its memory and files. */
+  public boolean isReleased() {
+    return state == RangeState.UNASSIGNED;
+  }
+
+  public void checkServing() throws RangeUnavailableException {
+    RangeState current = state;
+    if (current != RangeState.SERVING) {
+      throw new RangeUnavailableException(
+          this, current == RangeState.RECOVERING ? WriteOutcome.NOT_READY : WriteOutcome.NOT_OWNED);
+    }
+  }
+
+  /**
+   * Returns false if the table is suspended or deleted. A write checks it under the range lock, so
+   * that none follows the last flush of a deleted table.
+   */
+  boolean isTableAvailable() {
+    return !context.getSuspendedTableNames().contains(getSchema().getTableName())
+        && !getSchema().getDescriptor().getIsDeleted();
+  }
+
+  void checkTableAvailable() throws RangeUnavailableException {
+    if (!isTableAvailable()) {
+      throw new RangeUnavailableException(this, WriteOutcome.NOT_OWNED);
+    }
+  }
+
+  public void checkContainsRow(byte[] rowKey) throws RangeUnavailableException {
+    if (!bounds.containsKey(rowKey, 0, rowKey.length)) {
+      throw new RangeUnavailableException(this, WriteOutcome.NOT_OWNED);
+    }
+  }
+
+  /** Returns whether max-age rules need a time that the servers have not confirmed yet. */
+  public boolean lacksTime() {
+    return context.getClock().isUnconfirmed() && getSchema().hasMaxAgeRule();
+  }
+
+  public void checkTime() throws RangeUnavailableException {
+    if (lacksTime()) {
+      throw new RangeUnavailableException(this, WriteOutcome.TIME_UNCONFIRMED);
+    }
+  }
+
+  /** Returns the current view, which the caller closes. */
+  public RangeView acquireView() throws RangeUnavailableException {
+    RangeView current = tryAcquireView();
+    if (current == null) {
+      throw new RangeUnavailableException(this, WriteOutcome.NOT_OWNED);
+    }
+    return current;
+  }
+
+  /** Returns the current view, which the caller closes; null if the range is released. */
+  public @Nullable RangeView tryAcquireView() {
+    RangeView current = view;
+    while (current != null && !current.tryRetain()) {
+      current = view;
+    }
+    return current;
+  }
+
+  /** Returns the current view for its sizes alone, or null: its files may close at any time. */
+  public @Nullable RangeView peekView() {
+    return view;
+  }
+
+  /** Takes over the caller's reference to {@code newView}, and closes the previous view. */
+  void publishView(@Nullable RangeView newView) {
+    RangeView oldView = view;
+    view = newView;
+    if (oldView != null) {
+      oldView.close();
+    }
+  }
+
+  /**
+   * Returns a resolver for the state after edit {@code counter}. The caller obtained {@code
+   * counter} after {@code view}, so that the view's files hold no later edit.
+   */
+  public RowResolver createResolver(RangeView view, long counter) throws RangeUnavailableException {
+    checkTime();
+    // In this order, a GC rule is never applied at a time after the suspension that ends it.
+    long nowMicros = context.getClock().getMicros();
+    checkTableAvailable();
+    return new RowResolver(
+        view.getSources(), getSchema(), Sequence.afterEdit(epoch, counter), nowMicros);
+  }
+
+  /**
+   * Blocks until the edits up to {@code counter} at {@code logPosition} are durable and visible.
+   */
+  public void awaitVisible(long counter, long logPosition) throws IOException {
+    if (getVisibleCounter() < counter) {
+      context.getEnvironment().await(context.getLog().awaitDurable(logPosition));
+      publishCounter(counter);
+    }
+  }
+
+  /** See {@link WorkTracker#runWork}. */
+  public <T> T runWork(RangeWork.Kind kind, String detail, WorkTracker.Task<T, IOException> task)
+      throws IOException {
+    return context.getWorkTracker().runWork(descriptor, WorkTracker.createWork(kind, detail), task);
+  }
+
+  @Override
+  public String toString() {
+    return "range=" + descriptor.getId() + " epoch=" + epoch;
+  }
+
+  public RangeContext getContext() {
+    return context;
+  }
+
+  public RangeDescriptor getDescriptor() {
+    return descriptor;
+  }
+
+  public long getEpoch() {
+    return epoch;
+  }
+
+  public KeyBounds getBounds() {
+    return bounds;
+  }
+
+  public KeySampler getKeySampler() {
+    return keySampler;
+  }
+}

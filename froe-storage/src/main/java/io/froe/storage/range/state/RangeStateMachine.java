@@ -1,0 +1,461 @@
+package io.froe.storage.range.state;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.google.protobuf.ByteString;
+import io.froe.protocol.DataFile;
+import io.froe.protocol.RangeState;
+import io.froe.storage.cell.EntryType;
+import io.froe.storage.edit.EditEncoder;
+import io.froe.storage.edit.EditReader;
+import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.range.context.RangeContext;
+import io.froe.storage.range.context.TokenExpirer;
+import io.froe.storage.range.file.FileReference;
+import io.froe.storage.range.file.KeyBounds;
+import io.froe.storage.row.TableSchema;
+import io.froe.storage.token.TokenTable;
+import io.froe.storage.token.WriteToken;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only owner of a range's lock and of the state that it guards. Each method is one atomic
+ * transition, which neither blocks nor reads a row. Reads and heartbeats take no lock: they use
+ * what the transitions publish in {@link RangeCore}.
+ *
+ * <p>Invariant: every edit up to {@code lastCounter} is in the log's buffer, the layers and the
+ * token table. The order in the log is therefore the order that reads see.
+ */
+public final class RangeStateMachine implements TokenExpirer.TokenHolder {
+  /** The edits that one flush writes. */
+  public record FrozenEdits(
+      WriteBuffer buffer,
+      @Nullable RecoveredRun run,
+      TokenTable tokens,
+      long lastCounter,
+      long lastLogPosition,
+      long maxServerTimestamp) {}
+
+  private final RangeCore core;
+  private final RangeContext context;
+  private final Object lock = new Object();
+
+  @GuardedBy("lock")
+  private final RangeLayers layers;
+
+  @GuardedBy("lock")
+  private final RangeTokens tokens;
+
+  @GuardedBy("lock")
+  private final EarlyWrites earlyWrites;
+
+  @GuardedBy("lock")
+  private final ServerTimestamps timestamps;
+
+  @GuardedBy("lock")
+  private final RowTransactions transactions = new RowTransactions();
+
+  @GuardedBy("lock")
+  private long lastCounter;
+
+  @GuardedBy("lock")
+  private long lastLogPosition;
+
+  /** The schema version whose GC rules are in force. */
+  @GuardedBy("lock")
+  private long loggedSchemaVersion;
+
+  /** Writes are refused with {@link WriteOutcome#NOT_READY} until this is done. */
+  @GuardedBy("lock")
+  private CompletableFuture<Void> writeSuspension = CompletableFuture.completedFuture(null);
+
+  /** The running or last read of the tokens in the data files. */
+  @GuardedBy("lock")
+  private CompletableFuture<Void> tokenLoad = CompletableFuture.completedFuture(null);
+
+  public RangeStateMachine(RangeCore core) {
+    this.core = core;
+    context = core.getContext();
+    layers = new RangeLayers(core);
+    tokens = new RangeTokens(core);
+    earlyWrites = new EarlyWrites(context);
+    timestamps = new ServerTimestamps(core);
+  }
+
+  /** Applies an edit that does not depend on the row's content, unless its token is known. */
+  public WriteOutcome applyBlindWrite(
+      EditWorkspace workspace, ByteString rowKey, @Nullable WriteToken token, boolean lacksTime)
+      throws InvalidRequestException {
+    EditEncoder edit = workspace.getEdit();
+    synchronized (lock) {
+      if (core.isStopped() || !core.isTableAvailable()) {
+        return WriteOutcome.NOT_OWNED;
+      }
+      if (!writeSuspension.isDone() || !prepareTokenHistory(token)) {
+        return WriteOutcome.NOT_READY;
+      }
+      if (token != null && tokens.findResult(token) != null) {
+        dependOnAppliedEdits(workspace);
+        return WriteOutcome.ACCEPTED;
+      }
+      if (lacksTime && edit.dependsOnTime()) {
+        return WriteOutcome.TIME_UNCONFIRMED;
+      }
+      if (core.getState() == RangeState.RECOVERING
+          && (edit.needsServerTimestamp() || !earlyWrites.hasCapacity(edit.getLength()))) {
+        return WriteOutcome.NOT_READY;
+      }
+      if (transactions.findReservation(rowKey) != null) {
+        context.getEnvironment().reachProbe("range.write-to-reserved-row");
+        return WriteOutcome.NOT_READY;
+      }
+      transactions.invalidateRow(rowKey);
+      appendEdit(workspace, edit, edit.needsServerTimestamp() ? timestamps.getNextTimestamp() : 0);
+    }
+    return WriteOutcome.ACCEPTED;
+  }
+
+  /** Deletes the rows in {@code interval}; returns false if it is empty. */
+  public boolean dropRows(EditWorkspace workspace, KeyBounds interval)
+      throws RangeUnavailableException {
+    synchronized (lock) {
+      core.checkServing();
+      core.checkTableAvailable();
+      if (interval.isEmpty()) {
+        return false;
+      }
+      appendRangeEdit(workspace, EntryType.DROP_ROW_RANGE, interval, 0);
+      return true;
+    }
+  }
+
+  /** Changes the schema, and returns whether its GC rules needed an edit to take effect. */
+  public boolean setSchema(EditWorkspace workspace, TableSchema schema) {
+    synchronized (lock) {
+      if (schema.getVersion() >= core.getSchema().getVersion()) {
+        core.publishSchema(schema);
+      }
+      if (core.isStopped() || !hasRuleChangeAfter(schema, loggedSchemaVersion)) {
+        return false;
+      }
+      loggedSchemaVersion = schema.getVersion();
+      appendRangeEdit(workspace, EntryType.GC_RULE_CHANGE, core.getBounds(), loggedSchemaVersion);
+      return true;
+    }
+  }
+
+  /**
+   * Starts a conditional write.
+   *
+   * @param reservesRow whether other edits of the row wait for the transaction, instead of
+   *     invalidating it
+   */
+  public TransactionStart beginTransaction(
+      EditWorkspace workspace, ByteString rowKey, @Nullable WriteToken token, boolean reservesRow)
+      throws InvalidRequestException, RangeUnavailableException {
+    synchronized (lock) {
+      ByteString earlierResult = findEarlierResult(workspace, token);
+      if (earlierResult != null) {
+        return new TransactionStart.Duplicate(earlierResult);
+      }
+      CompletableFuture<Void> reservation = transactions.findReservation(rowKey);
+      if (reservation != null) {
+        return new TransactionStart.RowReserved(reservation);
+      }
+      RowTransaction transaction =
+          new RowTransaction(
+              rowKey,
+              token,
+              core.acquireView(),
+              lastCounter,
+              timestamps.getNextTimestamp(),
+              reservesRow ? new CompletableFuture<>() : null);
+      transactions.addTransaction(transaction);
+      return transaction;
+    }
+  }
+
+  /**
+   * Applies {@code edit}, unless the transaction's token is known by now.
+   *
+   * @return {@code result} or that of the token; null if the row has changed since the snapshot
+   */
+  public @Nullable ByteString commitTransaction(
+      EditWorkspace workspace, RowTransaction transaction, EditEncoder edit, ByteString result)
+      throws InvalidRequestException, RangeUnavailableException {
+    synchronized (lock) {
+      if (!transactions.removeTransaction(transaction)) {
+        return null;
+      }
+      ByteString earlierResult = findEarlierResult(workspace, transaction.token);
+      if (earlierResult != null) {
+        return earlierResult;
+      }
+      if (edit.getMutationCount() > 0) {
+        if (transactions.findReservation(transaction.rowKey) != null) {
+          return null;
+        }
+        transactions.invalidateRow(transaction.rowKey);
+      } else if (transaction.token == null) {
+        dependOnAppliedEdits(workspace);
+        return result;
+      }
+      appendEdit(
+          workspace,
+          edit,
+          Math.max(transaction.getServerTimestamp(), timestamps.getNextTimestamp()));
+      return result;
+    }
+  }
+
+  public void abortTransaction(RowTransaction transaction) {
+    synchronized (lock) {
+      transactions.removeTransaction(transaction);
+    }
+  }
+
+  /** Returns the futures of the conditions, other than the replay, that now delay some writes. */
+  public List<CompletableFuture<Void>> getWriteBarriers() {
+    synchronized (lock) {
+      List<CompletableFuture<Void>> barriers = new ArrayList<>(transactions.getReservations());
+      barriers.add(writeSuspension);
+      barriers.add(tokenLoad);
+      return barriers;
+    }
+  }
+
+  /** Starts to serve with {@code run}; returns false if the range is not recovering. */
+  public boolean completeReplay(RecoveredRun run) {
+    synchronized (lock) {
+      if (core.getState() != RangeState.RECOVERING) {
+        return false;
+      }
+      layers.setRun(run);
+      tokens.addTokens(run.tokens());
+      timestamps.observeTimestamp(run.maxServerTimestamp());
+      earlyWrites.clear();
+      core.publishState(RangeState.SERVING);
+      return true;
+    }
+  }
+
+  /** Returns false if the range has no run: it is recovering, or has flushed or released it. */
+  public boolean replaceRun(RecoveredRun run) {
+    synchronized (lock) {
+      if (layers.getRun() == null) {
+        return false;
+      }
+      layers.setRun(run);
+      return true;
+    }
+  }
+
+  public @Nullable RecoveredRun findRun() {
+    synchronized (lock) {
+      return layers.getRun();
+    }
+  }
+
+  /** Appends the early writes to the log again; returns null if they keep no old log file. */
+  public EarlyWrites.@Nullable Copy copyEarlyWrites() {
+    synchronized (lock) {
+      return earlyWrites.appendAgain(layers.getActiveBuffer());
+    }
+  }
+
+  /** Releases the log before {@code copy}, which is durable. */
+  public void confirmEarlyWrites(EarlyWrites.Copy copy) {
+    synchronized (lock) {
+      copy.buffer().setOldestLogPosition(copy.firstPosition());
+    }
+  }
+
+  /** Starts a new memtable; returns null if there is nothing to flush. */
+  public @Nullable FrozenEdits freezeEdits() {
+    synchronized (lock) {
+      RecoveredRun run = layers.getRun();
+      if (run == null && layers.getActiveBuffer().getEditCount() == 0) {
+        return null;
+      }
+      return new FrozenEdits(
+          layers.freezeActiveBuffer(),
+          run,
+          tokens.takeChanges(),
+          lastCounter,
+          lastLogPosition,
+          timestamps.getMaxTimestamp());
+    }
+  }
+
+  public void completeFlush(List<DataFile> files) {
+    synchronized (lock) {
+      if (!core.isReleased()) {
+        layers.completeFlush(files);
+      }
+    }
+  }
+
+  public void completeCompaction(List<FileReference> inputs, List<DataFile> outputs) {
+    synchronized (lock) {
+      if (!core.isReleased()) {
+        layers.completeCompaction(inputs, outputs);
+      }
+    }
+  }
+
+  void addSavedTokens(TokenTable savedTokens) {
+    synchronized (lock) {
+      if (!core.isReleased()) {
+        tokens.addSavedTokens(savedTokens);
+      }
+    }
+  }
+
+  @Override
+  public void expireTokens() {
+    synchronized (lock) {
+      tokens.expireTokens();
+    }
+  }
+
+  @Override
+  public void expireIdleClients(long idleSeconds) {
+    synchronized (lock) {
+      tokens.expireIdleClients(idleSeconds);
+    }
+  }
+
+  /** Stops a recovering range that has accepted no write, and so needs no replay to close. */
+  public void stopUnwrittenRecovery() {
+    synchronized (lock) {
+      if (core.getState() == RangeState.RECOVERING && lastCounter == 0) {
+        core.publishState(RangeState.CLOSING);
+      }
+    }
+  }
+
+  public void suspendWritesUntil(CompletableFuture<Void> suspension) {
+    synchronized (lock) {
+      writeSuspension = suspension;
+    }
+  }
+
+  /** Stops serving unless writes have resumed, and returns whether the range is stopped. */
+  public boolean stopIfSuspended() {
+    synchronized (lock) {
+      if (!writeSuspension.isDone() && !core.isStopped()) {
+        core.publishState(RangeState.CLOSING);
+      }
+      return core.isStopped();
+    }
+  }
+
+  public long getLastCounter() {
+    synchronized (lock) {
+      return lastCounter;
+    }
+  }
+
+  public FlushProgress getFlushProgress() {
+    synchronized (lock) {
+      return layers.getFlushProgress(lastCounter);
+    }
+  }
+
+  public void releaseAll() {
+    synchronized (lock) {
+      core.publishState(RangeState.UNASSIGNED);
+      layers.releaseAll();
+      tokens.releaseAll();
+      earlyWrites.clear();
+    }
+  }
+
+  /**
+   * Returns whether the table holds all that earlier epochs know about {@code token}. If it does
+   * not, the missing part is being read or replayed.
+   */
+  @GuardedBy("lock")
+  private boolean prepareTokenHistory(@Nullable WriteToken token) {
+    if (token == null || token.epochStamp() >= core.getEpoch()) {
+      return true;
+    }
+    if (!tokens.mayBeOnlyInFiles(token)) {
+      return core.getState() != RangeState.RECOVERING;
+    }
+    if (tokenLoad.isDone()) {
+      tokenLoad = SavedTokens.startLoad(core, this::addSavedTokens);
+    }
+    return false;
+  }
+
+  @GuardedBy("lock")
+  private @Nullable ByteString findEarlierResult(
+      EditWorkspace workspace, @Nullable WriteToken token)
+      throws InvalidRequestException, RangeUnavailableException {
+    boolean hasHistory = core.isStopped() || prepareTokenHistory(token);
+    core.checkServing();
+    core.checkTableAvailable();
+    if (!hasHistory || !writeSuspension.isDone()) {
+      throw new RangeUnavailableException(core, WriteOutcome.NOT_READY);
+    }
+    ByteString result = token == null ? null : tokens.findResult(token);
+    if (result != null) {
+      dependOnAppliedEdits(workspace);
+    }
+    return result;
+  }
+
+  /** Prepares a reply that reveals the applied edits without adding one. */
+  @GuardedBy("lock")
+  private void dependOnAppliedEdits(EditWorkspace workspace) {
+    workspace.setLastEdit(lastCounter, lastLogPosition);
+    workspace.requireReadLease();
+  }
+
+  /** Gives {@code edit} the next counter and applies it, which cannot fail. */
+  @GuardedBy("lock")
+  private void appendEdit(EditWorkspace workspace, EditEncoder edit, long serverTimestamp) {
+    WriteBuffer buffer = layers.getActiveBuffer();
+    edit.finishEdit(core.getEpoch(), lastCounter + 1, serverTimestamp);
+    byte[] record = edit.getBuffer();
+    lastLogPosition = buffer.appendToLog(context.getLog(), edit);
+    workspace.setLastEdit(++lastCounter, lastLogPosition);
+
+    EditReader reader = workspace.reader;
+    reader.reset(record, edit.getOffset(), edit.getLength());
+    timestamps.observeTimestamp(reader.getServerTimestamp());
+    if (reader.hasToken()) {
+      tokens.addToken(reader);
+    }
+    layers.addEdit(workspace, edit);
+    core.getKeySampler()
+        .offerKey(lastCounter, record, reader.getRowOffset(), reader.getRowLength());
+    if (core.getState() == RangeState.RECOVERING) {
+      earlyWrites.addRecord(record, edit.getOffset(), edit.getLength());
+    }
+  }
+
+  /** A reservation does not delay an edit of a whole key interval. */
+  @GuardedBy("lock")
+  private void appendRangeEdit(
+      EditWorkspace workspace, EntryType type, KeyBounds interval, long schemaVersion) {
+    workspace
+        .getEdit()
+        .encodeRangeEdit(type, interval.getStartKey(), interval.getEndKey(), schemaVersion);
+    appendEdit(workspace, workspace.getEdit(), 0);
+    transactions.invalidateAll();
+    layers.getActiveBuffer().markRangeEdit();
+  }
+
+  private boolean hasRuleChangeAfter(TableSchema schema, long schemaVersion) {
+    return schema.getFamilies().stream()
+        .flatMap(family -> family.policyChanges().stream())
+        .anyMatch(
+            change ->
+                change.latestSequence().epoch() > core.getEpoch()
+                    && change.schemaVersion() > schemaVersion);
+  }
+}

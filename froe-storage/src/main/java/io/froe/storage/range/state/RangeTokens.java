@@ -1,0 +1,152 @@
+package io.froe.storage.range.state;
+
+import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
+import io.froe.storage.edit.EditReader;
+import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.range.context.RangeContext;
+import io.froe.storage.token.TokenTable;
+import io.froe.storage.token.WriteToken;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a range has already applied a token.
+ *
+ * <p>The history of earlier epochs is in the recovered run and in the metadata of the data files.
+ * The files are read only when a token could be in them. Not thread-safe.
+ */
+public final class RangeTokens {
+  private static final long MICROS_PER_SECOND = 1_000_000;
+
+  private final RangeCore core;
+  private final RangeContext context;
+  private TokenTable table = new TokenTable();
+  private long accountedBytes;
+  private long accountedWatermarkedBytes;
+
+  /** The latest creation time of a token that is only in the files; 0 if there is none. */
+  private long unloadedCreatedSeconds;
+
+  RangeTokens(RangeCore core) {
+    this.core = core;
+    context = core.getContext();
+    unloadedCreatedSeconds =
+        core.getDescriptor().getFilesList().stream()
+            .mapToLong(file -> file.getStatistics().getLastTokenSeconds())
+            .reduce(0, Math::max);
+  }
+
+  /** Refuses a token that is malformed or outside the window. */
+  public static void validateToken(RangeContext context, WriteToken token, long nowMicros)
+      throws InvalidRequestException {
+    if (token.watermark() < 0 || token.watermark() > token.requestNumber()) {
+      throw InvalidRequestException.formatInvalidArgument(
+          "idempotency token has watermark=%d, expected 0 to requestNumber=%d",
+          token.watermark(), token.requestNumber());
+    }
+    if (token.createdMicros()
+            < Math.max(MICROS_PER_SECOND, nowMicros - context.getTokenWindowMicros())
+        || token.createdMicros() > nowMicros + context.getTokenWindowMicros()) {
+      throw new InvalidRequestException(
+          Code.FAILED_PRECONDITION,
+          String.format(
+              "idempotency token has createdMicros=%d, more than token.window=%ds from the server's"
+                  + " nowMicros=%d; this attempt was not applied, but an earlier one may have been",
+              token.createdMicros(),
+              context.getTokenWindowMicros() / MICROS_PER_SECOND,
+              nowMicros));
+    }
+  }
+
+  /** Returns whether {@code token} could be in a data file whose tokens the table lacks. */
+  boolean mayBeOnlyInFiles(WriteToken token) {
+    // The creation time of a token without a stamp may differ between attempts.
+    return unloadedCreatedSeconds > 0
+        && (token.epochStamp() == 0 || token.getCreatedSeconds() <= unloadedCreatedSeconds);
+  }
+
+  /**
+   * Returns the result of the first application of {@code token}, or null if the token is new.
+   *
+   * @throws InvalidRequestException if the table has forgotten the answer, or cannot grow
+   */
+  @Nullable ByteString findResult(WriteToken token) throws InvalidRequestException {
+    TokenTable.Status status = table.getStatus(token);
+    if (status == TokenTable.Status.APPLIED) {
+      context.getEnvironment().reachProbe("token.duplicate");
+      return table.getResult(token);
+    }
+    if (status != TokenTable.Status.NEW) {
+      context.getEnvironment().reachProbe("token.rejected");
+      throw new InvalidRequestException(
+          Code.FAILED_PRECONDITION,
+          String.format(
+              "idempotency token with clientId=%d and requestNumber=%d has status=%s in %s; this"
+                  + " attempt was not applied, but an earlier one may have been",
+              token.clientId(), token.requestNumber(), status, core));
+    }
+    if (!context.getTokenMemory().hasCapacity(token, accountedBytes)
+        && !table.advancesWatermark(token)) {
+      throw new InvalidRequestException(
+          Code.RESOURCE_EXHAUSTED,
+          "idempotency tokens exceed token.memory-fraction, which allows maxBytes="
+              + context.getTokenMemory().getMaxBytes()
+              + "; this attempt was not applied");
+    }
+    return null;
+  }
+
+  void addToken(EditReader edit) {
+    edit.addTokenTo(table);
+    updateAccounting();
+  }
+
+  void addTokens(TokenTable tokens) {
+    table.mergeFrom(tokens);
+    updateAccounting();
+  }
+
+  /** Returns the tokens that the next flush must save. */
+  TokenTable takeChanges() {
+    return table.takeChanges();
+  }
+
+  void releaseAll() {
+    table = new TokenTable();
+    updateAccounting();
+  }
+
+  /** Adds the tokens of all committed files. */
+  void addSavedTokens(TokenTable tokens) {
+    addTokens(tokens);
+    unloadedCreatedSeconds = 0;
+  }
+
+  void expireTokens() {
+    table.expireTokens(getCutoffSeconds(core));
+    updateAccounting();
+  }
+
+  void expireIdleClients(long idleSeconds) {
+    table.expireIdleClients(core.getTokenMicros() / MICROS_PER_SECOND - idleSeconds);
+    updateAccounting();
+  }
+
+  /** Returns the creation time before which tokens have left the window. */
+  static long getCutoffSeconds(RangeCore core) {
+    return (core.getTokenMicros() - core.getContext().getTokenWindowMicros()) / MICROS_PER_SECOND;
+  }
+
+  private void updateAccounting() {
+    long memoryBytes = table.getMemoryBytes();
+    if (memoryBytes != accountedBytes) {
+      context
+          .getTokenMemory()
+          .addBytes(
+              memoryBytes - accountedBytes,
+              table.getWatermarkedBytes() - accountedWatermarkedBytes);
+      accountedBytes = memoryBytes;
+      accountedWatermarkedBytes = table.getWatermarkedBytes();
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package io.froe.storage.range.state;
+
+/** Refuses a request that can be tried again; nothing was applied. Has no stack trace. */
+public final class RangeUnavailableException extends Exception {
+  private static final long serialVersionUID = 1;
+
+  private final WriteOutcome outcome;
+
+  public RangeUnavailableException(RangeCore range, WriteOutcome outcome) {
+    super(range + " refused the request with outcome=" + outcome, null, false, false);
+    this.outcome = outcome;
+  }
+
+  /** Never returns {@link WriteOutcome#ACCEPTED}. */
+  public WriteOutcome getOutcome() {
+    return outcome;
+  }
+}

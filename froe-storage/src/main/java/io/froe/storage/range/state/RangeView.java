@@ -1,0 +1,100 @@
+package io.froe.storage.range.state;
+
+import com.google.common.collect.ImmutableList;
+import io.froe.storage.cell.CellSource;
+import io.froe.storage.range.file.FileReference;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable set of a range's sources. Its files stay open, and are not deleted, until its last
+ * reference is closed. Thread-safe.
+ */
+public final class RangeView implements AutoCloseable {
+  private final List<WriteBuffer> buffers;
+  private final @Nullable RecoveredRun run;
+  private final ImmutableList<FileReference> committedFiles;
+  private final ImmutableList<FileReference> allFiles;
+  private final ImmutableList<CellSource> sources;
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+  /** Creates a view with one reference. Both file lists are oldest first. */
+  RangeView(
+      List<WriteBuffer> buffers,
+      @Nullable RecoveredRun run,
+      List<FileReference> committedFiles,
+      List<FileReference> uncommittedFiles) {
+    this.buffers = buffers;
+    this.run = run;
+    this.committedFiles = ImmutableList.copyOf(committedFiles);
+    allFiles =
+        ImmutableList.<FileReference>builder()
+            .addAll(committedFiles)
+            .addAll(uncommittedFiles)
+            .build();
+    ImmutableList.Builder<CellSource> builder = ImmutableList.builder();
+    buffers.forEach(buffer -> builder.add(buffer.getSource()));
+    if (run != null) {
+      builder.addAll(run.sources());
+    }
+    for (FileReference file : allFiles.reverse()) {
+      file.retain();
+      builder.add(file.getSource());
+    }
+    sources = builder.build();
+  }
+
+  /** Returns the buffers whose edits are in no committed file, newest first. */
+  public List<WriteBuffer> getUnflushedBuffers() {
+    return buffers;
+  }
+
+  public boolean hasRecoveredRun() {
+    return run != null;
+  }
+
+  public RangeStatistics getStatistics(long readCount) {
+    long memoryBytes = run == null ? 0 : run.memoryBytes();
+    long editCount = 0;
+    long editBytes = 0;
+    long oldestLogPosition = RangeStatistics.NO_LOG_POSITION;
+    for (WriteBuffer buffer : buffers) {
+      memoryBytes += buffer.getMemoryBytes();
+      editCount += buffer.getEditCount();
+      editBytes += buffer.getEditBytes();
+      oldestLogPosition = Math.min(oldestLogPosition, buffer.getOldestLogPosition());
+    }
+    return new RangeStatistics(
+        memoryBytes,
+        editCount,
+        editBytes,
+        oldestLogPosition,
+        committedFiles.size(),
+        committedFiles.stream().mapToLong(FileReference::getEstimatedBytes).sum(),
+        buffers.get(0).getLastCounter(),
+        readCount,
+        run != null);
+  }
+
+  /** Returns the files that the catalog names, oldest first. */
+  public ImmutableList<FileReference> getCommittedFiles() {
+    return committedFiles;
+  }
+
+  ImmutableList<CellSource> getSources() {
+    return sources;
+  }
+
+  /** Adds a reference, unless the last one is already closed. */
+  boolean tryRetain() {
+    return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+  }
+
+  @Override
+  public void close() {
+    if (referenceCount.decrementAndGet() == 0) {
+      allFiles.forEach(FileReference::release);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.froe.storage.range.state;
+
+import io.froe.storage.cell.CellSource;
+import io.froe.storage.edit.EditEncoder;
+import io.froe.storage.memtable.Memtable;
+import io.froe.storage.wal.LogWriter;
+
+/** A memtable, and what is known about its edits. One thread at a time changes it; any reads it. */
+@SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer at a time.
+public final class WriteBuffer {
+  private final Memtable memtable = new Memtable();
+  private final long previousCounter;
+  private volatile long editCount;
+  private volatile long editBytes;
+  private volatile long memoryBytes;
+  private volatile boolean hasRangeEdit;
+  private volatile long oldestLogPosition = RangeStatistics.NO_LOG_POSITION;
+  private volatile long earliestDeleteMicros = Long.MAX_VALUE;
+
+  /** Creates a buffer for the edits after {@code previousCounter}. */
+  WriteBuffer(long previousCounter) {
+    this.previousCounter = previousCounter;
+  }
+
+  public CellSource getSource() {
+    return memtable;
+  }
+
+  public long getLastCounter() {
+    return previousCounter + editCount;
+  }
+
+  public long getEditCount() {
+    return editCount;
+  }
+
+  long getEditBytes() {
+    return editBytes;
+  }
+
+  long getMemoryBytes() {
+    return memoryBytes;
+  }
+
+  public boolean hasRangeEdit() {
+    return hasRangeEdit;
+  }
+
+  /** Returns the position from which the log must keep its records. */
+  long getOldestLogPosition() {
+    return oldestLogPosition;
+  }
+
+  /** Returns the time of the first time-range delete, which bounds a full compaction's clock. */
+  public long getEarliestDeleteMicros() {
+    return earliestDeleteMicros;
+  }
+
+  void setOldestLogPosition(long position) {
+    oldestLogPosition = position;
+  }
+
+  void markRangeEdit() {
+    hasRangeEdit = true;
+  }
+
+  /** Appends the record of the next edit, and returns its position. */
+  long appendToLog(LogWriter log, EditEncoder edit) {
+    if (edit.getEarliestDeleteMicros() < earliestDeleteMicros) {
+      earliestDeleteMicros = edit.getEarliestDeleteMicros();
+    }
+    if (editCount > 0) {
+      return log.append(edit.getBuffer(), edit.getOffset(), edit.getLength());
+    }
+    // A trim takes no lock, so it must see a lower bound before the record can become durable.
+    oldestLogPosition = log.getAppendPosition() + 1;
+    oldestLogPosition = log.append(edit.getBuffer(), edit.getOffset(), edit.getLength());
+    return oldestLogPosition;
+  }
+
+  /** Adds the entries of {@code workspace.reader}, and returns the growth in bytes of memory. */
+  long addEdit(EditWorkspace workspace, EditEncoder edit) {
+    while (workspace.reader.hasNextEntry()) {
+      workspace.entries.clear();
+      int offset = workspace.reader.addNextEntry(workspace.entries);
+      memtable.add(workspace.entries.getBuffer(), offset);
+    }
+    editCount++;
+    editBytes += edit.getLength();
+    long addedBytes = memtable.getMemoryBytes() - memoryBytes;
+    if (addedBytes != 0) {
+      memoryBytes += addedBytes;
+    }
+    return addedBytes;
+  }
+}
