@@ -18,6 +18,7 @@ final class DistributedOptions {
     STEADY,
     PEAK,
     CAPACITY,
+    FLUSH,
     BACKLOG,
     WATCH
   }
@@ -43,12 +44,18 @@ final class DistributedOptions {
       description = {
         "steady: writes at --rate; peak: a closed loop, which the slowest server limits;",
         "capacity: a closed loop for each server; backlog: loads the victims;",
+        "flush: gives each range a file, and ends --duration after that;",
         "watch: writes at --rate, and measures each recovery until --stop-file exists."
       })
   List<Step> steps = List.of(Step.STEADY, Step.PEAK);
 
   @Option(names = "--rate", description = "Writes per second.")
   int writeRate = 1_500_000;
+
+  @Option(
+      names = "--peak-percent",
+      description = "Sets --rate to this share of the peak step's result.")
+  int peakPercent;
 
   @Option(names = "--read-rate", description = "Reads per second in the watch step.")
   int readRate = 5_000;

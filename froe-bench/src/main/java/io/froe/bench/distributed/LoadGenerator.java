@@ -2,6 +2,7 @@ package io.froe.bench.distributed;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.gson.FieldNamingPolicy;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
@@ -63,8 +64,9 @@ final class LoadGenerator {
     for (DistributedOptions.Step step : options.steps) {
       switch (step) {
         case STEADY -> measureWrites("steady", load.startSteadyWrites());
-        case PEAK -> measureWrites("peak", load.startPeakWrites());
+        case PEAK -> measurePeak();
         case CAPACITY -> measureCapacity();
+        case FLUSH -> flushTable();
         case BACKLOG -> writeBacklog();
         case WATCH -> watchRecoveries();
       }
@@ -75,14 +77,17 @@ final class LoadGenerator {
     return verification.isCorrect();
   }
 
-  private void measureWrites(String name, LoadRunner writes) {
+  @CanIgnoreReturnValue
+  private Writes measureWrites(String name, LoadRunner writes) {
     progress.followLoad("Warm-up", writes, PROGRESS_INTERVAL, options.getWarmUp());
     load.takeRowLatencies();
     double startedAt = getUnixSeconds();
     long startNanos = System.nanoTime();
     progress.followLoad(name, writes, PROGRESS_INTERVAL, options.getDuration());
-    printResult(name, summarizeWrites(writes, startedAt, startNanos));
+    Writes result = summarizeWrites(writes, startedAt, startNanos);
+    printResult(name, result);
     writes.stop();
+    return result;
   }
 
   private Writes summarizeWrites(LoadRunner writes, double startedAt, long startNanos) {
@@ -108,6 +113,23 @@ final class LoadGenerator {
     double rate = (loops.getAcknowledgedCount() - startCount) / (interval.endedAt - startedAt);
     printResult("capacity", new Capacity(interval, Math.round(rate)));
     loops.stopLoops();
+  }
+
+  /** The new probe rows must stay in the backlog, so they follow the flushes of all generators. */
+  private void flushTable() throws IOException {
+    double startedAt = getUnixSeconds();
+    slice.flushTable();
+    printResult("flush", new Interval(startedAt, getUnixSeconds()));
+    sleepUninterruptibly(options.getDuration());
+    slice.writeProbeRows();
+  }
+
+  private void measurePeak() {
+    LatencyLog.Summary peak = measureWrites("peak", load.startPeakWrites()).batches();
+    if (options.peakPercent > 0) {
+      options.writeRate =
+          (int) (peak.rowsPerSecond() * options.generatorCount * options.peakPercent / 100);
+    }
   }
 
   private void writeBacklog() {

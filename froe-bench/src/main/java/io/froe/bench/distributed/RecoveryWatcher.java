@@ -1,8 +1,8 @@
 package io.froe.bench.distributed;
 
-import io.froe.protocol.RangeRoute;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -11,7 +11,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
- * Measures recoveries without being told of faults. A range whose route changes is probed from the
+ * Measures recoveries without being told of faults. A range whose owner is dead is probed from the
  * moment that it has a new owner, before which no request of this client could succeed. Whoever
  * injects a fault subtracts its Unix time from those of the result.
  *
@@ -27,7 +27,7 @@ final class RecoveryWatcher {
    * One fault, as this slice saw it. Each time is in Unix seconds; all but the first are those of
    * the last range.
    *
-   * @param healthyMaxMillis the longest request to another range, since the previous recovery
+   * @param healthyMaxMillis the longest request to another range, from shortly before the fault
    */
   record Recovery(
       int rangeCount,
@@ -42,16 +42,14 @@ final class RecoveryWatcher {
   private static final class Probe {
     final int rangeIndex;
     final long startMillis;
-    final boolean hasOwner;
     final AtomicLong writtenMillis = new AtomicLong();
     final AtomicLong readMillis = new AtomicLong();
     final AtomicBoolean isReading = new AtomicBoolean();
     long nextWriteMillis;
 
-    Probe(int rangeIndex, long startMillis, boolean hasOwner) {
+    Probe(int rangeIndex, long startMillis) {
       this.rangeIndex = rangeIndex;
       this.startMillis = startMillis;
-      this.hasOwner = hasOwner;
     }
 
     boolean isHealed() {
@@ -61,7 +59,9 @@ final class RecoveryWatcher {
 
   private final TableSlice slice;
   private final SliceLoad load;
-  private final RangeRoute[] routes;
+  private final long[] lastOwners;
+  private final long[] earlierMaxNanos;
+  private final Map<Integer, Long> unassignedMillisByRange = new TreeMap<>();
   private final AtomicBoolean hasRoutingChange = new AtomicBoolean();
   private final Map<Integer, Probe> probesByRange = new TreeMap<>();
   private long firstChangeMillis;
@@ -70,13 +70,24 @@ final class RecoveryWatcher {
     this.slice = slice;
     this.load = load;
     slice.addRoutingListener(() -> hasRoutingChange.set(true));
-    routes = new RangeRoute[slice.getRangeCount()];
-    Arrays.setAll(routes, slice::getRoute);
-    IntStream.range(0, routes.length).forEach(load::takeMaxNanos);
+    lastOwners =
+        IntStream.range(0, slice.getRangeCount())
+            .mapToLong(index -> slice.getRoute(index).getOwner())
+            .toArray();
+    earlierMaxNanos = new long[lastOwners.length];
+    IntStream.range(0, lastOwners.length).forEach(load::takeMaxNanos);
   }
 
   long countUnhealedRanges() {
-    return probesByRange.values().stream().filter(probe -> !probe.isHealed()).count();
+    return unassignedMillisByRange.size()
+        + probesByRange.values().stream().filter(probe -> !probe.isHealed()).count();
+  }
+
+  /** Forgets the latencies from before the previous call, unless a recovery is in progress. */
+  void resetMaximaIfIdle() {
+    if (probesByRange.isEmpty() && unassignedMillisByRange.isEmpty()) {
+      Arrays.setAll(earlierMaxNanos, load::takeMaxNanos);
+    }
   }
 
   /** Sends the probes that are due, and returns a recovery once it has ended. */
@@ -98,13 +109,23 @@ final class RecoveryWatcher {
   }
 
   private void compareRoutes(long nowMillis) {
-    for (int index = 0; index < routes.length; index++) {
-      RangeRoute route = slice.getRoute(index);
-      if (!route.equals(routes[index])) {
-        routes[index] = route;
-        firstChangeMillis = probesByRange.isEmpty() ? nowMillis : firstChangeMillis;
-        probesByRange.put(index, new Probe(index, nowMillis, route.getOwner() != 0));
+    for (int index = 0; index < lastOwners.length; index++) {
+      long owner = slice.getRoute(index).getOwner();
+      if (owner == 0) {
+        unassignedMillisByRange.putIfAbsent(index, nowMillis);
+        continue;
       }
+      long changeMillis =
+          Objects.requireNonNullElse(unassignedMillisByRange.remove(index), nowMillis);
+      // The balancer moves ranges away from servers that stay in the routing table.
+      if (owner != lastOwners[index]
+          && lastOwners[index] != 0
+          && !slice.hasServer(lastOwners[index])) {
+        firstChangeMillis =
+            probesByRange.isEmpty() ? changeMillis : Math.min(firstChangeMillis, changeMillis);
+        probesByRange.put(index, new Probe(index, nowMillis));
+      }
+      lastOwners[index] = owner;
     }
   }
 
@@ -112,7 +133,7 @@ final class RecoveryWatcher {
   private void sendWrites(long nowMillis) {
     Probe[] dueProbes =
         probesByRange.values().stream()
-            .filter(probe -> probe.hasOwner && probe.writtenMillis.get() == 0)
+            .filter(probe -> probe.writtenMillis.get() == 0)
             .filter(probe -> nowMillis >= probe.nextWriteMillis)
             .toArray(Probe[]::new);
     if (dueProbes.length > 0) {
@@ -128,7 +149,7 @@ final class RecoveryWatcher {
   }
 
   private void sendRead(Probe probe) {
-    if (probe.hasOwner && !probe.isReading.getAndSet(true)) {
+    if (!probe.isReading.getAndSet(true)) {
       slice
           .readProbeRow(probe.rangeIndex)
           .thenAccept(
@@ -145,8 +166,8 @@ final class RecoveryWatcher {
   private Recovery finishRecovery(double healedAt) {
     long maxNanos = 0;
     String slowestServer = "";
-    for (int index = 0; index < routes.length; index++) {
-      long nanos = load.takeMaxNanos(index);
+    for (int index = 0; index < lastOwners.length; index++) {
+      long nanos = Math.max(earlierMaxNanos[index], load.takeMaxNanos(index));
       if (nanos > maxNanos && !probesByRange.containsKey(index)) {
         maxNanos = nanos;
         slowestServer = slice.getOwnerName(index);

@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
  * The consecutive ranges that one generator writes and verifies, indexed from 0. Adjacent ranges of
  * a new table are on different servers, so each slice spans the whole cluster.
  *
- * <p>Each range has a probe row, which is its first write. Thread-safe.
+ * <p>Each range has a probe row, which the latest {@link #writeProbeRows} wrote. Thread-safe.
  */
 final class TableSlice {
   private static final int CONCURRENT_SCAN_COUNT = 64;
@@ -41,7 +41,7 @@ final class TableSlice {
   private final WriteLedger ledger;
   private final int[] devices;
   private final int[] probeDevices;
-  private final int firstProbeTime;
+  private volatile int firstProbeTime;
   private final DeviceSampler sampler;
 
   TableSlice(DistributedOptions options, FroeClient client, RowFormat format, int deviceCount) {
@@ -64,7 +64,6 @@ final class TableSlice {
         "--devices=%s leaves some of --ranges=%s without a device",
         deviceCount,
         options.rangeCount);
-    firstProbeTime = ledger.reserveTimes(probeDevices.length);
     sampler = new DeviceSampler(devices, options.skew);
   }
 
@@ -81,6 +80,7 @@ final class TableSlice {
       }
       sleepUninterruptibly(POLL_INTERVAL);
     }
+    firstProbeTime = ledger.reserveTimes(probeDevices.length);
     int rowCount = ledger.writeRows(probeDevices, firstProbeTime).join();
     if (rowCount != probeDevices.length) {
       throw new IOException(
@@ -153,6 +153,14 @@ final class TableSlice {
         ? 0
         : (double) owners.length
             / table.getRoutes().stream().filter(route -> route.getOwner() == owners[0]).count();
+  }
+
+  boolean hasServer(long incarnation) {
+    return client.getRoutingTable().findServer(incarnation) != null;
+  }
+
+  void flushTable() throws IOException {
+    driver.flushTable();
   }
 
   void addRoutingListener(Runnable listener) {
