@@ -25,6 +25,7 @@ import io.froe.coordinator.health.LockView;
 import io.froe.coordinator.isolation.WorkIsolator;
 import io.froe.coordinator.recovery.RecoveryManager;
 import io.froe.coordinator.recovery.RecoveryTimelines;
+import io.froe.coordinator.recovery.ReplayPreparer;
 import io.froe.coordinator.session.Publisher;
 import io.froe.coordinator.session.ServerBarrier;
 import io.froe.coordinator.session.ServerRequests;
@@ -80,6 +81,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
             process.sealer(),
             process.sealExecutor(),
             process.splitQueue(),
+            new ReplayPreparer(catalog, pool, publisher, process.splitQueue()),
             recoveryAssigner,
             timelines);
     HealthMonitor health =

@@ -10,19 +10,15 @@ import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.catalog.WorkFailures;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.protocol.LogExtent;
-import io.froe.protocol.LogPosition;
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
-import io.froe.storage.wal.LogPositions;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
@@ -74,22 +70,6 @@ public final class RecoveryAssigner {
             .toList();
     waitingRangeIds.addAll(rangeIds);
     assignWhenPossible(deadServer, rangeIds, environment.getMonotonicNanos());
-  }
-
-  /** Returns, by epoch, where the edits of a server's ranges begin that their standbys lack. */
-  public Map<Long, LogPosition> predictStartPositions(CatalogServer server) {
-    StandbyIndex standbys = pool.indexStandbys(server.getIncarnation());
-    Map<Long, LogPosition> startsByEpoch = new HashMap<>();
-    for (long rangeId : server.getRangeIds()) {
-      RangeDescriptor range = catalog.getRange(rangeId);
-      startsByEpoch.put(
-          range.getEpoch(),
-          standbys
-              .findCoveringStandby(range, range.getEpoch())
-              .map(StandbyIndex.Standby::position)
-              .orElse(LogPositions.START));
-    }
-    return startsByEpoch;
   }
 
   /** Returns whether the range waits for servers, after which this class assigns it. */

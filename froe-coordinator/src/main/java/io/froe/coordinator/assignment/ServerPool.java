@@ -131,7 +131,7 @@ public final class ServerPool implements SessionListener {
   }
 
   /** Returns the standbys, among the candidates, of the ranges of {@code owner}. */
-  StandbyIndex indexStandbys(long owner) {
+  public StandbyIndex indexStandbys(long owner) {
     Map<Long, Heartbeat> heartbeats = sessions.getHeartbeats();
     heartbeats
         .keySet()
@@ -150,13 +150,20 @@ public final class ServerPool implements SessionListener {
         .toList();
   }
 
+  /** Returns whether a new coordinator still expects first heartbeats, which name the standbys. */
+  public boolean isReconnecting() {
+    return environment.getMonotonicNanos() - activationNanos < heartbeatNanos
+        && selectServers(ServerSession::hasHeartbeat).size()
+            < catalog.getServers().stream().filter(CatalogServer::isLive).count();
+  }
+
   /** Returns whether ranges that have been unassigned since {@code sinceNanos} should wait. */
   boolean shouldDelayAssignment(long sinceNanos) {
-    int liveCount = 0;
+
     long lastFenceMicros = 0;
     Set<String> expectedEndpoints = new HashSet<>();
     for (CatalogServer server : catalog.getServers()) {
-      liveCount += server.isLive() ? 1 : 0;
+
       if (!server.isRetired()) {
         expectedEndpoints.add(server.getAddress().getEndpoint());
         lastFenceMicros =
@@ -165,10 +172,7 @@ public final class ServerPool implements SessionListener {
     }
     long now = environment.getMonotonicNanos();
     int connectedCount = sessions.getSessions().size();
-    // The first heartbeat of a session tells which ranges the server is a standby of.
-    boolean isReconnecting =
-        selectServers(ServerSession::hasHeartbeat).size() < liveCount
-            && now - activationNanos < heartbeatNanos;
+
     boolean isMostMissing =
         connectedCount * (isColdStart ? 1 : MIN_CONNECTED_DIVISOR) < expectedEndpoints.size();
     // A slow seal has already given the missing servers time to restart.
@@ -178,7 +182,7 @@ public final class ServerPool implements SessionListener {
             : TimeUnit.MICROSECONDS.toNanos(environment.getWallMicros() - lastFenceMicros);
     long waitedNanos = Math.max(now - sinceNanos, fencedNanos);
     boolean mayStillArrive = Math.min(now - lastArrivalNanos, waitedNanos) < startupWaitNanos;
-    if (connectedCount == 0 || isReconnecting || (isMostMissing && mayStillArrive)) {
+    if (connectedCount == 0 || isReconnecting() || (isMostMissing && mayStillArrive)) {
       return true;
     }
     isColdStart = false;

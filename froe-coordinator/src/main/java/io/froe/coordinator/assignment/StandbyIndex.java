@@ -51,7 +51,7 @@ public final class StandbyIndex {
   }
 
   /** Returns the best successor, which may be a replaced standby at an old position. */
-  Optional<Standby> findCoveringStandby(RangeDescriptor range, long epoch) {
+  public Optional<Standby> findCoveringStandby(RangeDescriptor range, long epoch) {
     return findLatestStandby(epoch, standby -> standby.coversRange(range, epoch));
   }
 

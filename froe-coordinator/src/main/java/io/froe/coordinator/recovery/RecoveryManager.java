@@ -9,7 +9,6 @@ import io.froe.coordinator.store.CatalogLog;
 import io.froe.coordinator.store.EventLoop;
 import io.froe.protocol.CatalogRecord;
 import io.froe.protocol.LogExtent;
-import io.froe.protocol.LogPosition;
 import io.froe.protocol.LossAccepted;
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeDescriptor;
@@ -21,7 +20,6 @@ import io.froe.protocol.ServerState;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.StorePaths;
-import io.froe.storage.wal.LogPositions;
 import io.froe.storage.wal.LogSealer;
 import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.SealListener;
@@ -58,6 +56,7 @@ public final class RecoveryManager implements CatalogListener {
   private final LogSealer sealer;
   private final Executor sealExecutor;
   private final SplitTaskQueue splitQueue;
+  private final ReplayPreparer preparer;
   private final RecoveryAssigner assigner;
   private final RecoveryTimelines timelines;
   private final Duration leaseWait;
@@ -69,6 +68,7 @@ public final class RecoveryManager implements CatalogListener {
       LogSealer sealer,
       Executor sealExecutor,
       SplitTaskQueue splitQueue,
+      ReplayPreparer preparer,
       RecoveryAssigner assigner,
       RecoveryTimelines timelines) {
     this.environment = environment;
@@ -76,6 +76,7 @@ public final class RecoveryManager implements CatalogListener {
     this.sealer = sealer;
     this.sealExecutor = sealExecutor;
     this.splitQueue = splitQueue;
+    this.preparer = preparer;
     this.assigner = assigner;
     this.timelines = timelines;
     catalog = log.getCatalog();
@@ -102,7 +103,7 @@ public final class RecoveryManager implements CatalogListener {
       } else if (server.getState() == ServerState.FENCING) {
         environment.reachProbe("recovery.seal-resumed");
         // No standby has reported to this coordinator yet.
-        predictDemand(server, Map.of());
+        splitQueue.predictDemand(server.getIncarnation(), Map.of());
         startSeal(server, MIN_RETRY_DELAY);
       }
     }
@@ -123,8 +124,8 @@ public final class RecoveryManager implements CatalogListener {
     log.runWhenDurable(
         () -> {
           environment.reachProbe("recovery.fencing-durable");
-          predictDemand(server, assigner.predictStartPositions(server));
-          demandOlderLogs(server);
+          preparer.prepareReplays(server, /* sealedLog= */ null);
+          preparer.demandOlderLogs(server);
           startSeal(server, MIN_RETRY_DELAY);
           splitQueue.removeWorker(server.getIncarnation());
         });
@@ -200,7 +201,11 @@ public final class RecoveryManager implements CatalogListener {
                     listener);
             long sealedAtMicros = environment.getWallMicros();
             environment.reachProbe("recovery.log-sealed");
-            loop.execute(() -> timelines.markSealed(server));
+            loop.execute(
+                () -> {
+                  timelines.markSealed(server);
+                  preparer.prepareReplays(server, sealedLog);
+                });
             leaseExpiry.thenRun(
                 () -> loop.execute(() -> declareDead(server, sealedLog, sealedAtMicros)));
           } catch (IOException e) {
@@ -222,7 +227,7 @@ public final class RecoveryManager implements CatalogListener {
     if (server.isDead()) {
       return;
     }
-    predictDemand(server, assigner.predictStartPositions(server));
+
     log.appendRecord(
         CatalogRecord.newBuilder()
             .setServerDead(
@@ -235,25 +240,6 @@ public final class RecoveryManager implements CatalogListener {
     publishSealedLog(server);
     assigner.reassignRanges(server);
     log.runWhenDurable(() -> environment.reachProbe("recovery.death-durable"));
-  }
-
-  private void predictDemand(CatalogServer server, Map<Long, LogPosition> startsByEpoch) {
-    if (!server.getRangeIds().isEmpty()) {
-      splitQueue.predictDemand(server.getIncarnation(), startsByEpoch);
-    }
-  }
-
-  /** No standby has the logs that the server's ranges had replayed and not yet flushed. */
-  private void demandOlderLogs(CatalogServer server) {
-    Map<Long, Map<Long, LogPosition>> startsByLog = new TreeMap<>();
-    for (long rangeId : server.getRangeIds()) {
-      for (PendingLog pendingLog : catalog.getRange(rangeId).getPendingLogsList()) {
-        startsByLog
-            .computeIfAbsent(pendingLog.getIncarnation(), key -> new TreeMap<>())
-            .put(pendingLog.getEpoch(), LogPositions.START);
-      }
-    }
-    startsByLog.forEach(splitQueue::addDemand);
   }
 
   private void publishSealedLog(CatalogServer server) {

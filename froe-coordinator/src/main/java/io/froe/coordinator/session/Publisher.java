@@ -107,6 +107,15 @@ public final class Publisher implements CatalogListener, SessionListener {
     }
   }
 
+  /** Adds the fields of {@code hint} to the next message to a server, if that is connected. */
+  public void sendHint(long incarnation, CoordinatorMessage hint) {
+    ServerSession session = sessions.findSession(incarnation);
+    if (session != null) {
+      session.hints.mergeFrom(hint);
+      markChanged(session);
+    }
+  }
+
   /** Sets the directive of an assigned range, until its epoch ends. */
   public void setDirective(RangeDescriptor range, Directive directive) {
     if (directive == Directive.NONE) {
@@ -167,6 +176,7 @@ public final class Publisher implements CatalogListener, SessionListener {
         session.needsSnapshot = false;
         session.changedRangeIds.clear();
         session.revokedEpochs.clear();
+        session.hints.clear();
         log.runWhenDurable(
             () ->
                 session.stream.sendMessage(
@@ -202,6 +212,7 @@ public final class Publisher implements CatalogListener, SessionListener {
             .setIsSnapshot(session.needsSnapshot)
             .setNeedsHeartbeat(needsHeartbeats)
             .addAllSuspendedTableNames(suspendedTableNames)
+            .mergeFrom(session.hints.build())
             .addAllExcludedStandbys(excludedStandbys)
             .addAllRevokedEpochs(session.revokedEpochs);
     for (long rangeId :

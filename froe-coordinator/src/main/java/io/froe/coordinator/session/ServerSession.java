@@ -1,6 +1,7 @@
 package io.froe.coordinator.session;
 
 import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.protocol.CoordinatorMessage;
 import io.froe.protocol.Heartbeat;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -14,6 +15,7 @@ public final class ServerSession {
   // What the next message has to carry.
   final Set<Long> changedRangeIds = new LinkedHashSet<>();
   final List<Long> revokedEpochs = new ArrayList<>();
+  final CoordinatorMessage.Builder hints = CoordinatorMessage.newBuilder();
   boolean needsSnapshot = true;
   // The server has, or will receive, the routing at this catalog index.
   long routingIndex;

@@ -89,8 +89,12 @@ final class AssignmentApplier {
       startReplayIfNeeded(hosted, assignment.getRange(), message.getSealedLogsMap());
       applyFlags(hosted, assignment);
     }
+    message
+        .getExpectedRangesList()
+        .forEach(range -> replayer.prepareReplay(range, message.getSealedLogsMap()));
+    replayer.startReplays();
     if (hasTableChange || !revokedEpochs.isEmpty() || message.getAssignmentsCount() > 0) {
-      replayer.startReplays();
+
       ranges.publishChanges();
       onRangeChange.run();
     }
@@ -143,7 +147,7 @@ final class AssignmentApplier {
             .toList();
     if (!logs.isEmpty() && !logs.equals(hosted.replayedLogs)) {
       hosted.replayedLogs = logs;
-      replayer.replay(hosted.range, descriptor, sealedLogs);
+      replayer.queueReplay(hosted.range, descriptor, sealedLogs);
     }
   }
 
@@ -151,7 +155,7 @@ final class AssignmentApplier {
     HostedRange hosted = ranges.findEpoch(epoch);
     if (hosted != null) {
       hosted.range.drop();
-      replayer.cancel(epoch);
+      replayer.cancelReplay(hosted.range);
       context.getWorkTracker().setFailures(epoch, List.of());
       ranges.removeEpoch(epoch);
     }

@@ -93,7 +93,7 @@ final class HeartbeatSender {
             .setSplitKey(hosted.splitKey)
             .setBlockingError(
                 state == RangeState.RECOVERING
-                    ? Strings.nullToEmpty(replayer.getBlockingError(range.getEpoch()))
+                    ? Strings.nullToEmpty(replayer.getBlockingError(range))
                     : "")
             .build();
     if (state != RangeState.UNASSIGNED && !report.equals(hosted.reportedState)) {

@@ -131,7 +131,7 @@ public final class RangeHosting implements RangeHost {
 
   @Override
   public void notifyWaiting(Range range) {
-    replayer.prioritize(range.getEpoch());
+    replayer.prioritizeReplay(range);
   }
 
   @Override

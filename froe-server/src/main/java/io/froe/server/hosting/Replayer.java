@@ -12,15 +12,21 @@ public interface Replayer {
    * Queues a replay that ends in {@link Range#completeReplay}. For a range that already serves, it
    * only notes the logs, from which a damaged run is replayed again.
    */
-  void replay(Range range, RangeDescriptor descriptor, Map<Long, SealedLog> logsByIncarnation);
+  void queueReplay(Range range, RangeDescriptor descriptor, Map<Long, SealedLog> logsByIncarnation);
+
+  /**
+   * Queues the replay of a range that is not assigned yet, as far as {@code logsByIncarnation}
+   * allows. Its assignment takes the replay over if it needs exactly the same edits.
+   */
+  void prepareReplay(RangeDescriptor descriptor, Map<Long, SealedLog> logsByIncarnation);
 
   /** Starts the queued replays together, so that they share each fetch. */
   void startReplays();
 
-  void prioritize(long epoch);
+  void prioritizeReplay(Range range);
 
-  void cancel(long epoch);
+  void cancelReplay(Range range);
 
   /** Returns why the replay cannot end, or null. */
-  @Nullable String getBlockingError(long epoch);
+  @Nullable String getBlockingError(Range range);
 }

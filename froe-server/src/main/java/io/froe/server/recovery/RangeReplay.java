@@ -1,72 +1,95 @@
 package io.froe.server.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.SealedLog;
+import io.froe.protocol.SequenceNumber;
+import io.froe.storage.cell.CellSource;
+import io.froe.storage.logsplit.ReplayMemory;
 import io.froe.storage.logsplit.RunAssembler;
+import io.froe.storage.logsplit.SpillWriter;
 import io.froe.storage.range.Range;
+import io.froe.storage.range.context.RangeContext;
+import io.froe.storage.range.file.FileAttempt;
 import io.froe.storage.range.state.RecoveredRun;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The replay of one range in one epoch, from all its pending logs. Thread-safe. */
+/**
+ * The replay of one range from all its pending logs. Its inputs may arrive one after the other: the
+ * descriptor, the sealed logs, and the assigned range. Thread-safe, except for the fields that
+ * {@link RangeReplayer} guards.
+ */
 final class RangeReplay {
   private static final Logger logger = LoggerFactory.getLogger(RangeReplay.class);
 
-  private final Range range;
-  private final RangeDescriptor descriptor;
-  private final boolean isRepair;
-  private volatile Map<Long, SealedLog> logsByIncarnation;
-  private final RunAssembler run;
+  final RangeDescriptor descriptor;
+  final RunAssembler run;
 
+  // Guarded by the lock of RangeReplayer.
+  final Map<Long, StandbyLoader.Load> loadsByEpoch = new HashMap<>();
+  boolean isAwaited;
+  boolean isFinished;
+
+  private final RangeContext context;
+  private final boolean isRepair;
+  private final CompletableFuture<Range> assignment = new CompletableFuture<>();
+  private volatile @Nullable Range assignedRange;
+  private volatile Map<Long, SealedLog> logsByIncarnation = Map.of();
   private volatile String error = "";
 
-  /** With {@code isRepair}, the replay uses only the logs, and replaces a damaged run. */
+  /** With {@code isRepair}, the replay uses only the logs, and replaces any earlier run. */
   RangeReplay(
-      Range range,
-      RangeDescriptor descriptor,
-      Map<Long, SealedLog> logsByIncarnation,
-      RunAssembler run,
-      boolean isRepair) {
-    this.isRepair = isRepair;
-    this.range = range;
+      RangeContext context, ReplayMemory memory, RangeDescriptor descriptor, boolean isRepair) {
+    this.context = context;
     this.descriptor = descriptor;
-    this.logsByIncarnation = logsByIncarnation;
-    this.run = run;
+    this.isRepair = isRepair;
+    run = RunAssembler.create(context.getEnvironment(), descriptor, memory, this::writeSpill);
   }
 
-  RangeDescriptor getDescriptor() {
-    return descriptor;
+  @Nullable Range findRange() {
+    return assignedRange;
   }
 
-  RunAssembler getRun() {
-    return run;
+  CompletableFuture<Range> awaitAssignment() {
+    return assignment;
   }
 
-  Range getRange() {
-    return range;
+  void setRange(Range range) {
+    assignedRange = range;
+    assignment.complete(range);
   }
 
-  boolean isRepair() {
-    return isRepair;
-  }
-
+  /** Returns an empty map until the logs are sealed. */
   Map<Long, SealedLog> getSealedLogs() {
     return logsByIncarnation;
   }
 
-  /** Replaces the logs of a finished replay, for a later repair. */
   void setSealedLogs(Map<Long, SealedLog> sealedLogs) {
     logsByIncarnation = sealedLogs;
   }
 
-  /** After an accepted loss, a standby could show edits that the next recovery would lose. */
-  boolean mayUseStandby(PendingLog log) {
-    return !isRepair && !getSealedLog(log).getHasGaps();
+  /** Returns whether this replay yields exactly the edits that a range with these inputs needs. */
+  boolean matchesInputs(RangeDescriptor other, Map<Long, SealedLog> sealedLogs) {
+    return descriptor.getFlushedSequence().equals(other.getFlushedSequence())
+        && descriptor.getPendingLogsList().equals(other.getPendingLogsList())
+        && (logsByIncarnation.isEmpty()
+            ? sealedLogs.values().stream().noneMatch(SealedLog::getHasGaps)
+            : logsByIncarnation.equals(sealedLogs));
+  }
+
+  void discardReplay() {
+    assignment.completeExceptionally(new IOException("the replay was cancelled"));
+    run.discardRun();
   }
 
   SealedLog getSealedLog(PendingLog log) {
@@ -88,6 +111,7 @@ final class RangeReplay {
 
   /** Sorts the run and opens the range. Blocks. Returns false if the range must stay closed. */
   boolean openRange() {
+    Range range = requireNonNull(assignedRange);
     List<PendingLog> logsWithGaps =
         descriptor.getPendingLogsList().stream()
             .filter(log -> getSealedLog(log).getHasGaps())
@@ -112,6 +136,19 @@ final class RangeReplay {
       logger.error("{}", error);
       run.discardRun();
       return false;
+    }
+  }
+
+  private SpillWriter.Spill writeSpill(CellSource entries, SequenceNumber lastSequence)
+      throws IOException {
+    Range range = context.getEnvironment().await(assignment);
+    FileAttempt attempt = context.getCatalog().allocateFile();
+    try {
+      return new SpillWriter.Spill(
+          range.writeReplayedEdits(attempt, entries, lastSequence), attempt::close);
+    } catch (IOException e) {
+      attempt.close();
+      throw e;
     }
   }
 

@@ -1,6 +1,8 @@
 package io.froe.server.recovery;
 
-import com.google.common.base.Strings;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeState;
@@ -10,236 +12,257 @@ import io.froe.runtime.Settings;
 import io.froe.server.hosting.CoordinatorLink;
 import io.froe.server.hosting.Replayer;
 import io.froe.storage.logsplit.ReplayMemory;
-import io.froe.storage.logsplit.RunAssembler;
-import io.froe.storage.logsplit.SpillWriter;
 import io.froe.storage.logsplit.SplitSettings;
 import io.froe.storage.range.Range;
 import io.froe.storage.range.context.RangeContext;
-import io.froe.storage.range.file.FileAttempt;
-import io.froe.storage.range.file.RangeCatalog;
 import io.froe.storage.standby.StandbyStore;
 import io.froe.transport.Transport;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replays the pending logs of the ranges that this server has been assigned. A range takes what the
- * server has as its standby, and the rest as pieces of the log; a cold replay has only the rest.
+ * Replays the pending logs of the ranges that this server gets. A replay loads what the server has
+ * as the range's standby, fetches the rest as pieces of the log, sorts, and opens the range. A cold
+ * replay has nothing to load.
  *
  * <p>A replay retries until it succeeds or is cancelled; meanwhile {@link #getBlockingError} says
- * what it waits for. Thread-safe, and no method blocks. Its lock is taken before that of a {@link
- * LogFetcher}.
+ * what it waits for. Thread-safe, and no method blocks. Its lock is taken before that of {@link
+ * LogFetchers}.
  */
 public final class RangeReplayer implements Replayer {
   private static final Logger logger = LoggerFactory.getLogger(RangeReplayer.class);
 
+  /** After this time, a replay is removed if its range has gone elsewhere or has been flushed. */
+  private static final Duration CLEANUP_DELAY = Duration.ofSeconds(10);
+
+  private final RangeContext context;
   private final Environment environment;
-  private final RangeCatalog catalog;
-  private final ReplayContext context;
-  private final Executor sortExecutor;
+  private final ReplayMemory memory;
   private final StandbyLoader standbyLoader;
-  private final Map<Long, RangeReplay> replaysByEpoch = new LinkedHashMap<>();
-  private final Map<LogKey, LogFetcher> logFetchers = new LinkedHashMap<>();
+  private final LogFetchers fetchers;
+  private final Executor sortExecutor;
 
-  private final List<RangeReplay> queuedReplays = new ArrayList<>();
+  /** Has a normal priority: the little work of a standby must not wait for idle processors. */
+  private final Executor warmExecutor;
 
-  /** The finished replays whose ranges still serve from their runs. */
-  private final Map<Long, RangeReplay> servingReplaysByEpoch = new LinkedHashMap<>();
+  /** A finished replay stays while its range serves from the run, which may need a repair. */
+  private final Map<Long, RangeReplay> replaysByRangeId = new LinkedHashMap<>();
 
-  /** The replays that wait for a sorting thread, oldest first. */
-  private final List<RangeReplay> fetchedReplays = new ArrayList<>();
+  // The replays that wait for each step, oldest first.
+  private final Set<RangeReplay> loadQueue = new LinkedHashSet<>();
+  private final Set<RangeReplay> fetchQueue = new LinkedHashSet<>();
+  private final List<RangeReplay> openQueue = new ArrayList<>();
 
-  private final Set<Long> awaitedEpochs = new HashSet<>();
   private long busySinceNanos;
+  private int waitingRangeCount;
   private int openedRangeCount;
 
-  /** The content of a log changes when an operator accepts the loss of a part of it. */
-  private record LogKey(long incarnation, SealedLog log) {}
-
   public RangeReplayer(
-      RangeContext rangeContext,
+      RangeContext context,
       Transport transport,
       CoordinatorLink link,
       SplitWorker worker,
       StandbyStore standbyStore) {
-    environment = rangeContext.getEnvironment();
-    catalog = rangeContext.getCatalog();
-    Settings settings = rangeContext.getSettings();
-    int threadCount = settings.get(SplitSettings.REPLAY_THREADS);
-    int remoteThreadCount = settings.get(SplitSettings.REMOTE_FETCH_THREADS);
-    ReplayMemory memory = new ReplayMemory(environment, settings, rangeContext.getMemoryPool());
-    memory.yieldToDemand(rangeContext.getMemoryPool());
-    context =
-        new ReplayContext(
-            environment,
-            new QueueClient(environment, settings, transport, link),
-            () -> new PieceFetcher(environment, settings, transport, worker),
-            memory,
-            environment.createBackgroundExecutor(
-                "replay-fetch", Math.max(threadCount, remoteThreadCount)),
-            threadCount,
-            remoteThreadCount,
-            worker::isOnOtherHost);
-    sortExecutor =
-        environment.createBackgroundExecutor(
-            "replay-sort", Math.min(threadCount, environment.getProcessorCount()));
-    standbyLoader =
-        new StandbyLoader(
-            rangeContext,
-            standbyStore,
-            memory,
-            environment.createExecutor(
-                "replay-load", Math.min(threadCount, environment.getProcessorCount())));
+    this.context = context;
+    environment = context.getEnvironment();
+    Settings settings = context.getSettings();
+    int threadCount =
+        Math.min(settings.get(SplitSettings.REPLAY_THREADS), environment.getProcessorCount());
+    memory = new ReplayMemory(environment, settings, context.getMemoryPool());
+    memory.yieldToDemand(context.getMemoryPool());
+    warmExecutor = environment.createExecutor("replay-warm", threadCount);
+    standbyLoader = new StandbyLoader(context, standbyStore, memory, warmExecutor);
+    fetchers = new LogFetchers(context, transport, link, worker, memory);
+    sortExecutor = environment.createBackgroundExecutor("replay-sort", threadCount);
     environment
         .getMeterRegistry()
         .gauge("froe.replay.memory.bytes", memory, ReplayMemory::getUsedBytes);
-    link.addConnectListener(() -> getLogFetchers().forEach(LogFetcher::restartWatch));
   }
 
   @Override
-  public synchronized void replay(
-      Range range, RangeDescriptor descriptor, Map<Long, SealedLog> sealedLogs) {
-    RangeReplay serving = servingReplaysByEpoch.get(descriptor.getEpoch());
-    if (serving != null) {
-      serving.setSealedLogs(Map.copyOf(sealedLogs));
-    } else if (range.getState() == RangeState.RECOVERING
-        || replaysByEpoch.containsKey(descriptor.getEpoch())) {
-      // A restarted replay may finish after its predecessor, whose run nothing would repair then.
-      queueReplay(
-          range,
-          descriptor,
-          Map.copyOf(sealedLogs),
-          /* isRepair= */ replaysByEpoch.containsKey(descriptor.getEpoch()));
+  public synchronized void prepareReplay(
+      RangeDescriptor descriptor, Map<Long, SealedLog> logsByIncarnation) {
+    Map<Long, SealedLog> sealedLogs = selectLogs(descriptor, logsByIncarnation);
+    RangeReplay replay = replaysByRangeId.get(descriptor.getId());
+    if (replay == null) {
+      RangeReplay prepared = createReplay(descriptor, /* isRepair= */ false);
+      environment.schedule(CLEANUP_DELAY, () -> removeIfUnassigned(prepared));
+      replay = prepared;
+    }
+    if (replay.findRange() == null && replay.matchesInputs(descriptor, sealedLogs)) {
+      addSealedLogs(replay, sealedLogs);
+    }
+  }
+
+  @Override
+  public synchronized void queueReplay(
+      Range range, RangeDescriptor descriptor, Map<Long, SealedLog> logsByIncarnation) {
+    Map<Long, SealedLog> sealedLogs = selectLogs(descriptor, logsByIncarnation);
+    RangeReplay replay = replaysByRangeId.get(descriptor.getId());
+    boolean isRestart = replay != null && range.equals(replay.findRange());
+    if (replay != null && isRestart && replay.isFinished) {
+      replay.setSealedLogs(sealedLogs);
+    } else if (replay != null
+        && replay.findRange() == null
+        && replay.matchesInputs(descriptor, sealedLogs)) {
+      environment.reachProbe("replay.preparation-used");
+      addSealedLogs(replay, sealedLogs);
+      assignRange(replay, range);
+    } else if (isRestart || range.getState() == RangeState.RECOVERING) {
+      // After an accepted loss, a standby could show edits that the next recovery would lose.
+      replay =
+          createReplay(
+              descriptor,
+              /* isRepair= */ isRestart
+                  || sealedLogs.values().stream().anyMatch(SealedLog::getHasGaps));
+      addSealedLogs(replay, sealedLogs);
+      assignRange(replay, range);
     }
   }
 
   @Override
   public void startReplays() {
-    subscribeQueuedReplays();
-    getLogFetchers().forEach(LogFetcher::startFetches);
-  }
-
-  @Override
-  public synchronized void prioritize(long epoch) {
-    if (replaysByEpoch.containsKey(epoch)) {
-      awaitedEpochs.add(epoch);
-    }
-  }
-
-  @Override
-  public void cancel(long epoch) {
-    RangeReplay replay;
     synchronized (this) {
-      servingReplaysByEpoch.remove(epoch);
-      replay = replaysByEpoch.remove(epoch);
-      if (replay == null) {
-        return;
-      }
-      awaitedEpochs.remove(epoch);
-      queuedReplays.remove(replay);
-      logFetchers.values().forEach(log -> log.removeRun(replay.getRun()));
-      logFetchers.values().removeIf(LogFetcher::stopIfUnused);
+      startLoads();
+      fetchQueue.forEach(this::subscribeReplay);
+      fetchQueue.clear();
     }
-    environment.reachProbe("replay.cancelled");
-    replay.getRun().discardRun();
+    fetchers.startFetches();
   }
 
   @Override
-  public synchronized @Nullable String getBlockingError(long epoch) {
-    RangeReplay replay = replaysByEpoch.get(epoch);
-    if (replay == null) {
-      return null;
-    }
-    String error = replay.getError();
-    for (LogFetcher log : logFetchers.values()) {
-      error = error.isEmpty() ? log.getError(replay.getRun()) : error;
-    }
-    return Strings.emptyToNull(error);
+  public synchronized void prioritizeReplay(Range range) {
+    findReplay(range).ifPresent(replay -> replay.isAwaited = true);
   }
 
-  private void queueReplay(
-      Range range, RangeDescriptor descriptor, Map<Long, SealedLog> sealedLogs, boolean isRepair) {
-    // A range that returns in a new epoch asks for the same blocks as its previous replay.
-    for (RangeReplay other : List.copyOf(replaysByEpoch.values())) {
-      if (other.getDescriptor().getId() == descriptor.getId()) {
-        cancel(other.getDescriptor().getEpoch());
-      }
+  @Override
+  public synchronized void cancelReplay(Range range) {
+    findReplay(range).ifPresent(this::removeReplay);
+  }
+
+  @Override
+  public synchronized @Nullable String getBlockingError(Range range) {
+    return findReplay(range)
+        .map(
+            replay ->
+                replay.getError().isEmpty() ? fetchers.getError(replay.run) : replay.getError())
+        .filter(error -> !error.isEmpty())
+        .orElse(null);
+  }
+
+  private Optional<RangeReplay> findReplay(Range range) {
+    return Optional.ofNullable(replaysByRangeId.get(range.getDescriptor().getId()))
+        .filter(replay -> range.equals(replay.findRange()));
+  }
+
+  private static Map<Long, SealedLog> selectLogs(
+      RangeDescriptor descriptor, Map<Long, SealedLog> logsByIncarnation) {
+    Map<Long, SealedLog> selected = new TreeMap<>();
+    descriptor
+        .getPendingLogsList()
+        .forEach(log -> selected.computeIfAbsent(log.getIncarnation(), logsByIncarnation::get));
+    return selected;
+  }
+
+  private RangeReplay createReplay(RangeDescriptor descriptor, boolean isRepair) {
+    RangeReplay previous = replaysByRangeId.get(descriptor.getId());
+    if (previous != null) {
+      removeReplay(previous);
     }
-    if (replaysByEpoch.isEmpty()) {
+    RangeReplay replay = new RangeReplay(context, memory, descriptor, isRepair);
+    replaysByRangeId.put(descriptor.getId(), replay);
+    if (!isRepair) {
+      loadQueue.add(replay);
+    }
+    return replay;
+  }
+
+  private void addSealedLogs(RangeReplay replay, Map<Long, SealedLog> sealedLogs) {
+    if (replay.getSealedLogs().isEmpty() && !sealedLogs.isEmpty()) {
+      replay.setSealedLogs(sealedLogs);
+      fetchQueue.add(replay);
+    }
+  }
+
+  private void assignRange(RangeReplay replay, Range range) {
+    if (waitingRangeCount++ == 0) {
       busySinceNanos = environment.getMonotonicNanos();
       openedRangeCount = 0;
     }
-    RunAssembler run =
-        RunAssembler.create(environment, descriptor, context.memory(), createSpillWriter(range));
-    RangeReplay replay = new RangeReplay(range, descriptor, sealedLogs, run, isRepair);
-    replaysByEpoch.put(descriptor.getEpoch(), replay);
-    queuedReplays.add(replay);
+    replay.setRange(range);
   }
 
-  private synchronized void subscribeQueuedReplays() {
-    Map<Long, Map<Long, RunAssembler>> runsByLogAndEpoch = new TreeMap<>();
-    for (RangeReplay replay : queuedReplays) {
-      for (PendingLog log : replay.getDescriptor().getPendingLogsList()) {
-        if (replay.mayUseStandby(log)) {
-          runsByLogAndEpoch
-              .computeIfAbsent(log.getIncarnation(), key -> new TreeMap<>())
-              .put(log.getEpoch(), replay.getRun());
-        }
+  private synchronized void removeIfUnassigned(RangeReplay replay) {
+    if (replay.findRange() == null) {
+      removeReplay(replay);
+    }
+  }
+
+  private synchronized void removeReplay(RangeReplay replay) {
+    if (replaysByRangeId.remove(replay.descriptor.getId(), replay) && !replay.isFinished) {
+      environment.reachProbe("replay.cancelled");
+      waitingRangeCount -= replay.findRange() == null ? 0 : 1;
+      loadQueue.remove(replay);
+      fetchQueue.remove(replay);
+      fetchers.removeRun(replay.run);
+      replay.discardReplay();
+    }
+  }
+
+  private void startLoads() {
+    Map<Long, Map<Long, RangeReplay>> replaysByLogAndEpoch = new TreeMap<>();
+    for (RangeReplay replay : loadQueue) {
+      for (PendingLog log : replay.descriptor.getPendingLogsList()) {
+        replaysByLogAndEpoch
+            .computeIfAbsent(log.getIncarnation(), key -> new TreeMap<>())
+            .put(log.getEpoch(), replay);
       }
     }
-    Map<Long, StandbyLoader.Load> loadsByEpoch = new HashMap<>();
-    runsByLogAndEpoch.forEach(
-        (incarnation, runs) ->
-            loadsByEpoch.putAll(standbyLoader.startLoads(incarnation, runs, this::queueRepair)));
-    for (RangeReplay replay : queuedReplays) {
-      CompletableFuture.allOf(
-              replay.getDescriptor().getPendingLogsList().stream()
-                  .map(
-                      log ->
-                          collectEdits(
-                              replay,
-                              log,
-                              loadsByEpoch.getOrDefault(log.getEpoch(), StandbyLoader.NO_LOAD)))
-                  .toArray(CompletableFuture[]::new))
-          .thenRun(() -> queueSort(replay));
+    loadQueue.clear();
+    replaysByLogAndEpoch.forEach(
+        (incarnation, replays) ->
+            standbyLoader
+                .startLoads(
+                    incarnation,
+                    Maps.transformValues(replays, replay -> replay.run),
+                    damage -> repairReplays(replays.values(), damage))
+                .forEach(
+                    (epoch, load) ->
+                        requireNonNull(replays.get(epoch)).loadsByEpoch.put(epoch, load)));
+  }
+
+  private void subscribeReplay(RangeReplay replay) {
+    List<CompletableFuture<Void>> parts = new ArrayList<>();
+    for (PendingLog log : replay.descriptor.getPendingLogsList()) {
+      StandbyLoader.Load load =
+          replay.loadsByEpoch.getOrDefault(log.getEpoch(), StandbyLoader.NO_LOAD);
+      parts.add(load.completion());
+      parts.add(fetchers.addRun(replay.run, log, replay.getSealedLog(log), load.endPosition()));
     }
-    queuedReplays.clear();
+    CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
+        .runAfterBoth(replay.awaitAssignment(), () -> queueOpen(replay));
   }
 
-  /** Returns a future that completes when the replay's run has all its edits of {@code log}. */
-  private CompletableFuture<Void> collectEdits(
-      RangeReplay replay, PendingLog log, StandbyLoader.Load load) {
-    LogFetcher fetcher =
-        logFetchers.computeIfAbsent(
-            new LogKey(log.getIncarnation(), replay.getSealedLog(log)),
-            key -> new LogFetcher(context, key.incarnation, key.log));
-    return CompletableFuture.allOf(
-        load.completion(), fetcher.addRun(replay.getRun(), log.getEpoch(), load.endPosition()));
-  }
-
-  /**
-   * Replays the ranges of {@code runs} again from their logs, together, so that one split serves
-   * all.
-   */
-  private void queueRepair(Collection<RunAssembler> runs, IOException damage) {
+  /** Replays the ranges again from their logs, together, so that one split serves all. */
+  private void repairReplays(Collection<RangeReplay> replays, IOException damage) {
     synchronized (this) {
       List<RangeReplay> damaged =
-          Stream.concat(replaysByEpoch.values().stream(), servingReplaysByEpoch.values().stream())
-              .filter(replay -> runs.contains(replay.getRun()))
+          replays.stream()
+              .filter(replay -> !replay.loadsByEpoch.isEmpty() && isCurrent(replay))
               .toList();
       if (damaged.isEmpty()) {
         return;
@@ -248,46 +271,45 @@ public final class RangeReplayer implements Replayer {
           "Replaying rangeCount={} from the log, because their standby state is damaged: {}",
           damaged.size(),
           damage.toString());
-      for (RangeReplay replay : damaged) {
-        servingReplaysByEpoch.remove(replay.getDescriptor().getEpoch());
-        queueReplay(
-            replay.getRange(),
-            replay.getDescriptor(),
-            replay.getSealedLogs(),
-            /* isRepair= */ true);
-      }
+      damaged.forEach(this::queueRepair);
     }
     environment.reachProbe("replay.standby-damaged");
     startReplays();
   }
 
-  private synchronized void removeServingReplay(RangeReplay replay) {
-    servingReplaysByEpoch.remove(replay.getDescriptor().getEpoch(), replay);
+  private void queueRepair(RangeReplay damaged) {
+    RangeReplay repair = createReplay(damaged.descriptor, /* isRepair= */ true);
+    addSealedLogs(repair, damaged.getSealedLogs());
+    Range range = damaged.findRange();
+    if (range == null) {
+      environment.schedule(CLEANUP_DELAY, () -> removeIfUnassigned(repair));
+      return;
+    }
+    assignRange(repair, range);
+    // A flush that still succeeds retires the log, and the repair would wait for it forever.
+    Runnable removeIfFlushed =
+        () -> {
+          if (range.getState() != RangeState.RECOVERING
+              && !range.getStatistics().hasRecoveredRun()) {
+            removeReplay(repair);
+          }
+        };
+    damaged.run.awaitRelease().thenRun(() -> environment.schedule(CLEANUP_DELAY, removeIfFlushed));
   }
 
-  private SpillWriter createSpillWriter(Range range) {
-    return (entries, lastSequence) -> {
-      FileAttempt attempt = catalog.allocateFile();
-      try {
-        return new SpillWriter.Spill(
-            range.writeReplayedEdits(attempt, entries, lastSequence), attempt::close);
-      } catch (IOException e) {
-        attempt.close();
-        throw e;
-      }
-    };
+  private boolean isCurrent(RangeReplay replay) {
+    return replay.equals(replaysByRangeId.get(replay.descriptor.getId()));
   }
 
-  private synchronized List<LogFetcher> getLogFetchers() {
-    return List.copyOf(logFetchers.values());
-  }
-
-  private synchronized void queueSort(RangeReplay replay) {
-    logFetchers.values().removeIf(LogFetcher::stopIfUnused);
-    fetchedReplays.add(replay);
+  private synchronized void queueOpen(RangeReplay replay) {
+    if (replay.loadsByEpoch.size() == replay.descriptor.getPendingLogsCount()) {
+      warmExecutor.execute(() -> openRange(replay));
+      return;
+    }
+    openQueue.add(replay);
     sortExecutor.execute(this::openNextRange);
-    for (int count = replay.getRun().getOpenSegmentCount(); count > 1; count--) {
-      sortExecutor.execute(replay.getRun()::sortOpenSegments);
+    for (int count = replay.run.getOpenSegmentCount(); count > 1; count--) {
+      sortExecutor.execute(replay.run::sortOpenSegments);
     }
   }
 
@@ -295,34 +317,36 @@ public final class RangeReplayer implements Replayer {
     RangeReplay replay;
     synchronized (this) {
       replay =
-          fetchedReplays.stream()
-              .filter(fetched -> awaitedEpochs.contains(fetched.getDescriptor().getEpoch()))
+          openQueue.stream()
+              .filter(queued -> queued.isAwaited)
               .findFirst()
-              .orElse(fetchedReplays.get(0));
-      fetchedReplays.remove(replay);
+              .orElse(openQueue.get(0));
+      openQueue.remove(replay);
     }
+    openRange(replay);
+  }
+
+  private void openRange(RangeReplay replay) {
     environment.reachProbe("replay.pieces-complete");
-    if (!replay.openRange()) {
+    if (replay.openRange()) {
+      finishReplay(replay);
+    } else {
       environment.reachProbe("replay.counter-gap");
+    }
+  }
+
+  private synchronized void finishReplay(RangeReplay replay) {
+    if (!isCurrent(replay)) {
       return;
     }
-    synchronized (this) {
-      long epoch = replay.getDescriptor().getEpoch();
-      awaitedEpochs.remove(epoch);
-      if (replaysByEpoch.remove(epoch, replay)) {
-        servingReplaysByEpoch.put(epoch, replay);
-        replay
-            .getRun()
-            .awaitRelease()
-            .thenRunAsync(() -> removeServingReplay(replay), sortExecutor);
-        openedRangeCount++;
-        if (replaysByEpoch.isEmpty()) {
-          logger.info(
-              "Opened rangeCount={} after {} ms of replay",
-              openedRangeCount,
-              (environment.getMonotonicNanos() - busySinceNanos) / 1_000_000);
-        }
-      }
+    replay.isFinished = true;
+    replay.run.awaitRelease().thenRunAsync(() -> removeReplay(replay), sortExecutor);
+    openedRangeCount++;
+    if (--waitingRangeCount == 0) {
+      logger.info(
+          "Opened rangeCount={} {} ms after their assignment",
+          openedRangeCount,
+          (environment.getMonotonicNanos() - busySinceNanos) / 1_000_000);
     }
   }
 }

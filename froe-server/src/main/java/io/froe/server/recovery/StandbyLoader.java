@@ -19,12 +19,10 @@ import io.froe.storage.standby.StandbySnapshot;
 import io.froe.storage.standby.StandbyStore;
 import io.froe.storage.wal.LogPositions;
 import java.io.IOException;
-import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -70,13 +68,11 @@ final class StandbyLoader {
   /**
    * Returns the loads of the covered epochs among {@code runsByEpoch}. Never blocks.
    *
-   * @param onDamage gets all covered runs, on any thread and perhaps repeatedly, if the local disk
-   *     fails one of them before it is released
+   * @param damageListener called, on any thread and perhaps repeatedly, if the local disk fails a
+   *     run before it is released
    */
   Map<Long, Load> startLoads(
-      long incarnation,
-      Map<Long, RunAssembler> runsByEpoch,
-      BiConsumer<Collection<RunAssembler>, IOException> onDamage) {
+      long incarnation, Map<Long, RunAssembler> runsByEpoch, Consumer<IOException> damageListener) {
     long startNanos = environment.getMonotonicNanos();
     StandbySnapshot snapshot =
         store.takeSnapshot(
@@ -86,7 +82,7 @@ final class StandbyLoader {
                 epoch -> requireNonNull(runsByEpoch.get(epoch)).getFlushedCounter(epoch)));
     Map<Long, RunAssembler> coveredRuns =
         ImmutableMap.copyOf(Maps.filterKeys(runsByEpoch, snapshot::coversEpoch));
-    Consumer<IOException> damageListener = cause -> onDamage.accept(coveredRuns.values(), cause);
+
     // The runs precede the blocks, which may repeat some of their edits.
     Map<Long, StandbySnapshot.SummaryLoader> summaryLoaders = new TreeMap<>();
     coveredRuns.forEach(
@@ -102,13 +98,17 @@ final class StandbyLoader {
           environment.reachProbe("replay.standby-used");
           CompletableFuture<Void> summaryLoad =
               startStep(requireNonNull(summaryLoaders.get(epoch))::loadSummaries, damageListener);
-          Step check = () -> checkEnd(run, epoch, snapshot.getLastCounter(epoch));
+          Step sort =
+              () -> {
+                checkEnd(run, epoch, snapshot.getLastCounter(epoch));
+                run.sortOpenSegments();
+              };
           loads.put(
               epoch,
               new Load(
                   snapshot.getEndPosition(),
                   CompletableFuture.allOf(chunkLoads, summaryLoad)
-                      .thenCompose(unused -> startStep(check, damageListener))));
+                      .thenCompose(unused -> startStep(sort, damageListener))));
         });
     awaitAll(coveredRuns.values().stream().map(RunAssembler::awaitRelease))
         .thenRun(snapshot::releaseFiles);

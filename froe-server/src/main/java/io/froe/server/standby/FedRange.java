@@ -37,7 +37,7 @@ final class FedRange {
     sentFiles = List.of();
   }
 
-  StandbyRange createUpdate() {
+  StandbyRange describeRange() {
     FlushProgress progress = range.getFlushProgress();
     StandbyRange.Builder update =
         StandbyRange.newBuilder()

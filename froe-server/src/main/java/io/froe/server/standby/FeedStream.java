@@ -5,6 +5,7 @@ import io.froe.protocol.LogPosition;
 import io.froe.protocol.ServerAddress;
 import io.froe.protocol.StandbyRange;
 import io.froe.protocol.StandbyServiceGrpc;
+import io.froe.protocol.StandbyUpdate;
 import io.froe.runtime.Environment;
 import io.froe.storage.standby.BlockBundle;
 import io.froe.storage.standby.StandbyStore;
@@ -20,7 +21,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The requests of one owner to one standby, sent one at a time and repeated until they are
+ * The updates of one owner to one standby, sent in one call at a time and repeated until they are
  * confirmed. Confined to the thread of {@link StandbyFeed}, except for {@link #getConfirmedOffset}.
  */
 final class FeedStream {
@@ -36,27 +37,30 @@ final class FeedStream {
   private final Environment environment;
   private final Transport transport;
   private final Executor feedThread;
-  private final AppendEditsRequest template;
-  private final Deque<QueuedRequest> requests = new ArrayDeque<>();
-  private List<StandbyRange> lastUpdates = List.of();
+  private final StandbyUpdate template;
+  private final long maxCallBytes;
+  private final Deque<QueuedUpdate> updates = new ArrayDeque<>();
+  private List<StandbyRange> lastRangeStates = List.of();
   private long lastOffset = -1;
-  private long lastRequestNanos;
-  private long nextRequestIndex;
+  private long lastUpdateNanos;
+  private long nextUpdateIndex;
   private long queuedBytes;
   private boolean isConfirmed;
   private @Nullable String failure;
   private volatile long confirmedOffset;
 
-  private record QueuedRequest(AppendEditsRequest request, long endOffset, long queuedNanos) {}
+  private record QueuedUpdate(StandbyUpdate update, long endOffset, long queuedNanos) {}
 
-  /** Creates a stream whose requests have the ids of {@code template}, from {@code startOffset}. */
+  /** Creates a stream whose updates have the ids of {@code template}, from {@code startOffset}. */
   FeedStream(
       Environment environment,
       Transport transport,
       Executor feedThread,
       ServerAddress standby,
-      AppendEditsRequest template,
-      long startOffset) {
+      StandbyUpdate template,
+      long startOffset,
+      long maxCallBytes) {
+    this.maxCallBytes = maxCallBytes;
     this.environment = environment;
     this.transport = transport;
     this.feedThread = feedThread;
@@ -67,29 +71,29 @@ final class FeedStream {
 
   /** Sends the bundle and the state of the ranges, unless the standby would learn nothing. */
   void finishRound(LogPosition position, long endOffset) {
-    List<StandbyRange> updates = ranges.stream().map(FedRange::createUpdate).toList();
+    List<StandbyRange> rangeStates = ranges.stream().map(FedRange::describeRange).toList();
     long nowNanos = environment.getMonotonicNanos();
     boolean hasNews =
-        nextRequestIndex == 0
-            || !updates.equals(lastUpdates)
+        nextUpdateIndex == 0
+            || !rangeStates.equals(lastRangeStates)
             || (endOffset != lastOffset && !ranges.isEmpty());
-    if (!hasNews && nowNanos - lastRequestNanos < KEEPALIVE_INTERVAL.toNanos()) {
+    if (!hasNews && nowNanos - lastUpdateNanos < KEEPALIVE_INTERVAL.toNanos()) {
       return;
     }
-    lastUpdates = updates;
+    lastRangeStates = rangeStates;
     lastOffset = endOffset;
-    lastRequestNanos = nowNanos;
-    AppendEditsRequest request =
+    lastUpdateNanos = nowNanos;
+    StandbyUpdate update =
         template.toBuilder()
-            .setRequestIndex(nextRequestIndex++)
+            .setUpdateIndex(nextUpdateIndex++)
             .setPosition(position)
-            .addAllRanges(updates)
+            .addAllRanges(rangeStates)
             .setBundle(bundle.finishBundle())
             .build();
-    requests.add(new QueuedRequest(request, endOffset, nowNanos));
-    queuedBytes += request.getSerializedSize();
-    if (requests.size() == 1) {
-      sendOldestRequest();
+    updates.add(new QueuedUpdate(update, endOffset, nowNanos));
+    queuedBytes += update.getSerializedSize();
+    if (updates.size() == 1) {
+      sendQueuedUpdates();
     }
   }
 
@@ -109,44 +113,58 @@ final class FeedStream {
   /** Returns why the stream cannot continue, or null. */
   @Nullable String findFailure() {
     boolean isLate =
-        !requests.isEmpty()
-            && environment.getMonotonicNanos() - requests.getFirst().queuedNanos
+        !updates.isEmpty()
+            && environment.getMonotonicNanos() - updates.getFirst().queuedNanos
                 > CONFIRMATION_TIMEOUT.toNanos();
     return failure == null && isLate
-        ? "a request is unconfirmed after " + CONFIRMATION_TIMEOUT
+        ? "an update is unconfirmed after " + CONFIRMATION_TIMEOUT
         : failure;
   }
 
   void closeStream() {
-    requests.clear();
+    updates.clear();
     ranges.forEach(FedRange::leaveStream);
   }
 
-  private void sendOldestRequest() {
-    if (!requests.isEmpty()) {
-      UnaryCalls.startCall(
-              transport.getChannel(standby.getEndpoint()),
-              StandbyServiceGrpc.getAppendEditsMethod(),
-              requests.getFirst().request,
-              transport.createDeadline(CALL_TIMEOUT))
-          .whenCompleteAsync((response, error) -> finishCall(error), feedThread);
+  private void sendQueuedUpdates() {
+    if (updates.isEmpty()) {
+      return;
     }
+    AppendEditsRequest.Builder request =
+        AppendEditsRequest.newBuilder().setStandby(standby.getIncarnation());
+    long byteCount = 0;
+    for (QueuedUpdate queued : updates) {
+      byteCount += queued.update.getSerializedSize();
+      if (byteCount > maxCallBytes && request.getUpdatesCount() > 0) {
+        break;
+      }
+      request.addUpdates(queued.update);
+    }
+    int updateCount = request.getUpdatesCount();
+    UnaryCalls.startCall(
+            transport.getChannel(standby.getEndpoint()),
+            StandbyServiceGrpc.getAppendEditsMethod(),
+            request.build(),
+            transport.createDeadline(CALL_TIMEOUT))
+        .whenCompleteAsync((response, error) -> finishCall(updateCount, error), feedThread);
   }
 
-  private void finishCall(@Nullable Throwable error) {
-    if (requests.isEmpty()) {
+  private void finishCall(int updateCount, @Nullable Throwable error) {
+    if (updates.isEmpty()) {
       return;
     }
     if (error == null) {
-      QueuedRequest confirmed = requests.removeFirst();
-      queuedBytes -= confirmed.request.getSerializedSize();
-      confirmedOffset = confirmed.endOffset;
+      for (int i = 0; i < updateCount; i++) {
+        QueuedUpdate confirmed = updates.removeFirst();
+        queuedBytes -= confirmed.update.getSerializedSize();
+        confirmedOffset = confirmed.endOffset;
+      }
       isConfirmed = true;
-      sendOldestRequest();
+      sendQueuedUpdates();
     } else if (Status.fromThrowable(error).getCode() == Status.Code.FAILED_PRECONDITION) {
       failure = String.valueOf(error.getMessage());
     } else {
-      environment.schedule(RETRY_DELAY, () -> feedThread.execute(this::sendOldestRequest));
+      environment.schedule(RETRY_DELAY, () -> feedThread.execute(this::sendQueuedUpdates));
     }
   }
 }

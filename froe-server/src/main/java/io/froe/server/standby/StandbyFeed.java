@@ -3,11 +3,11 @@ package io.froe.server.standby;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import io.froe.protocol.AppendEditsRequest;
 import io.froe.protocol.Heartbeat;
 import io.froe.protocol.LogPosition;
 import io.froe.protocol.RangeState;
 import io.froe.protocol.ServerAddress;
+import io.froe.protocol.StandbyUpdate;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.memory.MemoryBudget;
@@ -50,6 +50,7 @@ final class StandbyFeed {
   private final Transport transport;
   private final LogWriter log;
   private final long owner;
+  private final long maxCallBytes;
   private final Executor feedThread;
   private final SyncQueue syncs;
   private final Queue<FedRange> newRanges = new ConcurrentLinkedQueue<>();
@@ -90,7 +91,8 @@ final class StandbyFeed {
             budget,
             /* roundBytes= */ Math.min(MAX_ROUND_BYTES, unitBytes / 2),
             /* maxRecordBytes= */ Math.max(settings.get(LogSettings.BATCH_SIZE), unitBytes));
-    partitioner = new LogPartitioner(Math.min(2 * MAX_ROUND_BYTES, unitBytes / 2));
+    maxCallBytes = Math.min(2 * MAX_ROUND_BYTES, unitBytes / 2);
+    partitioner = new LogPartitioner(maxCallBytes);
     group = new StandbyGroup(environment, settings, budget, this::createStream);
     lagGauges =
         MultiGauge.builder("froe.standby.lag.bytes").register(environment.getMeterRegistry());
@@ -237,11 +239,8 @@ final class StandbyFeed {
         transport,
         feedThread,
         standby,
-        AppendEditsRequest.newBuilder()
-            .setOwner(owner)
-            .setStandby(standby.getIncarnation())
-            .setStreamId(nextStreamId++)
-            .build(),
-        endOffset);
+        StandbyUpdate.newBuilder().setOwner(owner).setStreamId(nextStreamId++).build(),
+        endOffset,
+        maxCallBytes);
   }
 }

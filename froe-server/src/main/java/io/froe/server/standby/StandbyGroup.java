@@ -66,7 +66,7 @@ final class StandbyGroup {
     while (getStreams().stream().mapToLong(FeedStream::getQueuedBytes).sum() > maxQueuedBytes) {
       removeMember(
           Collections.max(getStreams(), Comparator.comparingLong(FeedStream::getQueuedBytes)),
-          "the unconfirmed requests exceed maxQueuedBytes=" + maxQueuedBytes);
+          "the unconfirmed updates exceed maxQueuedBytes=" + maxQueuedBytes);
     }
     failureNanosByStandby.keySet().retainAll(incarnations);
     for (ServerAddress candidate : candidates) {

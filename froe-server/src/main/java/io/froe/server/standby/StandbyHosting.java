@@ -8,6 +8,7 @@ import io.froe.protocol.Heartbeat;
 import io.froe.protocol.ServerAddress;
 import io.froe.protocol.StandbyRange;
 import io.froe.protocol.StandbyServiceGrpc;
+import io.froe.protocol.StandbyUpdate;
 import io.froe.server.hosting.Standbys;
 import io.froe.storage.range.Range;
 import io.froe.storage.range.WarmFiles;
@@ -96,11 +97,13 @@ public final class StandbyHosting implements Standbys {
           createRefusal("the server has restarted as incarnation=" + incarnation));
     }
     return store
-        .appendEdits(request)
+        .appendEdits(request.getUpdatesList())
         .handle(
             (hasNewRange, failure) -> {
-              updateWarmFiles(
-                  request.getOwner(), failure == null ? request.getRangesList() : List.of());
+              for (StandbyUpdate update : request.getUpdatesList()) {
+                updateWarmFiles(
+                    update.getOwner(), failure == null ? update.getRangesList() : List.of());
+              }
               if (failure != null) {
                 throw createRefusal(failure.toString());
               }

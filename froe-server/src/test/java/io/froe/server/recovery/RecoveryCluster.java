@@ -200,7 +200,7 @@ final class RecoveryCluster implements AutoCloseable {
 
     Range openRange(RangeDescriptor descriptor, Map<Long, SealedLog> sealedLogs) {
       Range range = Range.open(rangeContext, descriptor, SCHEMA);
-      replayer.replay(range, descriptor, sealedLogs);
+      replayer.queueReplay(range, descriptor, sealedLogs);
       process.schedule(Duration.ZERO, replayer::startReplays);
       return range;
     }

@@ -87,6 +87,6 @@ abstract class RecoveryTestBase {
   String assertStaysClosed(long id) {
     simulation.runFor(Duration.ofSeconds(20));
     assertThat(rangesById.get(id).getState()).isEqualTo(RangeState.RECOVERING);
-    return getOwner().replayer.getBlockingError(rangesById.get(id).getEpoch());
+    return getOwner().replayer.getBlockingError(rangesById.get(id));
   }
 }

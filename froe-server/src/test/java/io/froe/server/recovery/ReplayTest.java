@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.bigtable.v2.Mutation;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import io.froe.protocol.AppendEditsRequest;
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeFlushed;
 import io.froe.protocol.SealedLog;
 import io.froe.protocol.SequenceNumber;
 import io.froe.protocol.StandbyRange;
+import io.froe.protocol.StandbyUpdate;
 import io.froe.runtime.Cancellable;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
@@ -158,20 +158,66 @@ class ReplayTest extends RecoveryTestBase {
         getOwner()
             .standbyStore
             .appendEdits(
-                AppendEditsRequest.newBuilder()
-                    .setOwner(log.incarnation)
-                    .setPosition(LogPositions.END)
-                    .addRanges(
-                        StandbyRange.newBuilder()
-                            .setEpoch(1)
-                            .setBaseCounter(baseCounter)
-                            .setLastCounter(400))
-                    .build()));
+                List.of(
+                    StandbyUpdate.newBuilder()
+                        .setOwner(log.incarnation)
+                        .setPosition(LogPositions.END)
+                        .addRanges(
+                            StandbyRange.newBuilder()
+                                .setEpoch(1)
+                                .setBaseCounter(baseCounter)
+                                .setLastCounter(400))
+                        .build())));
 
     startRecovery();
 
     assertRecovered();
     assertThat(simulation.getProbeCount("replay.standby-used")).isEqualTo(baseCounter == 0 ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "log", "flushed-sequence", "epoch"})
+  void usesAPreparedReplayOnlyForTheSameInputs(String difference) throws IOException {
+    startCluster(Map.of());
+    SealedLog.Builder preparedLog = log.getSealedLog().toBuilder();
+    RangeDescriptor.Builder prepared = describeRange(1);
+    switch (difference) {
+      case "log" ->
+          preparedLog
+              .removeExtents(preparedLog.getExtentsCount() - 1)
+              .removeExtents(preparedLog.getExtentsCount() - 1);
+      case "flushed-sequence" -> prepared.setFlushedSequence(createSequence(1, 399));
+      case "epoch" -> prepared.getPendingLogsBuilder(0).setEpoch(9);
+      default -> {}
+    }
+    cluster.splitLog(log);
+    getOwner()
+        .replayer
+        .prepareReplay(prepared.build(), Map.of(log.incarnation, preparedLog.build()));
+    getOwner().replayer.startReplays();
+    simulation.runFor(Duration.ofSeconds(2));
+
+    startRecovery();
+
+    assertRecovered();
+    assertThat(simulation.getProbeCount("replay.preparation-used"))
+        .isEqualTo(difference.equals("nothing") ? 1 : 0);
+  }
+
+  @Test
+  void freesAPreparedReplayWhoseRangeGoesElsewhere() throws IOException {
+    startCluster(Map.of());
+    cluster.splitLog(log);
+    getOwner()
+        .replayer
+        .prepareReplay(describeRange(1).build(), Map.of(log.incarnation, log.getSealedLog()));
+    getOwner().replayer.startReplays();
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(getOwner().getGaugeValue("froe.replay.memory.bytes")).isPositive();
+
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(getOwner().getGaugeValue("froe.replay.memory.bytes")).isZero();
   }
 
   @Test
@@ -274,7 +320,7 @@ class ReplayTest extends RecoveryTestBase {
     startRecovery();
     simulation.runUntil(() -> simulation.getProbeCount("replay.spill-started") > 4, HEAL_TIMEOUT);
 
-    rangesById.values().forEach(range -> getOwner().replayer.cancel(range.getEpoch()));
+    rangesById.values().forEach(getOwner().replayer::cancelReplay);
 
     assertThat(assertStaysClosed(1)).isNull();
     assertThat(getOwner().getGaugeValue("froe.replay.memory.bytes")).isZero();

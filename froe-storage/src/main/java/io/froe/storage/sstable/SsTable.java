@@ -124,6 +124,15 @@ public final class SsTable implements CellSource, AutoCloseable {
     getOverview(ReadMode.BLOCKING);
   }
 
+  /** Reads all index partitions and filters into the block cache. Blocks. */
+  public void loadIndexes() throws IOException {
+    EntryBlock root = getRootIndex(ReadMode.BLOCKING);
+    for (int i = 0; i < root.getEntryCount(); i++) {
+      reader.getFilter(root.getFilterHandle(i), ReadMode.BLOCKING);
+      reader.getEntries(root.getChildHandle(i), ReadMode.BLOCKING);
+    }
+  }
+
   /** Reads the bytes that were given to {@link SsTableWriter#finish}. Blocks. */
   public byte[] readMetadata() throws IOException {
     return reader.readBlock(getOverview(ReadMode.BLOCKING).footer.metadata(), content -> content);

@@ -22,6 +22,7 @@ public final class BlockBundle {
   private static final int HEADER_LENGTH = 2 * Integer.BYTES;
 
   private byte[] content = {};
+  private byte[] bundle = {};
   private int contentLength;
 
   public void addBlock(byte[] block, int length) {
@@ -38,7 +39,9 @@ public final class BlockBundle {
   public ByteString finishBundle() {
     ByteString stored = ByteString.EMPTY;
     if (contentLength > 0) {
-      byte[] bundle = new byte[HEADER_LENGTH + (int) Zstd.compressBound(contentLength)];
+      if (bundle.length < HEADER_LENGTH + Zstd.compressBound(contentLength)) {
+        bundle = new byte[HEADER_LENGTH + (int) Zstd.compressBound(content.length)];
+      }
       int length =
           HEADER_LENGTH
               + Zstandard.compressBytes(
@@ -49,6 +52,7 @@ public final class BlockBundle {
     }
     if (contentLength < content.length / 4) {
       content = new byte[0];
+      bundle = content;
     }
     contentLength = 0;
     return stored;

@@ -2,10 +2,10 @@ package io.froe.storage.standby;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
-import io.froe.protocol.AppendEditsRequest;
 import io.froe.protocol.LogPosition;
 import io.froe.protocol.StandbyRange;
 import io.froe.protocol.StandbyReport;
+import io.froe.protocol.StandbyUpdate;
 import io.froe.storage.wal.LogPositions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,8 +32,8 @@ final class StandbyLog {
   private boolean isDiscarded;
 
   // Confined to the thread that appends.
-  long nextRequestIndex;
-  long lastRequestNanos;
+  long nextUpdateIndex;
+  long lastUpdateNanos;
 
   private static final class RangeCopy {
     final Deque<StandbyRun> runs = new ArrayDeque<>();
@@ -71,16 +71,16 @@ final class StandbyLog {
   }
 
   /**
-   * Applies a request whose {@code bundle} is in the open file, and closes that at {@code
+   * Applies an update whose {@code bundle} is in the open file, and closes that at {@code
    * sortBytes}.
    *
-   * @return whether the request has a new range
+   * @return whether the update has a new range
    */
-  synchronized boolean applyRequest(AppendEditsRequest request, byte[] bundle, long sortBytes) {
-    position = request.getPosition();
+  synchronized boolean applyUpdate(StandbyUpdate update, byte[] bundle, long sortBytes) {
+    position = update.getPosition();
     Map<Long, RangeCopy> removedRanges = new TreeMap<>(rangesByEpoch);
     boolean hasNewRange = false;
-    for (StandbyRange range : request.getRangesList()) {
+    for (StandbyRange range : update.getRangesList()) {
       hasNewRange |= removedRanges.remove(range.getEpoch()) == null;
       RangeCopy copy = rangesByEpoch.computeIfAbsent(range.getEpoch(), epoch -> new RangeCopy());
       copy.baseCounter = range.getBaseCounter();

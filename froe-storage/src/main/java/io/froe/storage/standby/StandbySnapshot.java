@@ -26,7 +26,10 @@ public final class StandbySnapshot {
 
   record CoveredRange(long lastCounter, List<StandbyRun> runs) {}
 
-  /** Reads the tokens of a range's runs into its assembler. Blocks. */
+  /**
+   * Reads the tokens of a range's runs into its assembler, and their indexes into the cache.
+   * Blocks.
+   */
   @FunctionalInterface
   public interface SummaryLoader {
     void loadSummaries() throws IOException;
@@ -85,11 +88,14 @@ public final class StandbySnapshot {
               : new UnflushedSource(table, flushedCounter));
     }
     return () -> {
-      for (int i = 0; i < runs.size(); i++) {
+      // Newest first, so that its watermarks spare the merge most older tokens.
+      for (int i = runs.size() - 1; i >= 0; i--) {
         TokenTable tokens =
             TokenTable.parseUnflushed(
                 UnsafeByteOperations.unsafeWrap(tables.get(i).readMetadata()));
         assembler.addSummary(tokens, runs.get(i).maxServerTimestamp());
+        // The waiting reads would otherwise all load the same blocks.
+        tables.get(i).loadIndexes();
       }
     };
   }

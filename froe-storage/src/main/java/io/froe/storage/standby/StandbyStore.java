@@ -1,7 +1,7 @@
 package io.froe.storage.standby;
 
-import io.froe.protocol.AppendEditsRequest;
 import io.froe.protocol.StandbyReport;
+import io.froe.protocol.StandbyUpdate;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.ScratchStore;
@@ -34,7 +34,7 @@ public final class StandbyStore {
   private static final Logger logger = LoggerFactory.getLogger(StandbyStore.class);
 
   /**
-   * A stream without a request for this long has been abandoned, or its owner has been recovered.
+   * A stream without an update for this long has been abandoned, or its owner has been recovered.
    */
   public static final Duration STREAM_EXPIRY = Duration.ofMinutes(3);
 
@@ -74,9 +74,17 @@ public final class StandbyStore {
     addGauge("froe.standby.run.bytes", StandbyLog::getRunBytes);
   }
 
-  /** Completes with whether the request has a new range; fails if the stream cannot continue. */
-  public CompletableFuture<Boolean> appendEdits(AppendEditsRequest request) {
-    return Environment.submitTask(appendThread, () -> applyRequest(request));
+  /** Completes with whether an update has a new range; fails if the stream cannot continue. */
+  public CompletableFuture<Boolean> appendEdits(List<StandbyUpdate> updates) {
+    return Environment.submitTask(
+        appendThread,
+        () -> {
+          boolean hasNewRange = false;
+          for (StandbyUpdate update : updates) {
+            hasNewRange |= applyUpdate(update);
+          }
+          return hasNewRange;
+        });
   }
 
   /** Returns the covered ranges among {@code flushedCounters}, by epoch. The caller releases it. */
@@ -91,41 +99,41 @@ public final class StandbyStore {
     return logsByOwner.values().stream().map(StandbyLog::createReport).toList();
   }
 
-  private boolean applyRequest(AppendEditsRequest request) throws IOException {
-    StandbyLog log = openLog(request);
-    if (request.getRequestIndex() < log.nextRequestIndex) {
+  private boolean applyUpdate(StandbyUpdate update) throws IOException {
+    StandbyLog log = openLog(update);
+    if (update.getUpdateIndex() < log.nextUpdateIndex) {
       return false;
     }
-    byte[] bundle = request.getBundle().toByteArray();
+    byte[] bundle = update.getBundle().toByteArray();
     if (bundle.length > 0) {
       writeBundle(log, bundle);
     }
-    log.nextRequestIndex++;
-    log.lastRequestNanos = environment.getMonotonicNanos();
-    boolean hasNewRange = log.applyRequest(request, bundle, sortBytes);
+    log.nextUpdateIndex++;
+    log.lastUpdateNanos = environment.getMonotonicNanos();
+    boolean hasNewRange = log.applyUpdate(update, bundle, sortBytes);
     if (bundle.length > 0 && log.findOpenFile() == null) {
       sortThread.execute(() -> sortSpool(log));
     }
     return hasNewRange;
   }
 
-  private StandbyLog openLog(AppendEditsRequest request) throws IOException {
-    StandbyLog log = logsByOwner.get(request.getOwner());
-    if (request.getRequestIndex() == 0 && (log == null || log.streamId < request.getStreamId())) {
+  private StandbyLog openLog(StandbyUpdate update) throws IOException {
+    StandbyLog log = logsByOwner.get(update.getOwner());
+    if (update.getUpdateIndex() == 0 && (log == null || log.streamId < update.getStreamId())) {
       if (log != null) {
         discardLog(log);
       }
-      log = new StandbyLog(request.getOwner(), request.getStreamId());
+      log = new StandbyLog(update.getOwner(), update.getStreamId());
       logsByOwner.put(log.owner, log);
     }
     if (log == null
-        || log.streamId != request.getStreamId()
-        || request.getRequestIndex() > log.nextRequestIndex) {
+        || log.streamId != update.getStreamId()
+        || update.getUpdateIndex() > log.nextUpdateIndex) {
       throw new IOException(
-          "the standby lacks the requests of streamId="
-              + request.getStreamId()
-              + " before requestIndex="
-              + request.getRequestIndex());
+          "the standby lacks the updates of streamId="
+              + update.getStreamId()
+              + " before updateIndex="
+              + update.getUpdateIndex());
     }
     return log;
   }
@@ -174,7 +182,7 @@ public final class StandbyStore {
 
   private void discardExpiredLogs() {
     for (StandbyLog log : logsByOwner.values()) {
-      if (environment.getMonotonicNanos() - log.lastRequestNanos > STREAM_EXPIRY.toNanos()) {
+      if (environment.getMonotonicNanos() - log.lastUpdateNanos > STREAM_EXPIRY.toNanos()) {
         discardLog(log);
       }
     }

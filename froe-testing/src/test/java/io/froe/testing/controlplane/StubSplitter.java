@@ -17,6 +17,7 @@ import io.froe.protocol.TaskOutput;
 import io.froe.protocol.WatchOutputsRequest;
 import io.froe.runtime.Environment;
 import io.froe.server.hosting.CoordinatorLocator;
+import io.froe.storage.wal.LogPositions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -103,8 +104,13 @@ final class StubSplitter {
           extent.getPath(), TreeRangeSet.create(List.of(Range.closedOpen(0L, extent.getLength()))));
     }
     CompletableFuture<Void> coverage = new CompletableFuture<>();
+    // A stub is no standby, so one of its epochs stands for all.
     watchOutputs(
-        WatchOutputsRequest.newBuilder().setIncarnation(incarnation), missingBytesByPath, coverage);
+        WatchOutputsRequest.newBuilder()
+            .setIncarnation(incarnation)
+            .putStartPositions(0, LogPositions.START),
+        missingBytesByPath,
+        coverage);
     return coverage;
   }
 

@@ -90,6 +90,23 @@ class StandbyFaultTest extends StandbyTestBase {
   }
 
   @Test
+  void streamKeepsUpWithCallsThatAreSlowerThanItsRounds() throws IOException {
+    startCluster(createBuilder());
+    writeBacklog();
+    Breakpoint append = simulation.addBreakpoint("standby.bundle-received");
+    for (int round = 0; round < 30; round++) {
+      table.putRow("row-1", "value-" + round);
+      simulation.runFor(Duration.ofMillis(100));
+    }
+    long callCount = cluster.getNetwork().getCallCount("AppendEdits");
+    append.resume();
+    awaitStandbys();
+
+    assertThat(cluster.getNetwork().getCallCount("AppendEdits") - callCount).isOne();
+    assertThat(crashAndVerify(OWNER)).isOne();
+  }
+
+  @Test
   void standbyCatchesUpAfterAShortPauseWithoutAFlush() throws IOException {
     startCluster(createBuilder());
     writeBacklog();

@@ -42,6 +42,7 @@ class StandbyReplayTest extends StandbyTestBase {
     assertThat(cluster.getAdmin().listRanges(""))
         .extracting(RangeStatus::getServer)
         .isEqualTo(standbys);
+    assertThat(countProbe("replay.preparation-used")).isEqualTo(4);
     assertThat(countProbe("standby.sort-finished")).isGreaterThan(5);
     assertThat(cluster.getAdmin().listRecoveries().get(0).getLogBytes()).isGreaterThan(40_000);
     assertThat(countProbe("split.attempt-started")).isBetween(1L, 2L);
