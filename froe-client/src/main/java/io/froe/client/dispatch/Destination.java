@@ -40,6 +40,8 @@ final class Destination {
   /** Far below what the smallest server parses, so that no entry is refused for its neighbors. */
   private static final int MAX_BATCH_HEAP_BYTES = 6 << 20;
 
+  private static final int MIN_LARGE_CALL_BYTES = 1 << 20;
+  private static final int MAX_BYPASSING_CALL_BYTES = 128 << 10;
   private static final int MAX_TIMEOUT_DOUBLINGS = 10;
 
   private final Dispatcher dispatcher;
@@ -57,6 +59,11 @@ final class Destination {
   private final Map<CompletableFuture<?>, Long> expiryNanosByRpc = new LinkedHashMap<>();
   private long queuedPayloadBytes;
   private long memoryBytes;
+
+  // One large call can fill the buffer alone. Small calls then have this much beside it.
+  private long maxBypassBytes;
+  private long bypassBytes;
+
   private int batchCount;
   private boolean isTimeoutCheckScheduled;
   private boolean isSending;
@@ -172,6 +179,15 @@ final class Destination {
     synchronized (this) {
       usedBytes = memoryBytes;
       if (dispatcher.reserveMemory(usedBytes, bytes)) {
+        boolean isLarge = bytes > Math.max(MIN_LARGE_CALL_BYTES, options.bufferBytes() / 8);
+        maxBypassBytes = isLarge ? options.bufferBytes() / 8 : 0;
+        bypassBytes = 0;
+        memoryBytes += bytes;
+        return true;
+      }
+      if (bytes <= MAX_BYPASSING_CALL_BYTES && bypassBytes < maxBypassBytes) {
+        dispatcher.addMemory(bytes);
+        bypassBytes += bytes;
         memoryBytes += bytes;
         return true;
       }
@@ -190,6 +206,7 @@ final class Destination {
 
   private synchronized void releaseMemory(long bytes) {
     memoryBytes -= bytes;
+    bypassBytes -= bytes <= bypassBytes ? bytes : 0;
     dispatcher.releaseMemory(bytes);
   }
 

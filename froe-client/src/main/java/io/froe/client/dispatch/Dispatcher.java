@@ -390,6 +390,10 @@ public final class Dispatcher implements AutoCloseable {
     return true;
   }
 
+  void addMemory(long bytes) {
+    bufferedBytes.addAndGet(bytes);
+  }
+
   void releaseMemory(long bytes) {
     bufferedBytes.addAndGet(-bytes);
   }

@@ -12,8 +12,13 @@ import com.google.bigtable.v2.RowFilter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import io.froe.client.FroeClient;
+import io.froe.client.scan.KeyIntervals;
+import io.froe.protocol.RangeRequest;
+import io.froe.protocol.ScanRequest;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryUse;
+import io.froe.server.api.direct.LocalOwner;
+import io.froe.server.api.stream.StalledScans;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
@@ -44,7 +49,11 @@ final class ReadMemoryTest {
     cluster.simulation.runFor(Duration.ofSeconds(1));
     cluster.close();
     for (MemoryUse use :
-        List.of(MemoryUse.LARGE_ROWS, MemoryUse.PREFETCHED_PAGES, MemoryUse.UNSENT_PAGES)) {
+        List.of(
+            MemoryUse.LARGE_ROWS,
+            MemoryUse.PREFETCHED_PAGES,
+            MemoryUse.UNSENT_PAGES,
+            MemoryUse.WAITING_READS)) {
       assertThat(getBudget(0, use).getUsedBytes()).as("%s", use).isZero();
       assertThat(getBudget(1, use).getUsedBytes()).as("%s", use).isZero();
     }
@@ -112,6 +121,27 @@ final class ReadMemoryTest {
         (filter, limit) ->
             assertThatThrownBy(() -> cluster.simulation.await(startScan(filter)))
                 .hasMessageContaining(limit));
+  }
+
+  @Test
+  void releasesAPageThatIsCancelledWhileItAwaitsTheLease() {
+    ApiCluster.Server server = cluster.servers.get(0);
+    LocalOwner owner =
+        new LocalOwner(
+            server.process,
+            server.context.getSettings(),
+            server,
+            new StalledScans(server.process, server.context.getMemoryPool()));
+    ScanRequest.Builder scan =
+        ScanRequest.newBuilder().addIntervals(KeyIntervals.createSingleRow(toBytes("a")));
+    cluster.simulation.runUntil(
+        () -> !server.context.getLog().hasReadLease(), Duration.ofMinutes(1));
+
+    CompletableFuture<?> read =
+        owner.executeRequest(RangeRequest.newBuilder().setTableName(TABLE).setScan(scan).build());
+
+    assertThat(getBudget(0, MemoryUse.WAITING_READS).getUsedBytes()).isPositive();
+    read.cancel(false);
   }
 
   private MemoryBudget getBudget(int serverIndex, MemoryUse use) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.CheckAndMutateRowRequest;
 import com.google.bigtable.v2.MutateRowRequest;
+import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.Mutation;
 import com.google.bigtable.v2.ReadModifyWriteRowRequest;
 import com.google.protobuf.ByteString;
@@ -130,6 +131,35 @@ final class RequestAdmissionTest {
     cluster.simulation.await(largeWrite);
   }
 
+  @Test
+  void forwardsSmallWriteBesideOneThatFillsTheBuffer() throws IOException {
+    CompletableFuture<Void> capacity = new CompletableFuture<>();
+    cluster.servers.get(0).capacity = capacity;
+    var largeWrite = startRequest(BigtableGrpc.getMutateRowMethod(), createWrite(1, 3_000_000));
+    cluster.simulation.runFor(Duration.ofMillis(300));
+    var smallWrite = startRequest(BigtableGrpc.getMutateRowMethod(), ApiCluster.createWrite("b"));
+    cluster.simulation.runFor(Duration.ofMillis(100));
+
+    capacity.complete(null);
+
+    assertThat(cluster.simulation.await(smallWrite)).isEqualTo(Status.OK);
+    assertThat(cluster.simulation.await(largeWrite)).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void clientMergesNoWritesIntoABatchAboveTheLimit() throws IOException {
+    MutateRowsRequest.Builder batch = MutateRowsRequest.newBuilder().setTableName(TABLE);
+    for (int index = 0; index < 13; index++) {
+      batch
+          .addEntriesBuilder()
+          .setRowKey(toBytes("a".repeat(4000) + index))
+          .addAllMutations(createWrite(500, 0).getMutationsList());
+    }
+
+    assertThat(cluster.simulation.await(cluster.createClient(1).mutateRows(batch.build())))
+        .allMatch(status -> status.getCode() == 0);
+  }
+
   private static void assertInvalid(Status status, String expectedText) {
     assertThat(status.getCode()).as("%s", status).isEqualTo(Status.Code.INVALID_ARGUMENT);
     assertThat(status.getDescription()).contains(expectedText, "server.memory");
@@ -149,14 +179,15 @@ final class RequestAdmissionTest {
   }
 
   private <Q> Status sendRequest(MethodDescriptor<Q, ?> method, Q request) throws IOException {
-    return cluster.simulation.await(
-        UnaryCalls.startCall(
-                cluster.callerTransport.getChannel(ApiCluster.getEndpoint(0)),
-                method,
-                request,
-                cluster.callerTransport.createDeadline(Duration.ofSeconds(30)))
-            .handle(
-                (response, failure) ->
-                    failure == null ? Status.OK : Status.fromThrowable(failure)));
+    return cluster.simulation.await(startRequest(method, request));
+  }
+
+  private <Q> CompletableFuture<Status> startRequest(MethodDescriptor<Q, ?> method, Q request) {
+    return UnaryCalls.startCall(
+            cluster.callerTransport.getChannel(ApiCluster.getEndpoint(0)),
+            method,
+            request,
+            cluster.callerTransport.createDeadline(Duration.ofSeconds(30)))
+        .handle((response, failure) -> failure == null ? Status.OK : Status.fromThrowable(failure));
   }
 }

@@ -10,22 +10,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 
 /** Writes a small row and reads it back, at a fixed rate that no slow answer lowers. */
 final class OrdinaryClient {
   private static final long INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
   private static final int VALUE_BYTES = 100;
 
-  /** The latencies of a write and its read together. A failure or a wrong value is an error. */
-  record Latencies(int pairCount, long errorCount, double p50Millis, double p99Millis) {
+  /** The p99 of the writes and of the reads. A failure or a wrong value is an error. */
+  record Latencies(int rowCount, long errorCount, double writeMillis, double readMillis) {
     @Override
     public String toString() {
-      return "pairs=%d errors=%d p50_ms=%.1f p99_ms=%.1f"
-          .formatted(pairCount, errorCount, p50Millis, p99Millis);
+      return "rows=%d errors=%d write_p99_ms=%.1f read_p99_ms=%.1f"
+          .formatted(rowCount, errorCount, writeMillis, readMillis);
     }
   }
 
-  private record Sample(boolean isCorrect, double millis) {}
+  private record Sample(boolean isCorrect, long writeNanos, long readNanos) {}
 
   private final StressTable table;
   private long nextRowIndex;
@@ -48,12 +49,17 @@ final class OrdinaryClient {
       Uninterruptibles.sleepUninterruptibly(startNanos - System.nanoTime(), NANOSECONDS);
     } while (!isDone.getAsBoolean());
     List<Sample> samples = pairs.stream().map(CompletableFuture::join).toList();
-    double[] millis = samples.stream().mapToDouble(Sample::millis).toArray();
+
     return new Latencies(
         samples.size(),
         samples.stream().filter(sample -> !sample.isCorrect).count(),
-        Quantiles.median().compute(millis),
-        Quantiles.percentiles().index(99).compute(millis));
+        computeP99Millis(samples, Sample::writeNanos),
+        computeP99Millis(samples, Sample::readNanos));
+  }
+
+  private static double computeP99Millis(List<Sample> samples, ToLongFunction<Sample> nanos) {
+    return Quantiles.percentiles().index(99).compute(samples.stream().mapToLong(nanos).toArray())
+        / 1e6;
   }
 
   private CompletableFuture<Sample> writeAndRead(long startNanos) {
@@ -63,9 +69,18 @@ final class OrdinaryClient {
         .client()
         .mutateRow(
             table.createWrite(key).addMutations(StressTable.createSetCell("q", value)).build())
-        .thenCompose(unused -> table.readValue(key))
-        .handle(
-            (actual, failure) ->
-                new Sample(value.equals(actual), (System.nanoTime() - startNanos) / 1e6));
+        .thenCompose(
+            unused -> {
+              long writtenNanos = System.nanoTime();
+              return table
+                  .readValue(key)
+                  .thenApply(
+                      actual ->
+                          new Sample(
+                              value.equals(actual),
+                              writtenNanos - startNanos,
+                              System.nanoTime() - writtenNanos));
+            })
+        .exceptionally(failure -> new Sample(false, System.nanoTime() - startNanos, 0));
   }
 }

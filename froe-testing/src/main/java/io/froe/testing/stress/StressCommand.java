@@ -67,8 +67,7 @@ public final class StressCommand implements Subcommand {
       CompletableFuture<ExtremeLoad.Result> pendingResult =
           Environment.submitTask(task -> DaemonThreads.startThread("load", task), load::runProcess);
       OrdinaryClient.Latencies beside = ordinaryClient.measureUntil(pendingResult::isDone);
-      System.out.printf(
-          "beside:  %s p99_ratio=%.1f%n", beside, beside.p99Millis() / alone.p99Millis());
+      System.out.println("beside:  " + beside);
       ExtremeLoad.Result result = Failures.joinFuture(pendingResult);
       System.out.print(result.report());
       List<String> lostServers = servers.listLostServers(admin);

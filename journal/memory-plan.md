@@ -1,0 +1,52 @@
+# One memory plan
+
+## Problem
+
+Thirteen fractions of the heap added up to 115%, and several users of memory had none: parsing, filters, gRPC's unsent responses, the inputs of a compaction, and the buffers of a replay. At 1 GB, killing one loaded server made both survivors run out of memory, in 5 of 5 runs.
+
+## Options
+
+These were compared by arithmetic; only the last was built.
+
+| option | outcome |
+|---|---|
+| Fixed shares that add up to 85% | At 1 GB, room for one stored value of 100 MiB and for a replay leaves 280 MB for memtables, against 580. At 12 GB the target backlog of 6 GB would not fit |
+| One counter for the whole heap | A flush, a replay or a small write can find it full, with nothing that may run to empty it |
+| **A guarantee for each budget, and a pool to borrow from** | The maxima stay as they were, and only their sum is limited |
+
+A budget is one atomic counter, and a second one is touched only above the guarantee. Point reads and small writes use neither, except as before when a memtable grows by a chunk. The cache is resized whenever a budget crosses 1/256 of the pool: a timer would lag a replay by 100 MB.
+
+Three rules came from looking for deadlocks:
+
+- A refused reservation is remembered for 10 s and lowers the flush threshold. Otherwise full memtables, which flush only at their own threshold, would keep a large row out for good. Replays spill for it if flushes cannot suffice.
+- Nothing waits while it holds the same budget. A read drops its row, waits for twice what it lacked, and starts again.
+- A finished run moves from the replays' budget to the memtables', which frees the replays' guarantee for the next range. With 200 ranges that passes any limit, so a run spills if the pool is exhausted.
+
+## Large values
+
+A merge held the current block of each input, so eight files with a value of 100 MiB each could not be compacted.
+
+| option | outcome |
+|---|---|
+| Reserve the largest block of each input | A read merges up to 100 files, so the write limit would be a hundredth of the budget |
+| A new format with separate values | Does nothing for stored files |
+| **Take the key from the index, and load the value when a read selects it** | Works on every stored file |
+
+The index does not say whether a block has one entry. The first four bytes of its content do, and can be decoded from the start of any codec's output. The key-only entry keeps its full length, so code that forgets the deferred value fails with an exception and cannot store an empty one. A compaction copies the stored bytes, after a pass that finds an intact replica. A flush streams the value, because it must not wait for memory that only flushes free.
+
+## Requests and responses
+
+- Two bytes on the wire become up to 144 of objects, and an unknown field 400. A pass over the wire format counts them before the parser runs. It also counts the row key once for each mutation: a request of 1 MB can store 400 MB.
+- Closing a call frees nothing in gRPC, and `ServerCall` has no reset. Cancelling the call's context with a timeout resets the stream. Casting `Context.current()` for that failed, since gRPC attaches a surrogate; a stream tracer supplies a cancellable parent.
+
+## Bugs found on the way
+
+| bug | found by |
+|---|---|
+| A scan kept every answered page in its list of pending futures, also those that it had dropped for lack of memory, and each queued read kept a 64 KB buffer. Two of three servers exited | The first run of `froe stress`. We inferred both causes by reading, and the exits stopped |
+| A read that was cancelled while it waited for the read lease never returned its bytes: a cancelled `handle` stage does not run. In time every read of an idle server would have been refused | A gauge that was not 0 after that run |
+| Each cancelled call with unsent bytes logged a stack trace on a network thread: 9,080 in 50 s | The same |
+| Each of 24 fetching threads of a replay could hold four copies of a large record, and a standby's sort could expand long keys 300 times | Reading |
+| The client merged valid writes into a batch that a small server refused as a whole | Random simulation runs |
+| One large write filled the forwarding buffer alone, and small ones were refused meanwhile | Reading |
+| The test of stream resets waited for a status that a client delivers only after it has asked for the preceding bytes | A run on a quiet machine |
