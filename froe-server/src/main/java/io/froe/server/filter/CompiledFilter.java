@@ -1,43 +1,26 @@
 package io.froe.server.filter;
 
 import com.google.bigtable.v2.RowFilter;
-import io.froe.storage.row.Cell;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
-import io.froe.storage.row.Row;
 import io.froe.storage.row.TableSchema;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A validated row filter, for one request. Not thread-safe. */
 public final class CompiledFilter {
   private static final int MAX_SERIALIZED_BYTES = 20_480;
-  private static final CompiledFilter PASS_ALL =
-      new CompiledFilter(null, new HintDeriver.Derivation(ReadHints.ALL, true));
+  private static final CompiledFilter PASS_ALL = new CompiledFilter(ReadHints.ALL, null);
 
-  private record Program(FilterStep root, Comparator<Cell> cellOrder, FilterMeter meter) {
-    List<Cell> applyTo(Row row) {
-      List<Cell> sink = new ArrayList<>(0);
-      List<Cell> output = root.applyStep(row, row.cells(), sink);
-      if (sink.isEmpty()) {
-        return output;
-      }
-      sink.addAll(output);
-      sink.sort(cellOrder);
-      return sink;
-    }
-  }
+  private final ReadHints hints;
 
-  private final @Nullable Program program;
-  private final HintDeriver.Derivation derivation;
+  /** Null if the bounds and limits of the hints leave nothing to do. */
+  private final @Nullable FilterProgram program;
 
-  private CompiledFilter(@Nullable Program program, HintDeriver.Derivation derivation) {
+  private CompiledFilter(ReadHints hints, @Nullable FilterProgram program) {
+    this.hints = program == null ? hints : hints.withSelector(program);
     this.program = program;
-    this.derivation = derivation;
   }
 
   /**
@@ -64,35 +47,41 @@ public final class CompiledFilter {
         MAX_SERIALIZED_BYTES);
     FilterMeter meter = new FilterMeter(clock, budget);
     FilterCompiler compiler = new FilterCompiler(schema, random, meter);
-    return meter.runMetered(
-        budget,
-        List.of(),
-        () ->
-            new CompiledFilter(
-                new Program(compiler.compileRoot(filter), compiler.cellOrder, meter),
-                HintDeriver.deriveHints(filter, schema, compiler)));
-  }
-
-  /** Returns hints under which {@link #apply} gives the same result as on the whole row. */
-  public ReadHints getHints() {
-    return derivation.hints();
-  }
-
-  /** Returns whether {@link #apply} changes nothing in a row that was read with the hints. */
-  public boolean isAppliedByHints() {
-    return derivation.replacesFilter();
+    return FilterMeter.runMetered(
+        () -> {
+          FilterStep root = compiler.compileRoot(filter);
+          HintDeriver.Derivation derivation = HintDeriver.deriveHints(filter, schema, compiler);
+          return new CompiledFilter(
+              derivation.hints(),
+              derivation.replacesFilter()
+                  ? null
+                  : new FilterProgram(root, compiler.cellOrder, compiler.pass, meter));
+        });
   }
 
   /**
-   * Returns the output cells, which are empty if the row does not match.
-   *
-   * @throws io.grpc.StatusRuntimeException INVALID_ARGUMENT if interleaves multiply the row's cells
-   *     beyond their limit, or the row takes too long
+   * Returns hints with which a read returns the filter's output. Such a read fails with
+   * INVALID_ARGUMENT if interleaves multiply a row's cells beyond their limit, or a row takes too
+   * long.
    */
-  public List<Cell> apply(Row row, ReadBudget budget) throws IOException {
-    Program steps = program;
-    return steps == null
-        ? row.cells()
-        : steps.meter.runMetered(budget, row.cells(), () -> steps.applyTo(row));
+  public ReadHints getHints() {
+    return hints;
+  }
+
+  /**
+   * Returns hints with which a read returns a row exactly if the filter has any output for it. The
+   * filter serves no other purpose afterwards.
+   */
+  public ReadHints convertToPredicate() {
+    if (program == null) {
+      return hints.withMaxCells(1);
+    }
+    program.stopAtFirstOutput();
+    return hints;
+  }
+
+  /** Returns whether the hints need no selector. */
+  public boolean isAppliedByHints() {
+    return program == null;
   }
 }

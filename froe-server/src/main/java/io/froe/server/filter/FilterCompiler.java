@@ -30,9 +30,19 @@ final class FilterCompiler {
   private static final FilterStep BLOCK_ALL = (row, cells, sink) -> List.of();
 
   final Comparator<Cell> cellOrder;
+  final RowPass pass = new RowPass();
   private final TableSchema schema;
   private final LongSupplier random;
   private final FilterMeter meter;
+  private boolean hasSink;
+
+  /** The position of a step in its filter. */
+  private enum Scope {
+    /** Only chains enclose the step, so all output that is not sunk flows through it. */
+    ROOT,
+    INTERLEAVE,
+    CONDITION
+  }
 
   FilterCompiler(TableSchema schema, LongSupplier random, FilterMeter meter) {
     this.schema = schema;
@@ -45,7 +55,7 @@ final class FilterCompiler {
   }
 
   FilterStep compileRoot(RowFilter filter) {
-    return compileStep(filter, 1, false);
+    return compileStep(filter, 1, Scope.ROOT);
   }
 
   static void checkFilter(boolean isValid, String template, Object... arguments) {
@@ -66,10 +76,10 @@ final class FilterCompiler {
         .toList();
   }
 
-  private FilterStep compileStep(RowFilter filter, int depth, boolean isInCondition) {
+  private FilterStep compileStep(RowFilter filter, int depth, Scope scope) {
     checkFilter(depth <= MAX_DEPTH, "it is nested deeper than the limit of %s", MAX_DEPTH);
     meter.consumeSteps(COMPILE_STEPS_PER_NODE);
-    FilterStep step = compileNode(filter, depth, isInCondition);
+    FilterStep step = compileNode(filter, depth, scope);
     return (row, cells, sink) -> {
       meter.consumeSteps(1 + cells.size() / CELLS_PER_STEP);
       meter.holdCells(cells.size());
@@ -79,23 +89,27 @@ final class FilterCompiler {
     };
   }
 
-  private FilterStep compileNode(RowFilter filter, int depth, boolean isInCondition) {
+  private FilterStep compileNode(RowFilter filter, int depth, Scope scope) {
     return switch (filter.getFilterCase()) {
       case FILTER_NOT_SET -> PASS_ALL;
-      case CHAIN -> compileChain(filter.getChain().getFiltersList(), depth, isInCondition);
+      case CHAIN -> compileChain(filter.getChain().getFiltersList(), depth, scope);
       case INTERLEAVE ->
           compileInterleave(
-              compileSteps(filter.getInterleave().getFiltersList(), depth, isInCondition));
+              compileSteps(
+                  filter.getInterleave().getFiltersList(),
+                  depth,
+                  scope == Scope.ROOT ? Scope.INTERLEAVE : scope));
       case CONDITION -> compileCondition(filter.getCondition(), depth);
       case SINK -> {
-        checkFilter(!isInCondition, "a sink cannot be inside a condition");
+        checkFilter(scope != Scope.CONDITION, "a sink cannot be inside a condition");
+        hasSink = true;
         yield requireTrue(
             "sink",
             filter.getSink(),
             (row, cells, sink) -> {
               meter.holdCells(cells.size());
               sink.addAll(cells);
-              checkCellCount(sink, row.cells());
+              checkCellCount(sink.size(), row.cells().size());
               return List.of();
             });
       }
@@ -105,7 +119,7 @@ final class FilterCompiler {
       case ROW_KEY_REGEX_FILTER -> {
         BytePattern pattern =
             BytePattern.compile("row_key_regex_filter", filter.getRowKeyRegexFilter(), meter);
-        yield (row, cells, sink) -> pattern.matches(row.key()) ? cells : List.of();
+        yield selectRows(pattern::matches);
       }
       case ROW_SAMPLE_FILTER -> {
         double probability = filter.getRowSampleFilter();
@@ -113,8 +127,7 @@ final class FilterCompiler {
             probability > 0 && probability < 1,
             "row_sample_filter=%s is not between 0 and 1",
             probability);
-        yield (row, cells, sink) ->
-            (random.getAsLong() >>> 11) * 0x1.0p-53 < probability ? cells : List.of();
+        yield selectRows(key -> (random.getAsLong() >>> 11) * 0x1.0p-53 < probability);
       }
       case FAMILY_NAME_REGEX_FILTER -> {
         Set<String> names =
@@ -155,18 +168,26 @@ final class FilterCompiler {
       case CELLS_PER_ROW_OFFSET_FILTER -> {
         int offset =
             requireMinimum("cells_per_row_offset_filter", filter.getCellsPerRowOffsetFilter(), 0);
-        yield (row, cells, sink) -> cells.subList(Math.min(offset, cells.size()), cells.size());
+        yield new CountingSteps.CellInterval(pass, offset, Long.MAX_VALUE, () -> {});
       }
       case CELLS_PER_ROW_LIMIT_FILTER -> {
         int limit =
             requireMinimum("cells_per_row_limit_filter", filter.getCellsPerRowLimitFilter(), 1);
-        yield (row, cells, sink) -> cells.subList(0, Math.min(limit, cells.size()));
+        yield new CountingSteps.CellInterval(
+            pass,
+            0,
+            limit,
+            () -> {
+              if (scope == Scope.ROOT && !hasSink) {
+                pass.markLimitReached();
+              }
+            });
       }
       case CELLS_PER_COLUMN_LIMIT_FILTER -> {
         int limit =
             requireMinimum(
                 "cells_per_column_limit_filter", filter.getCellsPerColumnLimitFilter(), 1);
-        yield (row, cells, sink) -> limitVersions(cells, limit);
+        yield new CountingSteps.VersionLimit(pass, limit);
       }
       case STRIP_VALUE_TRANSFORMER ->
           requireTrue(
@@ -185,12 +206,12 @@ final class FilterCompiler {
     };
   }
 
-  private List<FilterStep> compileSteps(List<RowFilter> filters, int depth, boolean isInCondition) {
-    return filters.stream().map(filter -> compileStep(filter, depth + 1, isInCondition)).toList();
+  private List<FilterStep> compileSteps(List<RowFilter> filters, int depth, Scope scope) {
+    return filters.stream().map(filter -> compileStep(filter, depth + 1, scope)).toList();
   }
 
-  private FilterStep compileChain(List<RowFilter> filters, int depth, boolean isInCondition) {
-    List<FilterStep> steps = compileSteps(filters, depth, isInCondition);
+  private FilterStep compileChain(List<RowFilter> filters, int depth, Scope scope) {
+    List<FilterStep> steps = compileSteps(filters, depth, scope);
     checkFilter(
         filters.stream().filter(FilterCompiler::appliesLabel).count() <= 1,
         "a chain can have only one member that applies a label");
@@ -210,7 +231,7 @@ final class FilterCompiler {
         List<Cell> branchOutput = step.applyStep(row, cells, sink);
         meter.holdCells(branchOutput.size());
         output.addAll(branchOutput);
-        checkCellCount(output, row.cells());
+        checkCellCount(output.size(), row.cells().size());
       }
       output.sort(cellOrder);
       meter.holdCells(-output.size());
@@ -219,18 +240,29 @@ final class FilterCompiler {
   }
 
   private FilterStep compileCondition(RowFilter.Condition condition, int depth) {
-    FilterStep predicate = compileStep(condition.getPredicateFilter(), depth + 1, true);
+    FilterStep predicate = compileStep(condition.getPredicateFilter(), depth + 1, Scope.CONDITION);
     FilterStep trueStep =
         condition.hasTrueFilter()
-            ? compileStep(condition.getTrueFilter(), depth + 1, true)
+            ? compileStep(condition.getTrueFilter(), depth + 1, Scope.CONDITION)
             : BLOCK_ALL;
     FilterStep falseStep =
         condition.hasFalseFilter()
-            ? compileStep(condition.getFalseFilter(), depth + 1, true)
+            ? compileStep(condition.getFalseFilter(), depth + 1, Scope.CONDITION)
             : BLOCK_ALL;
+    RowPass.Decision decision = pass.new Decision();
+    return (row, cells, sink) -> {
+      Boolean isMatch =
+          decision.evaluatePredicate(() -> !predicate.applyStep(row, cells, sink).isEmpty());
+      return isMatch == null
+          ? List.of()
+          : (isMatch ? trueStep : falseStep).applyStep(row, cells, sink);
+    };
+  }
+
+  private FilterStep selectRows(Predicate<ByteString> isSelectedKey) {
+    RowPass.Decision decision = pass.new Decision();
     return (row, cells, sink) ->
-        (predicate.applyStep(row, cells, sink).isEmpty() ? falseStep : trueStep)
-            .applyStep(row, cells, sink);
+        decision.evaluateOnce(() -> isSelectedKey.test(row.key())) ? cells : List.of();
   }
 
   /** Returns the timestamps that {@code range} selects. An end of 0 is unbounded. */
@@ -259,9 +291,9 @@ final class FilterCompiler {
     };
   }
 
-  private static void checkCellCount(List<Cell> output, List<Cell> rowCells) {
+  static void checkCellCount(long outputCount, long inputCount) {
     checkFilter(
-        output.size() - rowCells.size() <= MAX_EXTRA_CELLS,
+        outputCount - inputCount <= MAX_EXTRA_CELLS,
         "it adds more than the limit of %s duplicate cells to a row",
         MAX_EXTRA_CELLS);
   }
@@ -305,24 +337,6 @@ final class FilterCompiler {
 
   private static Cell copyCell(Cell cell, ByteString value, List<String> labels) {
     return new Cell(cell.family(), cell.qualifier(), cell.timestampMicros(), value, labels);
-  }
-
-  private static List<Cell> limitVersions(List<Cell> cells, int limit) {
-    List<Cell> output = new ArrayList<>();
-    Cell previous = null;
-    int versionCount = 0;
-    for (Cell cell : cells) {
-      boolean isSameColumn =
-          previous != null
-              && previous.family().equals(cell.family())
-              && previous.qualifier().equals(cell.qualifier());
-      versionCount = isSameColumn ? versionCount + 1 : 1;
-      if (versionCount <= limit) {
-        output.add(cell);
-      }
-      previous = cell;
-    }
-    return output;
   }
 
   private static boolean hasAllBits(ByteString value, ByteString mask) {

@@ -2,12 +2,10 @@ package io.froe.server.filter;
 
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
-import io.froe.storage.row.Cell;
 import io.froe.storage.row.ReadBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -33,12 +31,13 @@ final class FilterMeter {
 
   private final LongSupplier clock;
   private ReadBudget budget;
-  private List<Cell> rowCells = List.of();
+  private long passBytes;
+  private long rowBytes;
+  private boolean isRepeatedPass;
   private long uncheckedStepCount;
   private boolean hasReadClock;
   private long lastCheckNanos;
   private long elapsedNanos;
-  private long limitNanos;
   private long totalElementCount;
 
   /** {@code clock} returns monotonic nanoseconds. */
@@ -47,21 +46,34 @@ final class FilterMeter {
     this.budget = budget;
   }
 
-  /** Runs {@code work} for a row with {@code cells}, and charges it to {@code attemptBudget}. */
-  <T> T runMetered(ReadBudget attemptBudget, List<Cell> cells, Supplier<T> work)
-      throws IOException {
+  /** Starts the limits of a row, whose work is charged to {@code attemptBudget}. */
+  void startRow(ReadBudget attemptBudget) {
     budget = attemptBudget;
-    rowCells = cells;
     uncheckedStepCount = 0;
-    hasReadClock = false;
     elapsedNanos = 0;
-    limitNanos = MAX_ROW_NANOS;
+    passBytes = 0;
+    rowBytes = 0;
+    isRepeatedPass = false;
+  }
+
+  void restartRow() {
+    passBytes = 0;
+    isRepeatedPass = true;
+  }
+
+  /** The time that it took to read the batch is charged only if the filter reads the row again. */
+  void startBatch(long batchBytes) {
+    passBytes += batchBytes;
+    rowBytes = Math.max(rowBytes, passBytes);
+    hasReadClock &= isRepeatedPass;
+  }
+
+  /** Runs {@code work}, and unwraps the exceptions of the methods that count it. */
+  static <T> T runMetered(Supplier<T> work) throws IOException {
     try {
       return work.get();
     } catch (UncheckedIOException e) {
       throw e.getCause();
-    } finally {
-      rowCells = List.of();
     }
   }
 
@@ -110,15 +122,12 @@ final class FilterMeter {
     if (elapsedNanos > MAX_SMALL_ROW_NANOS && budget.getMode() != ReadMode.BLOCKING) {
       throw new WouldBlockException();
     }
-    if (elapsedNanos > limitNanos) {
-      long rowBytes = Cell.sumBytes(rowCells);
-      limitNanos = MAX_ROW_NANOS + EXTRA_NANOS_PER_ROW_BYTE * rowBytes;
-      FilterCompiler.checkFilter(
-          elapsedNanos <= limitNanos,
-          "it exceeds the limit of maxMillis=%s for one row of rowBytes=%s; simplify its regular"
-              + " expressions, or select fewer cells before them",
-          limitNanos / 1_000_000,
-          rowBytes);
-    }
+    long limitNanos = MAX_ROW_NANOS + EXTRA_NANOS_PER_ROW_BYTE * rowBytes;
+    FilterCompiler.checkFilter(
+        elapsedNanos <= limitNanos,
+        "it exceeds the limit of maxMillis=%s for one row of rowBytes=%s; simplify its regular"
+            + " expressions, or select fewer cells before them",
+        limitNanos / 1_000_000,
+        rowBytes);
   }
 }

@@ -78,7 +78,7 @@ class CompiledFilterTest {
           """)
   void returnsExpectedCells(String filter, String expectedValues) throws Exception {
     StringBuilder values = new StringBuilder();
-    for (Cell cell : compileFilter(filter).apply(ROW, createBudget())) {
+    for (Cell cell : compileFilter(filter).filterRow(ROW, createBudget())) {
       values.append(cell.value().toStringUtf8()).append(String.join("", cell.labels()));
     }
     assertThat(values.toString()).isEqualTo(expectedValues);
@@ -116,9 +116,9 @@ class CompiledFilterTest {
         .hasMessageContaining("limit of 20");
     assertThatThrownBy(() -> compileFilter("value_regex_filter: '" + "a".repeat(20_480) + "'"))
         .hasMessageContaining("limit is 20480");
-    CompiledFilter doubling =
+    TestFilter doubling =
         compileFilter("chain {" + "filters {interleave {filters {} filters {}}}".repeat(60) + "}");
-    assertThatThrownBy(() -> doubling.apply(ROW, createBudget()))
+    assertThatThrownBy(() -> doubling.filterRow(ROW, createBudget()))
         .hasMessageContaining("duplicate cells");
   }
 
@@ -126,7 +126,8 @@ class CompiledFilterTest {
   void rejectsRegexThatOverflowsTheStack() {
     assertThatThrownBy(
             () ->
-                compileFilter("value_regex_filter: '((a?){1000}){45}'").apply(ROW, createBudget()))
+                compileFilter("value_regex_filter: '((a?){1000}){45}'")
+                    .filterRow(ROW, createBudget()))
         .hasMessageContainingAll("INVALID_ARGUMENT", "value_regex_filter is too complex");
   }
 
@@ -154,9 +155,10 @@ class CompiledFilterTest {
   void doesNotChargeAPauseOfTheProcess() throws Exception {
     AtomicLong readCount = new AtomicLong();
     LongSupplier clock = () -> readCount.incrementAndGet() < 5 ? 0 : 60_000_000_000L;
-    CompiledFilter filter = compileFilter("value_regex_filter: '.*a'", clock, createBudget());
+    TestFilter filter = compileFilter("value_regex_filter: '.*a'", clock, createBudget());
 
-    assertThat(filter.apply(createRowWithValue("a".repeat(100_000)), createBudget())).hasSize(1);
+    assertThat(filter.filterRow(createRowWithValue("a".repeat(100_000)), createBudget()))
+        .hasSize(1);
     assertThat(readCount).hasValueGreaterThan(5);
   }
 
@@ -165,7 +167,7 @@ class CompiledFilterTest {
     ReadBudget cheapBudget = new ReadBudget(ReadMode.CACHED_ONLY);
     assertThat(
             compileFilter("value_regex_filter: '[0-9]+|none'", () -> 0, cheapBudget)
-                .apply(ROW, cheapBudget))
+                .filterRow(ROW, cheapBudget))
         .isEqualTo(ROW.cells());
     for (String text :
         List.of(
@@ -174,7 +176,7 @@ class CompiledFilterTest {
             "value_regex_filter: '\\\\pL'",
             "chain {" + "filters {interleave {filters {} filters {}}}".repeat(15) + "}")) {
       ReadBudget budget = new ReadBudget(ReadMode.CACHED_ONLY);
-      assertThatThrownBy(() -> compileFilter(text, () -> 0, budget).apply(ROW, budget))
+      assertThatThrownBy(() -> compileFilter(text, () -> 0, budget).filterRow(ROW, budget))
           .as("%s", text)
           .isInstanceOf(WouldBlockException.class);
     }
@@ -204,25 +206,34 @@ class CompiledFilterTest {
       random
           .ints(3, 0, members.size())
           .forEach(i -> text.append("filters {" + members.get(i) + "}"));
-      CompiledFilter filter = compileFilter(text + "}");
-      assertThat(filter.apply(applyHints(filter.getHints()), createBudget()))
+      TestFilter filter = compileFilter(text + "}");
+      // An interleave keeps every member out of the bounds and limits of the hints.
+      TestFilter reference = compileFilter("interleave {filters {" + text + "}}}");
+      assertThat(filter.filterRow(ROW, createBudget()))
           .as("%s", text)
-          .isEqualTo(filter.apply(ROW, createBudget()));
-      if (filter.isAppliedByHints()) {
-        assertThat(applyHints(filter.getHints()).cells())
-            .as("%s", text)
-            .isEqualTo(filter.apply(ROW, createBudget()));
-        replacedCount++;
-      }
+          .isEqualTo(reference.filterRow(ROW, createBudget()));
+      replacedCount += filter.hints().selector() == null ? 1 : 0;
     }
     assertThat(replacedCount).isGreaterThan(100);
   }
 
-  private static Row applyHints(ReadHints hints) {
+  /** Applies hints as a read does, to a row of one batch. */
+  private record TestFilter(ReadHints hints) {
+    List<Cell> filterRow(Row row, ReadBudget budget) throws IOException {
+      Row selected = applyBoundsAndLimits(row, hints);
+      if (hints.selector() == null) {
+        return selected.cells();
+      }
+      hints.selector().startRow(budget);
+      return hints.selector().selectCells(selected, true);
+    }
+  }
+
+  private static Row applyBoundsAndLimits(Row row, ReadHints hints) {
     ByteInterval qualifiers = new ByteInterval(hints.startQualifier(), hints.endQualifier());
     Map<String, Integer> versionCounts = new HashMap<>();
     List<Cell> cells = new ArrayList<>();
-    for (Cell cell : ROW.cells()) {
+    for (Cell cell : row.cells()) {
       if ((hints.familyIds() == null
               || hints.familyIds().contains(SCHEMA.findFamily(cell.family()).id()))
           && qualifiers.contains(cell.qualifier())
@@ -237,14 +248,16 @@ class CompiledFilterTest {
     return new Row(ROW.key(), cells);
   }
 
-  private static CompiledFilter compileFilter(String text) throws IOException {
+  private static TestFilter compileFilter(String text) throws IOException {
     return compileFilter(text, () -> 0, createBudget());
   }
 
-  private static CompiledFilter compileFilter(String text, LongSupplier clock, ReadBudget budget)
+  private static TestFilter compileFilter(String text, LongSupplier clock, ReadBudget budget)
       throws IOException {
-    return CompiledFilter.compile(
-        TextFormat.parse(text, RowFilter.class), SCHEMA, () -> 0, clock, budget);
+    return new TestFilter(
+        CompiledFilter.compile(
+                TextFormat.parse(text, RowFilter.class), SCHEMA, () -> 0, clock, budget)
+            .getHints());
   }
 
   private static ReadBudget createBudget() {
@@ -258,7 +271,7 @@ class CompiledFilterTest {
             "value_regex_filter: '((.*a){1000}){20}b'",
             () -> nanos.addAndGet(10_000_000),
             createBudget())
-        .apply(createRowWithValue("a".repeat(128 << 10)), budget);
+        .filterRow(createRowWithValue("a".repeat(128 << 10)), budget);
   }
 
   private static Row createRowWithValue(String value) {

@@ -2,7 +2,6 @@ package io.froe.storage.cell;
 
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +47,7 @@ public final class BoundedSource implements CellSource {
   }
 
   @Override
-  public List<RangeEdit> getRangeEdits(ReadMode readMode) throws IOException {
+  public RangeEdits getRangeEdits(ReadMode readMode) throws IOException {
     return source.getRangeEdits(readMode);
   }
 

@@ -1,7 +1,6 @@
 package io.froe.storage.cell;
 
 import java.io.IOException;
-import java.util.List;
 
 /** A sorted set of entries: a memtable, a recovered run or an SSTable. Thread-safe. */
 public interface CellSource {
@@ -23,5 +22,5 @@ public interface CellSource {
   }
 
   /** Returns the entries of the empty row key. Every read calls this, so it must be cheap. */
-  List<RangeEdit> getRangeEdits(ReadMode readMode) throws IOException;
+  RangeEdits getRangeEdits(ReadMode readMode) throws IOException;
 }

@@ -169,7 +169,10 @@ public final class Entry {
   }
 
   public Sequence getSequence() {
-    int epochOffset = getEpochOffset();
+    return decodeSequence(buffer, getEpochOffset());
+  }
+
+  static Sequence decodeSequence(byte[] buffer, int epochOffset) {
     int counterOffset = Bytes.skipVarint(buffer, epochOffset);
     return new Sequence(
         Bytes.getVarint(buffer, epochOffset),

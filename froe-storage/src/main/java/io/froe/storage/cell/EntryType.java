@@ -12,7 +12,7 @@ public enum EntryType {
   DELETE_TIME_RANGE(6),
   /** A cell that replaces earlier cells of the same timestamp. */
   PUT(7),
-  /** An 8-byte big-endian operand that is combined with earlier cells of the same timestamp. */
+  /** Combined with earlier cells of the same timestamp; see {@link AggregateInputs}. */
   AGGREGATE_INPUT(8);
 
   private static final EntryType[] TYPES = values();

@@ -2,7 +2,10 @@ package io.froe.storage.cell;
 
 import java.util.Arrays;
 
-/** Builds targets for {@link CellCursor#seek}. A target never equals a stored entry. */
+/**
+ * Builds targets for {@link CellCursor#seek}. Only that of {@link #atSequence} can equal a stored
+ * entry.
+ */
 public final class SeekKeys {
   private static final byte[] EMPTY = {};
 
@@ -49,6 +52,26 @@ public final class SeekKeys {
     byte[] qualifier =
         Arrays.copyOfRange(entry.getBuffer(), start, start + entry.getQualifierLength());
     return createKeyInRow(entry, entry.getFamilyId(), qualifier, type, timestampMicros);
+  }
+
+  /** Returns the key of {@code entry} with {@code sequence}. Later sequences sort before it. */
+  public static Entry atSequence(Entry entry, Sequence sequence) {
+    EntryEncoder encoder =
+        new EntryEncoder(Entries.MAX_OVERHEAD + entry.getRowLength() + entry.getQualifierLength());
+    encoder
+        .setRow(entry.getBuffer(), entry.getRowOffset(), entry.getRowLength())
+        .setSequence(sequence.epoch(), sequence.counter(), sequence.mutationIndex())
+        .addEntry(
+            entry.getType(),
+            entry.getFamilyId(),
+            entry.getBuffer(),
+            entry.getQualifierOffset(),
+            entry.getQualifierLength(),
+            entry.getTimestamp(),
+            EMPTY,
+            0,
+            0);
+    return Entry.of(encoder.getBuffer(), 0);
   }
 
   private static Entry createKeyInRow(

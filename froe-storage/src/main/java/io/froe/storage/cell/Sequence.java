@@ -22,6 +22,17 @@ public record Sequence(long epoch, long counter, int mutationIndex)
     return first.compareTo(second) >= 0 ? first : second;
   }
 
+  public static Sequence min(Sequence first, Sequence second) {
+    return first.compareTo(second) <= 0 ? first : second;
+  }
+
+  /** Returns the highest sequence below this one, which is that of a mutation. */
+  public Sequence getPredecessor() {
+    return mutationIndex == 0
+        ? afterEdit(epoch, counter - 1)
+        : new Sequence(epoch, counter, mutationIndex - 1);
+  }
+
   @Override
   public int compareTo(Sequence other) {
     if (epoch != other.epoch) {

@@ -5,6 +5,7 @@ import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.Entries;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.RangeEdit;
+import io.froe.storage.cell.RangeEdits;
 import io.froe.storage.cell.ReadMode;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class SortedSegment implements CellSource {
   private final byte[][] slabs;
   private final long[] pointers;
-  private final List<RangeEdit> rangeEdits;
+  private final RangeEdits rangeEdits;
 
   SortedSegment(byte[][] slabs, long[] pointers) {
     this.slabs = slabs;
@@ -24,7 +25,7 @@ final class SortedSegment implements CellSource {
     for (Entry entry = cursor.next(); entry != null && entry.isRangeEdit(); entry = cursor.next()) {
       edits.add(new RangeEdit(entry));
     }
-    rangeEdits = List.copyOf(edits);
+    rangeEdits = RangeEdits.copyOf(edits);
   }
 
   @Override
@@ -33,7 +34,7 @@ final class SortedSegment implements CellSource {
   }
 
   @Override
-  public List<RangeEdit> getRangeEdits(ReadMode readMode) {
+  public RangeEdits getRangeEdits(ReadMode readMode) {
     return rangeEdits;
   }
 

@@ -1,13 +1,13 @@
 package io.froe.storage.memtable;
 
-import com.google.common.collect.ImmutableList;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.storage.cell.CellCursor;
 import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.Entries;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.RangeEdit;
+import io.froe.storage.cell.RangeEdits;
 import io.froe.storage.cell.ReadMode;
-import java.util.List;
 
 /**
  * A sorted, growing set of entries.
@@ -33,14 +33,13 @@ public final class Memtable implements CellSource {
   /** The newest addresses, in the layout of a leaf. Empty only while the memtable is empty. */
   private volatile long[] buffer = Leaves.create(NO_ADDRESSES, 0, 0, 0);
 
-  private volatile ImmutableList<RangeEdit> rangeEdits = ImmutableList.of();
+  private volatile RangeEdits rangeEdits = RangeEdits.EMPTY;
   private long entryCount;
 
   /** Copies the entry at {@code offset}. No entry that compares equal may have been added. */
   public void add(byte[] source, int offset) {
     if (Entries.getRowLength(source, offset) == 0) {
-      RangeEdit edit = new RangeEdit(Entry.of(source, offset));
-      rangeEdits = ImmutableList.<RangeEdit>builder().addAll(rangeEdits).add(edit).build();
+      rangeEdits = rangeEdits.withEdit(new RangeEdit(Entry.of(source, offset)));
     }
     long address = arena.append(source, offset);
     long[] current = buffer;
@@ -51,6 +50,13 @@ public final class Memtable implements CellSource {
       buffer = Leaves.create(new long[] {address}, 0, 1, BUFFER_CAPACITY - 1);
     }
     entryCount++;
+  }
+
+  /** Moves {@code view} to the entry that was added last. */
+  @CanIgnoreReturnValue
+  Entry wrapLastEntry(Entry view) {
+    long[] current = buffer;
+    return arena.wrapEntry(current[Leaves.getEnd(current) - 1], view);
   }
 
   public long getEntryCount() {
@@ -89,7 +95,7 @@ public final class Memtable implements CellSource {
   }
 
   @Override
-  public List<RangeEdit> getRangeEdits(ReadMode readMode) {
+  public RangeEdits getRangeEdits(ReadMode readMode) {
     return rangeEdits;
   }
 }

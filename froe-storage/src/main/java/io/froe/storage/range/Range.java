@@ -142,7 +142,8 @@ public final class Range {
    */
   public List<DataFile> writeReplayedEdits(
       FileAttempt attempt, CellSource entries, SequenceNumber lastSequence) throws IOException {
-    return flusher.writeSources(attempt, List.of(entries), new TokenTable(), lastSequence);
+    return flusher.writeSources(
+        attempt, List.of(entries), new TokenTable(), lastSequence, /* isContiguous= */ false);
   }
 
   /** Runs a step of the replay, so that its fatal error counts against this range. */

@@ -92,6 +92,11 @@ final class RangeReader {
     }
 
     @Override
+    public @Nullable Row nextRowOrEmpty() throws IOException {
+      return rows.nextRowOrEmpty();
+    }
+
+    @Override
     public void close() {
       if (!isClosed) {
         isClosed = true;

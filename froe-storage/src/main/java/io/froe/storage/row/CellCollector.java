@@ -17,7 +17,7 @@ final class CellCollector implements CellSink {
   /** A value of this size fills most of its block. */
   private static final int MIN_SHARED_VALUE_BYTES = 16 << 10;
 
-  private final List<Cell> cells = new ArrayList<>(1);
+  private List<Cell> cells = new ArrayList<>(1);
   private byte @Nullable [] lastBlock;
   private int blockCount;
 
@@ -29,14 +29,19 @@ final class CellCollector implements CellSink {
     }
     ByteString qualifier = cell.getQualifier();
     ByteString value = cell.getValue();
-    if (blockCount > MAX_SHARED_BLOCK_COUNT && value.size() < MIN_SHARED_VALUE_BYTES) {
+    boolean isLargeValue = value.size() >= MIN_SHARED_VALUE_BYTES;
+    // The qualifier of a cell whose value a filter strips must not keep that value in memory.
+    if (isLargeValue || blockCount > MAX_SHARED_BLOCK_COUNT) {
       qualifier = UnsafeByteOperations.unsafeWrap(qualifier.toByteArray());
-      value = UnsafeByteOperations.unsafeWrap(value.toByteArray());
+      value = isLargeValue ? value : UnsafeByteOperations.unsafeWrap(value.toByteArray());
     }
     cells.add(new Cell(family.name(), qualifier, cell.getTimestamp(), value));
   }
 
-  List<Cell> getCells() {
-    return cells;
+  /** Returns the cells that were added since the last call. */
+  List<Cell> takeCells() {
+    List<Cell> batch = cells;
+    cells = new ArrayList<>(0);
+    return batch;
   }
 }

@@ -57,9 +57,9 @@ final class CellResolver {
   }
 
   /** Starts the row of {@code first}, which is the walker's current entry and the row's first. */
-  void startRow(Entry first) {
+  void startRow(Entry first) throws IOException {
     row.wrap(first.getBuffer(), first.getOffset());
-    rangeEdits.moveToRow(row);
+    walker.getBudget().consumeSteps(rangeEdits.moveToRow(row));
     rowMask = rangeEdits.getDropSequence();
     isRowEnded = false;
     hasFamily = false;
@@ -86,7 +86,7 @@ final class CellResolver {
     for (Entry entry = findEntryOfRow(); entry != null; entry = findEntryOfRow()) {
       if (entry.isAfter(readPoint)) {
         checkDiscardable(entry);
-        walker.advance();
+        walker.skipTo(SeekKeys.atSequence(entry, readPoint));
       } else if ((hasColumn && columnResolver.isInColumn(entry)) || startColumn(entry)) {
         Entry cell = columnResolver.resolveEntry(entry);
         if (cell != null) {

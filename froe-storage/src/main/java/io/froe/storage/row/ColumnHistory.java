@@ -2,6 +2,7 @@ package io.froe.storage.row;
 
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.Sequence;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,12 +17,23 @@ import org.jspecify.annotations.Nullable;
  * as evaluating it all the time. Each event counts the versions that were alive at its moment; the
  * caller presents timestamps in descending order, so that count is the next version's rank.
  *
- * <p>Not thread-safe. All events are added before the first {@link #findLastRemoval}.
+ * <p>Not thread-safe. All events are added before the first query. Each event and each write costs
+ * logarithmic time.
  */
 final class ColumnHistory {
+  private static final int STEPS_PER_TREE_UPDATE = 2;
+
+  private final ReadBudget budget;
   private final List<Event> events = new ArrayList<>();
   private boolean dependsOnRank;
-  private boolean isSorted;
+
+  /** Used if a rank matters: how many more versions each event lets survive, in sequence order. */
+  private @Nullable MinimumTree remainingCounts;
+
+  /** Used if a rank matters: the events by the timestamp below which their limit changes. */
+  private final PriorityQueue<Event> limitChanges =
+      new PriorityQueue<>(
+          1, (left, right) -> Long.compare(right.limitStartMicros, left.limitStartMicros));
 
   /** Used if no rank matters: the events that start to remove at or above the last timestamp. */
   private @Nullable PriorityQueue<Event> reachedEvents;
@@ -35,7 +47,12 @@ final class ColumnHistory {
     final long timeMicros;
     final long startMicros;
     final long endMicros;
-    int aliveCount;
+    int index;
+
+    /** The number of versions that survive the event, for timestamps from the start on. */
+    int versionLimit;
+
+    long limitStartMicros = Long.MAX_VALUE;
 
     Event(Sequence sequence, GcPolicy policy, long timeMicros, long startMicros, long endMicros) {
       this.sequence = sequence;
@@ -48,6 +65,25 @@ final class ColumnHistory {
     boolean deletes(long timestamp) {
       return timestamp >= startMicros && isBelow(timestamp, endMicros);
     }
+
+    void updateLimit(long timestamp) {
+      if (deletes(timestamp)) {
+        versionLimit = 0;
+        limitStartMicros = startMicros;
+        return;
+      }
+      versionLimit = policy.getVersionLimit(timestamp, timeMicros);
+      limitStartMicros =
+          Math.max(
+              isBelow(timestamp, endMicros) ? Long.MIN_VALUE : endMicros,
+              versionLimit == 0
+                  ? Long.MIN_VALUE
+                  : policy.getCutoffMicros(versionLimit - 1, timeMicros));
+    }
+  }
+
+  ColumnHistory(ReadBudget budget) {
+    this.budget = budget;
   }
 
   /** Compares with an exclusive bound, of which {@code Long.MAX_VALUE} is above every timestamp. */
@@ -75,56 +111,75 @@ final class ColumnHistory {
     events.add(new Event(sequence, policy, change.timeMicros(), Long.MIN_VALUE, cutoffMicros));
   }
 
-  /** Returns whether {@link #findLastRemoval} must see every timestamp, with all its writes. */
+  /** Returns whether {@link #countSurvivingWrites} must see every timestamp. */
   boolean dependsOnRank() {
     return dependsOnRank;
   }
 
+  /** Returns the sequence of the last event before {@code write}. Only if a rank matters. */
+  Sequence findEventBefore(Sequence write) {
+    getRemainingCounts();
+    int index = findFirstEventAfter(write);
+    return index == 0 ? Sequence.MIN : events.get(index - 1).sequence;
+  }
+
   /**
-   * Returns a sequence such that exactly the writes after it survive.
+   * Returns how many of {@code writes} follow the last removal. Only if a rank matters.
    *
    * @param timestamp lower than in every earlier call
-   * @param writes the writes of {@code timestamp}, newest first; read only if the rank matters
+   * @param writes the writes of {@code timestamp}, newest first
    */
-  Sequence findLastRemoval(long timestamp, List<Entry> writes) {
-    if (!isSorted) {
-      isSorted = true;
-      events.sort(
-          dependsOnRank
-              ? Comparator.<Event, Sequence>comparing(event -> event.sequence)
-              : Comparator.<Event>comparingLong(event -> event.endMicros).reversed());
-    }
-    return dependsOnRank ? replayEvents(timestamp, writes) : findLastCoveringEvent(timestamp);
-  }
-
-  private Sequence replayEvents(long timestamp, List<Entry> writes) {
-    Sequence lastRemoval = Sequence.MIN;
-    int start = findFirstEventAfter(writes.get(writes.size() - 1));
-    for (int writeIndex = writes.size() - 1; writeIndex >= 0; writeIndex--) {
-      int end = writeIndex == 0 ? events.size() : findFirstEventAfter(writes.get(writeIndex - 1));
-      for (int i = start; i < end; i++) {
-        Event event = events.get(i);
-        boolean isCollected =
-            isBelow(timestamp, event.policy.getCutoffMicros(event.aliveCount, event.timeMicros));
-        if (!isCollected) {
-          event.aliveCount++;
-        }
-        if (isCollected || event.deletes(timestamp)) {
-          lastRemoval = event.sequence;
-          break;
-        }
+  int countSurvivingWrites(long timestamp, List<Sequence> writes) throws IOException {
+    MinimumTree counts = getRemainingCounts();
+    updateLimits(counts, timestamp);
+    int survivorCount = writes.size();
+    int end = events.size();
+    for (int writeIndex = 0; writeIndex < writes.size(); writeIndex++) {
+      budget.consumeSteps(STEPS_PER_TREE_UPDATE);
+      int start = findFirstEventAfter(writes.get(writeIndex));
+      int removalIndex = counts.findFirstNonPositive(start, end);
+      // The removing event counts the version too. If its rule removed it, it removes all older
+      // ones.
+      counts.addToInterval(start, Math.min(removalIndex + 1, end), -1);
+      if (removalIndex < end) {
+        survivorCount = Math.min(survivorCount, writeIndex);
       }
-      start = end;
+      end = start;
     }
-    return lastRemoval;
+    return survivorCount;
   }
 
-  private int findFirstEventAfter(Entry write) {
+  private MinimumTree getRemainingCounts() {
+    if (remainingCounts == null) {
+      events.sort(Comparator.comparing(event -> event.sequence));
+      for (int index = 0; index < events.size(); index++) {
+        events.get(index).index = index;
+      }
+      limitChanges.addAll(events);
+      remainingCounts = new MinimumTree(events.size());
+    }
+    return remainingCounts;
+  }
+
+  private void updateLimits(MinimumTree counts, long timestamp) throws IOException {
+    List<Event> changedEvents = new ArrayList<>();
+    while (!limitChanges.isEmpty() && isBelow(timestamp, limitChanges.element().limitStartMicros)) {
+      budget.consumeSteps(STEPS_PER_TREE_UPDATE);
+      Event event = limitChanges.remove();
+      long previousLimit = event.versionLimit;
+      event.updateLimit(timestamp);
+      counts.addToInterval(event.index, event.index + 1, event.versionLimit - previousLimit);
+      changedEvents.add(event);
+    }
+    limitChanges.addAll(changedEvents);
+  }
+
+  private int findFirstEventAfter(Sequence write) {
     int low = 0;
     int high = events.size();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (write.isAfter(events.get(middle).sequence)) {
+      if (write.compareTo(events.get(middle).sequence) > 0) {
         low = middle + 1;
       } else {
         high = middle;
@@ -133,9 +188,14 @@ final class ColumnHistory {
     return low;
   }
 
-  /** Sweeps down the timestamps, so that a column used as a queue costs O(n log n). */
-  private Sequence findLastCoveringEvent(long timestamp) {
+  /**
+   * Returns a sequence such that exactly the writes after it survive. Only if no rank matters.
+   *
+   * @param timestamp lower than in every earlier call
+   */
+  Sequence findLastCoveringEvent(long timestamp) {
     if (reachedEvents == null) {
+      events.sort((left, right) -> Long.compare(right.endMicros, left.endMicros));
       reachedEvents = new PriorityQueue<>((left, right) -> right.sequence.compareTo(left.sequence));
     }
     while (nextEventIndex < events.size()

@@ -2,8 +2,7 @@ package io.froe.storage.row;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Longs;
-import io.froe.storage.cell.Bytes;
+import io.froe.storage.cell.AggregateInputs;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.EntryType;
 import io.froe.storage.cell.SeekKeys;
@@ -83,7 +82,7 @@ final class ColumnResolver {
 
   private ColumnHistory getHistory() {
     if (history == null) {
-      history = new ColumnHistory();
+      history = new ColumnHistory(walker.getBudget());
     }
     return history;
   }
@@ -178,77 +177,53 @@ final class ColumnResolver {
     if (!version.isAfter(mask)) {
       return null;
     }
+    if (history != null && history.dependsOnRank()) {
+      return consumeRankedVersion(history, timestamp);
+    }
     Sequence floor = mask;
-    List<Entry> writes = List.of();
     if (history != null) {
-      if (history.dependsOnRank()) {
-        writes = consumeWrites(timestamp);
-      }
-      floor = Sequence.max(mask, history.findLastRemoval(timestamp, writes));
+      floor = Sequence.max(mask, history.findLastCoveringEvent(timestamp));
       if (!version.isAfter(floor)) {
         return null;
       }
     }
-    return version.getType() == EntryType.PUT ? version : combineInputs(timestamp, floor, writes);
-  }
-
-  /** Returns the current version's newest write and all its older, unmasked ones. */
-  private List<Entry> consumeWrites(long timestamp) throws IOException {
-    List<Entry> writes = new ArrayList<>();
-    writes.add(version.duplicate());
-    for (Entry write; (write = consumeOlderWrite(timestamp, mask)) != null; ) {
-      writes.add(write);
-    }
-    return writes;
-  }
-
-  private @Nullable Entry consumeOlderWrite(long timestamp, Sequence floor) throws IOException {
-    Entry entry = walker.getCurrent();
-    if (entry == null
-        || !isInColumn(entry)
-        || entry.getTimestamp() != timestamp
-        || !entry.isAfter(floor)) {
-      return null;
-    }
-    Entry write = entry.duplicate();
-    walker.advance();
-    return write;
+    return version.getType() == EntryType.PUT
+        ? version
+        : AggregateInputs.createOperand(version, consumeInputs(version, floor));
   }
 
   /**
-   * Returns a copy of the current version whose value combines all its inputs after {@code floor}.
-   *
-   * @param consumedWrites the result of {@link #consumeWrites}, or empty if it was not called
+   * Resolves the current version in a column whose events count versions. All writes between two
+   * events have the same effect on them, so the newest represents its group.
    */
-  private Entry combineInputs(long timestamp, Sequence floor, List<Entry> consumedWrites)
+  private @Nullable Entry consumeRankedVersion(ColumnHistory events, long timestamp)
       throws IOException {
-    Aggregator aggregator = requireNonNull(family).aggregator();
-    if (aggregator == null) {
-      throw new IOException("entry=(" + version + ") is in a family that has no aggregator");
-    }
-    long value = getOperand(version);
-    for (int i = 1; ; i++) {
-      Entry write =
-          i < consumedWrites.size() ? consumedWrites.get(i) : consumeOlderWrite(timestamp, floor);
-      if (write == null || !write.isAfter(floor)) {
-        break;
-      }
-      value = aggregator.combine(value, getOperand(write));
-      if (write.getType() == EntryType.PUT) {
-        break;
+    boolean isAggregate = version.getType() == EntryType.AGGREGATE_INPUT;
+    List<Sequence> sequences = new ArrayList<>();
+    List<Long> operands = new ArrayList<>();
+    for (Entry write = version; write != null; write = walker.consumeOlderWrite(version, mask)) {
+      Sequence sequence = write.getSequence();
+      sequences.add(sequence);
+      Sequence groupFloor = Sequence.max(mask, events.findEventBefore(sequence));
+      if (isAggregate) {
+        operands.add(consumeInputs(write, groupFloor));
+      } else if (walker.isAtWriteAfter(write, groupFloor)) {
+        walker.skipTo(SeekKeys.atSequence(write, groupFloor));
       }
     }
-    Entry combined = version.copy();
-    System.arraycopy(
-        Longs.toByteArray(value), 0, combined.getBuffer(), combined.getValueOffset(), Long.BYTES);
-    return combined;
+    int survivorCount = events.countSurvivingWrites(timestamp, sequences);
+    if (survivorCount == 0) {
+      return null;
+    }
+    if (!isAggregate) {
+      return version;
+    }
+    Aggregator aggregator = requireNonNull(requireNonNull(family).aggregator());
+    return AggregateInputs.createOperand(
+        version, operands.stream().limit(survivorCount).reduce(aggregator::combine).orElseThrow());
   }
 
-  private static long getOperand(Entry write) throws IOException {
-    int valueOffset = write.getValueOffset();
-    if (write.getOffset() + write.getLength() - valueOffset != Long.BYTES) {
-      throw new IOException("entry=(" + write + ") of an aggregate cell is not 8 bytes long");
-    }
-    return Bytes.getBigEndianLong(write.getBuffer(), valueOffset);
+  private long consumeInputs(Entry newest, Sequence floor) throws IOException {
+    return InputCombiner.consumeInputs(walker, newest, requireNonNull(family), floor).operand();
   }
 }

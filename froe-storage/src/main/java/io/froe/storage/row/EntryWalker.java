@@ -3,6 +3,7 @@ package io.froe.storage.row;
 import io.froe.storage.cell.CellCursor;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.SeekKeys;
+import io.froe.storage.cell.Sequence;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,28 @@ final class EntryWalker {
     }
     budget.consumeSteps(STEPS_PER_SEEK);
     current = cursor.seekForward(SeekKeys.afterColumn(column));
+  }
+
+  /** Returns whether the current entry writes the cell of {@code write} after {@code floor}. */
+  boolean isAtWriteAfter(Entry write, Sequence floor) {
+    return current != null
+        && current.getTimestamp() == write.getTimestamp()
+        && current.hasSameColumn(write)
+        && current.isAfter(floor);
+  }
+
+  /** Moves past the current entry and returns it, if {@link #isAtWriteAfter} holds. */
+  @Nullable Entry consumeOlderWrite(Entry write, Sequence floor) throws IOException {
+    if (current == null || !isAtWriteAfter(write, floor)) {
+      return null;
+    }
+    Entry olderWrite = current.duplicate();
+    advance();
+    return olderWrite;
+  }
+
+  ReadBudget getBudget() {
+    return budget;
   }
 
   /** See {@link CellCursor#findLastBefore}. */

@@ -16,6 +16,9 @@ public sealed interface GcPolicy {
    */
   long getCutoffMicros(int rank, long nowMicros);
 
+  /** Returns the lowest rank at which a version of {@code timestampMicros} is removed. */
+  int getVersionLimit(long timestampMicros, long nowMicros);
+
   /** Returns whether the number of newer versions can matter. */
   default boolean dependsOnRank() {
     return getCutoffMicros(0, 0) != getCutoffMicros(Integer.MAX_VALUE, 0);
@@ -56,6 +59,11 @@ public sealed interface GcPolicy {
     public long getCutoffMicros(int rank, long nowMicros) {
       return rank >= versionCount ? Long.MAX_VALUE : Long.MIN_VALUE;
     }
+
+    @Override
+    public int getVersionLimit(long timestampMicros, long nowMicros) {
+      return versionCount;
+    }
   }
 
   /** Keeps versions whose timestamp is at most {@code ageMicros} in the past. */
@@ -63,6 +71,11 @@ public sealed interface GcPolicy {
     @Override
     public long getCutoffMicros(int rank, long nowMicros) {
       return LongMath.saturatedSubtract(nowMicros, ageMicros);
+    }
+
+    @Override
+    public int getVersionLimit(long timestampMicros, long nowMicros) {
+      return timestampMicros < getCutoffMicros(0, nowMicros) ? 0 : Integer.MAX_VALUE;
     }
   }
 
@@ -76,6 +89,15 @@ public sealed interface GcPolicy {
       }
       return cutoff;
     }
+
+    @Override
+    public int getVersionLimit(long timestampMicros, long nowMicros) {
+      int limit = Integer.MAX_VALUE;
+      for (GcPolicy policy : policies) {
+        limit = Math.min(limit, policy.getVersionLimit(timestampMicros, nowMicros));
+      }
+      return limit;
+    }
   }
 
   /** Removes what every policy removes. */
@@ -87,6 +109,15 @@ public sealed interface GcPolicy {
         cutoff = Math.min(cutoff, policies.get(i).getCutoffMicros(rank, nowMicros));
       }
       return cutoff;
+    }
+
+    @Override
+    public int getVersionLimit(long timestampMicros, long nowMicros) {
+      int limit = 0;
+      for (GcPolicy policy : policies) {
+        limit = Math.max(limit, policy.getVersionLimit(timestampMicros, nowMicros));
+      }
+      return limit;
     }
   }
 }

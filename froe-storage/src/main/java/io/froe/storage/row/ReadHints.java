@@ -10,13 +10,14 @@ import org.jspecify.annotations.Nullable;
  * The cells that a read needs, so that the resolver can seek past the others.
  *
  * <p>The bounds select first. The two limits then count the selected cells, per column and then per
- * row. Hints are only a pushdown: the caller still applies its filter to the result.
+ * row. The selector receives the rest.
  *
  * @param familyIds null for all families
  * @param startQualifier inclusive
  * @param endQualifier exclusive; null for no bound
  * @param startMicros inclusive
  * @param endMicros exclusive; {@code Long.MAX_VALUE} for no bound
+ * @param selector null for none; it has state, so such hints serve one read at a time
  */
 public record ReadHints(
     @Nullable ImmutableSortedSet<Integer> familyIds,
@@ -25,11 +26,19 @@ public record ReadHints(
     long startMicros,
     long endMicros,
     int maxVersions,
-    int maxCells) {
+    int maxCells,
+    @Nullable CellSelector selector) {
 
   public static final ReadHints ALL =
       new ReadHints(
-          null, ByteString.EMPTY, null, 0, Long.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE);
+          null,
+          ByteString.EMPTY,
+          null,
+          0,
+          Long.MAX_VALUE,
+          Integer.MAX_VALUE,
+          Integer.MAX_VALUE,
+          null);
 
   public ReadHints withFamilyIds(Collection<Integer> ids) {
     return new ReadHints(
@@ -39,11 +48,13 @@ public record ReadHints(
         startMicros,
         endMicros,
         maxVersions,
-        maxCells);
+        maxCells,
+        selector);
   }
 
   public ReadHints withQualifiers(ByteString start, @Nullable ByteString end) {
-    return new ReadHints(familyIds, start, end, startMicros, endMicros, maxVersions, maxCells);
+    return new ReadHints(
+        familyIds, start, end, startMicros, endMicros, maxVersions, maxCells, selector);
   }
 
   /** Selects exactly {@code qualifier}. */
@@ -53,16 +64,35 @@ public record ReadHints(
 
   public ReadHints withTimestamps(long start, long end) {
     return new ReadHints(
-        familyIds, startQualifier, endQualifier, start, end, maxVersions, maxCells);
+        familyIds, startQualifier, endQualifier, start, end, maxVersions, maxCells, selector);
   }
 
   public ReadHints withMaxVersions(int limit) {
     return new ReadHints(
-        familyIds, startQualifier, endQualifier, startMicros, endMicros, limit, maxCells);
+        familyIds, startQualifier, endQualifier, startMicros, endMicros, limit, maxCells, selector);
   }
 
   public ReadHints withMaxCells(int limit) {
     return new ReadHints(
-        familyIds, startQualifier, endQualifier, startMicros, endMicros, maxVersions, limit);
+        familyIds,
+        startQualifier,
+        endQualifier,
+        startMicros,
+        endMicros,
+        maxVersions,
+        limit,
+        selector);
+  }
+
+  public ReadHints withSelector(CellSelector newSelector) {
+    return new ReadHints(
+        familyIds,
+        startQualifier,
+        endQualifier,
+        startMicros,
+        endMicros,
+        maxVersions,
+        maxCells,
+        newSelector);
   }
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public interface RowCursor extends AutoCloseable {
   /**
    * Passes the cells of the next row to {@code sink}, and returns its key, or null at the end. An
-   * exception can follow some of the cells.
+   * exception can follow some of the cells. The hints must have no selector.
    *
    * <p>In a long run of rows without a visible cell, it returns some of those, so that the caller
    * can end its page there.
@@ -24,12 +24,8 @@ public interface RowCursor extends AutoCloseable {
     return row;
   }
 
-  /** Returns the row of {@link #visitNextRow}, or null at the end. */
-  default @Nullable Row nextRowOrEmpty() throws IOException {
-    CellCollector collector = new CellCollector();
-    ByteString key = visitNextRow(collector);
-    return key == null ? null : new Row(key, collector.getCells());
-  }
+  /** Like {@link #visitNextRow}, but applies the hints' selector and returns the row. */
+  @Nullable Row nextRowOrEmpty() throws IOException;
 
   @Override
   void close();

@@ -4,7 +4,6 @@ import io.froe.storage.cell.CellCursor;
 import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.EntryStream;
 import io.froe.storage.cell.MergingCursor;
-import io.froe.storage.cell.RangeEdit;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.Sequence;
 import java.io.IOException;
@@ -84,8 +83,22 @@ public final class RowResolver {
    * is a flush or a partial compaction. Entries after the read point are kept and mask nothing.
    */
   public EntryStream openPartialCompaction(int bufferBytes) throws IOException {
-    RangeEditIndex rangeEdits = indexRangeEdits(new ReadBudget(ReadMode.SEQUENTIAL));
-    return new PartialCompactionStream(openCompactionCursor(bufferBytes), rangeEdits, readPoint);
+    return openMerge(bufferBytes, /* isContiguous= */ false);
+  }
+
+  /**
+   * Like {@link #openPartialCompaction}, and combines aggregate inputs. The sources must be
+   * contiguous: no other source of the range has an entry between their first and last sequence.
+   */
+  public EntryStream openContiguousCompaction(int bufferBytes) throws IOException {
+    return openMerge(bufferBytes, /* isContiguous= */ true);
+  }
+
+  private EntryStream openMerge(int bufferBytes, boolean isContiguous) throws IOException {
+    ReadBudget budget = new ReadBudget(ReadMode.SEQUENTIAL);
+    RangeEditIndex rangeEdits = new RangeEditIndex(sources, readPoint, budget);
+    EntryWalker walker = new EntryWalker(openCompactionCursor(bufferBytes), budget);
+    return new PartialCompactionStream(walker, rangeEdits, schema, readPoint, isContiguous);
   }
 
   /**
@@ -97,7 +110,7 @@ public final class RowResolver {
    */
   public EntryStream openFullCompaction(int bufferBytes) throws IOException {
     ReadBudget budget = new ReadBudget(ReadMode.SEQUENTIAL);
-    RangeEditIndex rangeEdits = indexRangeEdits(budget);
+    RangeEditIndex rangeEdits = new RangeEditIndex(sources, readPoint, budget);
     EntryWalker walker = new EntryWalker(openCompactionCursor(bufferBytes), budget);
     return new FullCompactionStream(
         walker,
@@ -119,27 +132,13 @@ public final class RowResolver {
       ReadHints hints,
       ReadBudget budget)
       throws IOException {
-    RangeEditIndex rangeEdits = indexRangeEdits(budget);
+    RangeEditIndex rangeEdits = new RangeEditIndex(sources, readPoint, budget);
     CellCursor cursor = MergingCursor.open(candidates, budget.getMode());
     cursor.setEndHint(endKey);
     cursor.setBufferLimit(budget.getCursorBufferBytes());
     EntryWalker walker = new EntryWalker(cursor, budget);
     CellResolver resolver =
         new CellResolver(walker, rangeEdits, schema, hints, readPoint, nowMicros, false);
-    return new RowScanner(walker, resolver, startKey, endKey, reversed, hints.maxCells(), budget);
-  }
-
-  private RangeEditIndex indexRangeEdits(ReadBudget budget) throws IOException {
-    List<RangeEdit> visibleEdits = new ArrayList<>();
-    for (CellSource source : sources) {
-      List<RangeEdit> edits = source.getRangeEdits(budget.getMode());
-      budget.consumeSteps(1L + edits.size());
-      for (int i = 0; i < edits.size(); i++) {
-        if (edits.get(i).getSequence().compareTo(readPoint) <= 0) {
-          visibleEdits.add(edits.get(i));
-        }
-      }
-    }
-    return new RangeEditIndex(visibleEdits);
+    return new RowScanner(walker, resolver, startKey, endKey, reversed, hints, budget);
   }
 }

@@ -1,5 +1,8 @@
 package io.froe.storage.row;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.froe.storage.cell.DeferredValue;
 import io.froe.storage.cell.Entry;
@@ -7,6 +10,8 @@ import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.SeekKeys;
 import io.froe.storage.cell.WouldBlockException;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles the visible cells of a key interval into rows, in either order. Not thread-safe. */
@@ -19,6 +24,12 @@ final class RowScanner implements RowCursor {
 
   /** The objects of a {@link Cell}. */
   private static final int CELL_OBJECT_BYTES = 128;
+
+  /** A duplicate shares its bytes with the original. */
+  private static final int DUPLICATE_CELL_BYTES = 48;
+
+  /** The memory of the cells that a selector receives at once. */
+  private static final long MAX_BATCH_BYTES = 128 << 10;
 
   /** A larger row takes too long to encode on a network thread. */
   private static final long MAX_CACHED_ONLY_ROW_BYTES = 1 << 20;
@@ -34,9 +45,18 @@ final class RowScanner implements RowCursor {
   private final byte[] endKey;
   private final boolean isReversed;
   private final int maxCells;
+  private final @Nullable CellSelector selector;
   private final ReadBudget budget;
   private boolean hasStarted;
   private boolean hasEnded;
+
+  // Of the current pass over the current row.
+  private long cellCount;
+  private long visitedBytes;
+  private boolean isRowEnded;
+
+  /** The largest value of the current row. */
+  private int maxValueLength;
 
   /** Creates a scanner of {@code [startKey, endKey)}, where only the end key may be empty. */
   RowScanner(
@@ -45,33 +65,62 @@ final class RowScanner implements RowCursor {
       byte[] startKey,
       byte[] endKey,
       boolean isReversed,
-      int maxCells,
+      ReadHints hints,
       ReadBudget budget) {
     this.walker = walker;
     this.resolver = resolver;
     this.startKey = startKey;
     this.endKey = endKey;
     this.isReversed = isReversed;
-    this.maxCells = maxCells;
+    maxCells = hints.maxCells();
+    selector = hints.selector();
     this.budget = budget;
   }
 
   @Override
   public @Nullable ByteString visitNextRow(CellSink sink) throws IOException {
+    checkState(selector == null, "a scan with a selector cannot visit stored entries");
     long startStepCount = budget.getStepCount();
-    while (!hasEnded) {
-      Entry first = isReversed ? moveToPreviousRow() : moveToNextRow();
-      hasStarted = true;
-      if (first == null) {
-        hasEnded = true;
-      } else {
-        resolver.startRow(first);
-        if (visitCells(sink) || budget.getStepCount() - startStepCount > MAX_SKIP_STEPS) {
-          return resolver.getRow().getRow();
-        }
+    while (startNextRow()) {
+      visitCells(sink, Long.MAX_VALUE);
+      if (cellCount > 0 || budget.getStepCount() - startStepCount > MAX_SKIP_STEPS) {
+        return resolver.getRow().getRow();
       }
     }
     return null;
+  }
+
+  @Override
+  public @Nullable Row nextRowOrEmpty() throws IOException {
+    if (selector != null) {
+      return startNextRow() ? selectCells(selector) : null;
+    }
+    CellCollector collector = new CellCollector();
+    ByteString key = visitNextRow(collector);
+    return key == null ? null : new Row(key, collector.takeCells());
+  }
+
+  /** Returns false at the end. */
+  private boolean startNextRow() throws IOException {
+    if (hasEnded) {
+      return false;
+    }
+    Entry first = isReversed ? moveToPreviousRow() : moveToNextRow();
+    hasStarted = true;
+    hasEnded = first == null;
+    if (first != null) {
+      maxValueLength = 0;
+      startPass(first);
+    }
+    return !hasEnded;
+  }
+
+  private void startPass(Entry first) throws IOException {
+    resolver.startRow(first);
+    budget.setRow(resolver.getRow());
+    cellCount = 0;
+    visitedBytes = 0;
+    isRowEnded = false;
   }
 
   private @Nullable Entry moveToNextRow() throws IOException {
@@ -94,28 +143,64 @@ final class RowScanner implements RowCursor {
     return walker.getCurrent();
   }
 
-  /** Returns whether the row has a visible cell. */
-  private boolean visitCells(CellSink sink) throws IOException {
-    int cellCount = 0;
-    long rowBytes = 0;
-    int maxValueLength = 0;
-    budget.setRow(resolver.getRow());
-    for (Entry cell; cellCount < maxCells && (cell = resolver.nextCell()) != null; cellCount++) {
+  /** Returns the selector's output for the current row. Only that and one batch are in memory. */
+  private Row selectCells(CellSelector rowSelector) throws IOException {
+    ByteString key = resolver.getRow().getRow();
+    CellCollector collector = new CellCollector();
+    List<Cell> selectedCells = new ArrayList<>(0);
+    long selectedBytes = 0;
+    rowSelector.startRow(budget);
+    while (!isRowEnded && !rowSelector.isRowComplete()) {
+      long batchMemoryBytes = visitCells(collector, MAX_BATCH_BYTES);
+      if (cellCount == 0) {
+        break;
+      }
+      List<Cell> batch = collector.takeCells();
+      List<Cell> output = rowSelector.selectCells(new Row(key, batch), isRowEnded);
+      budget.holdBytes(-batchMemoryBytes);
+      if (output == null) {
+        walker.seek(SeekKeys.beforeRow(key.toByteArray()));
+        startPass(requireNonNull(walker.getCurrent()));
+        continue;
+      }
+      long outputBytes = Cell.sumBytes(output);
+      budget.holdBytes(
+          Math.min(batchMemoryBytes, outputBytes + (long) CELL_OBJECT_BYTES * output.size())
+              + (long) DUPLICATE_CELL_BYTES * Math.max(0, output.size() - batch.size()));
+      selectedBytes += outputBytes + (long) (CELL_OVERHEAD_BYTES - Long.BYTES) * output.size();
+      checkRowBytes(selectedBytes);
+      selectedCells.addAll(output);
+    }
+    return new Row(key, selectedCells);
+  }
+
+  /**
+   * Visits cells until the row ends or their memory reaches {@code maxMemoryBytes}, and returns
+   * that memory, which the budget then holds.
+   */
+  private long visitCells(CellSink sink, long maxMemoryBytes) throws IOException {
+    long memoryBytes = 0;
+    while (memoryBytes < maxMemoryBytes) {
+      Entry cell = cellCount < maxCells ? resolver.nextCell() : null;
+      if (cell == null) {
+        isRowEnded = true;
+        break;
+      }
+      cellCount++;
       int valueLength = cell.getOffset() + cell.getLength() - cell.getValueOffset();
-      rowBytes += CELL_OVERHEAD_BYTES + cell.getQualifierLength() + valueLength;
-      if (rowBytes > MAX_CACHED_ONLY_ROW_BYTES && exceedsModeLimit(rowBytes)) {
+      long contentBytes = (long) cell.getQualifierLength() + valueLength;
+      visitedBytes += CELL_OVERHEAD_BYTES + contentBytes;
+      if (visitedBytes > MAX_CACHED_ONLY_ROW_BYTES && exceedsModeLimit(visitedBytes)) {
         throw new WouldBlockException();
       }
-      if (rowBytes > MAX_ROW_BYTES) {
-        throw new RowTooLargeException(cell.copyRow(), MAX_ROW_BYTES);
+      if (selector == null) {
+        checkRowBytes(visitedBytes);
       }
       budget.consumeBytes(valueLength);
+      memoryBytes += CELL_OBJECT_BYTES + contentBytes;
       // One value at a time exists twice: as it is decoded, or as the text of a regular expression.
       budget.holdBytes(
-          (long) CELL_OBJECT_BYTES
-              + cell.getQualifierLength()
-              + valueLength
-              + Math.max(0, valueLength - maxValueLength));
+          CELL_OBJECT_BYTES + contentBytes + Math.max(0, valueLength - maxValueLength));
       maxValueLength = Math.max(maxValueLength, valueLength);
       DeferredValue deferredValue = cell.getDeferredValue();
       sink.addCell(
@@ -123,7 +208,13 @@ final class RowScanner implements RowCursor {
           deferredValue == null ? cell : deferredValue.loadEntry(),
           resolver.isFirstOfColumn());
     }
-    return cellCount > 0;
+    return memoryBytes;
+  }
+
+  private void checkRowBytes(long rowBytes) throws RowTooLargeException {
+    if (rowBytes > MAX_ROW_BYTES) {
+      throw new RowTooLargeException(resolver.getRow().copyRow(), MAX_ROW_BYTES);
+    }
   }
 
   private boolean exceedsModeLimit(long rowBytes) {

@@ -9,6 +9,7 @@ import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.Entries;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.RangeEdit;
+import io.froe.storage.cell.RangeEdits;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
 import java.io.IOException;
@@ -45,7 +46,7 @@ public final class SsTable implements CellSource, AutoCloseable {
   /** What stays in memory after the first read. */
   private static final class Overview {
     final Footer footer;
-    final ImmutableList<RangeEdit> rangeEdits;
+    final RangeEdits rangeEdits;
     final @Nullable EntryBlock rootIndex;
 
     /** The lowest and highest row keys; both empty if the file has only range edits, or nothing. */
@@ -65,7 +66,7 @@ public final class SsTable implements CellSource, AutoCloseable {
         }
       }
       this.footer = footer;
-      rangeEdits = edits.build();
+      rangeEdits = RangeEdits.copyOf(edits.build());
       rootIndex = root.getMemoryBytes() <= MAX_RETAINED_ROOT_BYTES ? root : null;
       firstRow = lowestRow;
       int partitionCount = root.getEntryCount();
@@ -115,7 +116,7 @@ public final class SsTable implements CellSource, AutoCloseable {
   }
 
   @Override
-  public List<RangeEdit> getRangeEdits(ReadMode readMode) throws IOException {
+  public RangeEdits getRangeEdits(ReadMode readMode) throws IOException {
     return getOverview(readMode).rangeEdits;
   }
 

@@ -3,10 +3,9 @@ package io.froe.storage.standby;
 import io.froe.storage.cell.CellCursor;
 import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.Entry;
-import io.froe.storage.cell.RangeEdit;
+import io.froe.storage.cell.RangeEdits;
 import io.froe.storage.cell.ReadMode;
 import java.io.IOException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +30,14 @@ record UnflushedSource(CellSource source, long flushedCounter) implements CellSo
   }
 
   @Override
-  public List<RangeEdit> getRangeEdits(ReadMode readMode) throws IOException {
-    List<RangeEdit> edits = source.getRangeEdits(readMode);
-    return edits.isEmpty()
+  public RangeEdits getRangeEdits(ReadMode readMode) throws IOException {
+    RangeEdits edits = source.getRangeEdits(readMode);
+    return edits.getBatches().isEmpty()
         ? edits
-        : edits.stream().filter(edit -> edit.getSequence().counter() > flushedCounter).toList();
+        : RangeEdits.copyOf(
+            edits.toList().stream()
+                .filter(edit -> edit.getSequence().counter() > flushedCounter)
+                .toList());
   }
 
   private final class Cursor implements CellCursor {

@@ -83,7 +83,7 @@ class SegmentTest {
 
     CellSource source = segment.sortEntries();
 
-    assertThat(source.getRangeEdits(ReadMode.CACHED_ONLY))
+    assertThat(source.getRangeEdits(ReadMode.CACHED_ONLY).toList())
         .extracting(edit -> edit.getSequence().counter())
         .containsExactly(2L);
   }

@@ -41,7 +41,7 @@ class MemtableTest {
       addEntry(entry);
     }
     assertThat(memtable.isEmpty()).isEqualTo(entryCount == 0);
-    assertThat(memtable.getRangeEdits(ReadMode.CACHED_ONLY))
+    assertThat(memtable.getRangeEdits(ReadMode.CACHED_ONLY).toList())
         .hasSize((int) expected.stream().filter(Entry::isRangeEdit).count());
     assertThat(expected)
         .allMatch(entry -> memtable.mayContainRow(entry.copyRow(), ReadMode.CACHED_ONLY));

@@ -20,6 +20,7 @@ import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.Sequence;
 import io.froe.storage.cell.TestEntries;
 import io.froe.storage.memtable.Memtable;
+import io.froe.storage.memtable.RunningTotals;
 import io.froe.storage.sstable.TestTables;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -36,7 +37,7 @@ import org.junit.jupiter.api.Test;
 class RowResolverPropertyTest {
   @Test
   void matchesReferenceWheneverFlushesAndCompactionsRun() throws IOException {
-    for (int seed = 0; seed < Integer.getInteger("froe.seeds", 200); seed++) {
+    for (int seed = 0; seed < Integer.getInteger("froe.seeds", 400); seed++) {
       try (TestTables tables = new TestTables()) {
         new Scenario(seed, tables).runSteps(250);
       }
@@ -55,6 +56,16 @@ class RowResolverPropertyTest {
     private final int tombstonePercent;
     private final int schemaChangePercent;
     private Memtable memtable = new Memtable();
+    private RunningTotals totals = new RunningTotals(memtable);
+
+    /**
+     * Whether the files are disjoint and in sequence order, so that adjacent ones are contiguous.
+     */
+    private final boolean keepsFileOrder;
+
+    /** Whether most edits add to a few aggregate cells. */
+    private final boolean hasHotCounters;
+
     private int lastFamilyId;
     private long epoch = 1;
     private long counter;
@@ -67,6 +78,8 @@ class RowResolverPropertyTest {
       this.seed = seed;
       this.tables = tables;
       random = new Random(seed);
+      keepsFileOrder = seed % 400 >= 200;
+      hasHotCounters = keepsFileOrder && seed % 2 == 0;
       tables.applyRandomSettings(random);
       rowKeys = createKeys(1 + random.nextInt(1 + random.nextInt(8)), 1);
       qualifiers = createKeys(1 + random.nextInt(3), 0);
@@ -91,7 +104,7 @@ class RowResolverPropertyTest {
 
     private FamilyDescriptor createFamily() {
       Type.Aggregate.Builder aggregate = Type.Aggregate.newBuilder();
-      switch (random.nextInt(8)) {
+      switch (random.nextInt(hasHotCounters ? 4 : 8)) {
         case 0, 1 -> aggregate.getSumBuilder();
         case 2 -> aggregate.getMinBuilder();
         case 3 -> aggregate.getMaxBuilder();
@@ -165,7 +178,7 @@ class RowResolverPropertyTest {
         } else {
           EntryEncoder encoder = new EntryEncoder(0).setSequence(epoch, ++counter, 0);
           encoder.addGcRuleChange(new byte[0], new byte[0], descriptor.getSchemaVersion());
-          memtable.add(encoder.getBuffer(), 0);
+          totals.addEntry(encoder.getBuffer(), 0, new TableSchema(descriptor.build()));
         }
       }
       reference.setFamilies(descriptor.getFamiliesList());
@@ -176,14 +189,14 @@ class RowResolverPropertyTest {
       byte[] row = chooseElement(rowKeys);
       for (mutationIndex = 0; mutationIndex == 0 || random.nextInt(3) == 0; mutationIndex++) {
         Entry entry = createMutation(row);
-        memtable.add(entry.getBuffer(), entry.getOffset());
+        totals.addEntry(entry.getBuffer(), entry.getOffset(), new TableSchema(descriptor.build()));
         reference.applyEntry(entry);
         reference.collectGarbage(nowMicros);
       }
     }
 
     private long chooseTimestamp() {
-      return nowMicros + 2 - random.nextInt(1 + random.nextInt(20));
+      return nowMicros + 2 - random.nextInt(1 + random.nextInt(hasHotCounters ? 3 : 20));
     }
 
     private Entry createMutation(byte[] row) {
@@ -243,15 +256,30 @@ class RowResolverPropertyTest {
       flushMicros = nowMicros;
       addFile(
           createResolver(List.of(memtable), flushedSequence, nowMicros)
-              .openPartialCompaction(Integer.MAX_VALUE));
-      if (random.nextInt(5) == 0) {
+              .openContiguousCompaction(Integer.MAX_VALUE));
+      if (random.nextInt(5) == 0 && !keepsFileOrder) {
         // Sources may overlap, as after a range merge.
         files.add(memtable);
       }
       memtable = new Memtable();
+      totals = new RunningTotals(memtable);
+    }
+
+    private void compactAdjacentFiles() throws IOException {
+      int startIndex = random.nextInt(files.size() + 1);
+      List<CellSource> inputs =
+          files.subList(startIndex, random.nextInt(startIndex, files.size() + 1));
+      RowResolver resolver = createResolver(List.copyOf(inputs), flushedSequence, nowMicros);
+      inputs.clear();
+      addFile(resolver.openContiguousCompaction(Integer.MAX_VALUE));
+      files.add(startIndex, files.remove(files.size() - 1));
     }
 
     private void compactFiles() throws IOException {
+      if (keepsFileOrder && random.nextInt(4) > 0) {
+        compactAdjacentFiles();
+        return;
+      }
       Collections.shuffle(files, random);
       boolean isFull = random.nextBoolean();
       List<CellSource> inputs =

@@ -49,7 +49,7 @@ class SsTableTest {
       TestEntries.assertCursorMatches(table.openCursor(readMode), entries, random, prefixLength);
       assertThat(table.readMetadata()).containsExactly(1, 2, 3);
       assertThat(
-              table.getRangeEdits(readMode).stream()
+              table.getRangeEdits(readMode).toList().stream()
                   .map(edit -> TestEntries.toBytes(edit.getEntry())))
           .isEqualTo(
               entries.stream().filter(Entry::isRangeEdit).map(TestEntries::toBytes).toList());

@@ -255,8 +255,8 @@ public final class LocalOwner implements OwnerConnection {
     return range
         .checkAndMutate(
             request.getRowKey(),
-            filter.getHints(),
-            row -> !filter.apply(row, budget).isEmpty(),
+            filter.convertToPredicate(),
+            row -> !row.cells().isEmpty(),
             request.getTrueMutationsList(),
             request.getFalseMutationsList(),
             token,

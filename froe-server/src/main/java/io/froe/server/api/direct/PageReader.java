@@ -187,7 +187,7 @@ final class PageReader {
 
   /** Returns false if the row must start the next page. */
   private boolean addRow(Row row, ReadBudget budget) throws InvalidRequestException, IOException {
-    List<Cell> cells = row.cells().isEmpty() ? row.cells() : getFilter(budget).apply(row, budget);
+    List<Cell> cells = row.cells();
     // Interleaves can make the output far larger than the row.
     budget.consumeBytes(Cell.sumBytes(cells));
     budget.holdBytes(Math.min(MAX_PAGE_BYTES, ChunkWriter.estimateCopiedBytes(cells)));

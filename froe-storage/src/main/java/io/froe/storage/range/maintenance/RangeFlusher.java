@@ -178,7 +178,11 @@ public final class RangeFlusher {
                 () -> {
                   context.getEnvironment().reachProbe("flush.write-started");
                   return writeSources(
-                      attempt, sources, snapshot.tokens(), snapshot.commit().getTo());
+                      attempt,
+                      sources,
+                      snapshot.tokens(),
+                      snapshot.commit().getTo(),
+                      /* isContiguous= */ run == null || run.files().isEmpty());
                 });
         List<DataFile> openedFiles =
             snapshot.commit().getCoveredLogsCount() > 0 ? files : List.of();
@@ -193,12 +197,16 @@ public final class RangeFlusher {
     uncommittedSnapshot = null;
   }
 
-  /** Writes the entries of {@code sources}, none of which is after {@code lastSequence}. Blocks. */
+  /**
+   * Writes the entries of {@code sources}, none of which is after {@code lastSequence}. See {@link
+   * RowResolver#openContiguousCompaction} for {@code isContiguous}. Blocks.
+   */
   public List<DataFile> writeSources(
       FileAttempt attempt,
       List<CellSource> sources,
       TokenTable savedTokens,
-      SequenceNumber lastSequence)
+      SequenceNumber lastSequence,
+      boolean isContiguous)
       throws IOException {
     TableSchema schema = core.getSchema();
     RowResolver resolver =
@@ -207,9 +215,11 @@ public final class RangeFlusher {
             schema,
             Sequence.afterEdit(lastSequence.getEpoch(), lastSequence.getCounter()),
             context.getEnvironment().getWallMicros());
+    int bufferBytes = context.getMemoryPool().getPlan().getCompactionBufferBytes();
     try (EntryStream entries =
-        resolver.openPartialCompaction(
-            context.getMemoryPool().getPlan().getCompactionBufferBytes())) {
+        isContiguous
+            ? resolver.openContiguousCompaction(bufferBytes)
+            : resolver.openPartialCompaction(bufferBytes)) {
       return new DataFileWriter(
               core, schema, /* isFullCompaction= */ false, "flush", () -> bytesPerSecond)
           .writeFile(attempt, entries, savedTokens, lastSequence);

@@ -41,7 +41,7 @@ final class RangeLayers {
   }
 
   void addEdit(EditWorkspace workspace, EditEncoder edit) {
-    long addedBytes = activeBuffer.addEdit(workspace, edit);
+    long addedBytes = activeBuffer.addEdit(workspace, edit, core.getSchema());
     if (addedBytes != 0) {
       context.getMemtableBudget().addUsedBytes(addedBytes);
     }

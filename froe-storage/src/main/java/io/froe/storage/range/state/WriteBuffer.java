@@ -3,12 +3,15 @@ package io.froe.storage.range.state;
 import io.froe.storage.cell.CellSource;
 import io.froe.storage.edit.EditEncoder;
 import io.froe.storage.memtable.Memtable;
+import io.froe.storage.memtable.RunningTotals;
+import io.froe.storage.row.TableSchema;
 import io.froe.storage.wal.LogWriter;
 
 /** A memtable, and what is known about its edits. One thread at a time changes it; any reads it. */
 @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer at a time.
 public final class WriteBuffer {
   private final Memtable memtable = new Memtable();
+  private final RunningTotals totals = new RunningTotals(memtable);
   private final long previousCounter;
   private volatile long editCount;
   private volatile long editBytes;
@@ -79,15 +82,15 @@ public final class WriteBuffer {
   }
 
   /** Adds the entries of {@code workspace.reader}, and returns the growth in bytes of memory. */
-  long addEdit(EditWorkspace workspace, EditEncoder edit) {
+  long addEdit(EditWorkspace workspace, EditEncoder edit, TableSchema schema) {
     while (workspace.reader.hasNextEntry()) {
       workspace.entries.clear();
       int offset = workspace.reader.addNextEntry(workspace.entries);
-      memtable.add(workspace.entries.getBuffer(), offset);
+      totals.addEntry(workspace.entries.getBuffer(), offset, schema);
     }
     editCount++;
     editBytes += edit.getLength();
-    long addedBytes = memtable.getMemoryBytes() - memoryBytes;
+    long addedBytes = memtable.getMemoryBytes() + totals.getMemoryBytes() - memoryBytes;
     if (addedBytes != 0) {
       memoryBytes += addedBytes;
     }
