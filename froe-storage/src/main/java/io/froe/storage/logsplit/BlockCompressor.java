@@ -3,6 +3,7 @@ package io.froe.storage.logsplit;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.froe.storage.cell.Bytes;
+import io.froe.storage.compression.ContentLengths;
 import io.froe.storage.compression.Zstandard;
 import io.froe.storage.wal.LogWriter;
 import io.froe.storage.wal.RecordConsumer;
@@ -35,7 +36,11 @@ public final class BlockCompressor {
 
   public void decompressBlock(byte[] frame, int offset, int length) throws IOException {
     int expectedLength = length > Integer.BYTES ? Bytes.getInt(frame, offset) : 0;
-    if (expectedLength <= 0 || expectedLength > MAX_BLOCK_LENGTH) {
+    if (expectedLength <= 0
+        || expectedLength > MAX_BLOCK_LENGTH
+        || expectedLength
+            > ContentLengths.getZstandardBound(
+                frame, offset + Integer.BYTES, length - Integer.BYTES)) {
       throw new IOException("compressed piece block has an invalid blockLength=" + expectedLength);
     }
     reserveOutput(expectedLength);

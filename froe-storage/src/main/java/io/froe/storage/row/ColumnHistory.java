@@ -92,7 +92,10 @@ final class ColumnHistory {
   }
 
   /** Adds a time range tombstone, with the policy that was in force at its sequence. */
-  void addDelete(Entry tombstone, GcPolicy policy) {
+  void addDelete(Entry tombstone, GcPolicy policy) throws IOException {
+    if (tombstone.getValue().size() != 2 * Long.BYTES) {
+      throw new IOException("entry=(" + tombstone + ") lacks the start or the time of its delete");
+    }
     dependsOnRank |= policy.dependsOnRank();
     events.add(
         new Event(

@@ -112,9 +112,10 @@ final class ColumnResolver {
         }
         walker.advance();
       }
-      default -> {
+      case PUT, AGGREGATE_INPUT -> {
         return resolveCell(entry);
       }
+      default -> throw new IOException("a corrupt source has entry=(" + entry + ") in a column");
     }
     return null;
   }

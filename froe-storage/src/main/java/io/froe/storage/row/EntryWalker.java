@@ -18,6 +18,7 @@ final class EntryWalker {
   private final ReadBudget budget;
   private boolean wasLastSkipLong;
   private @Nullable Entry current;
+  private @Nullable Entry lastTarget;
 
   EntryWalker(CellCursor cursor, ReadBudget budget) {
     this.cursor = cursor;
@@ -31,6 +32,7 @@ final class EntryWalker {
 
   void seek(Entry target) throws IOException {
     budget.consumeSteps(STEPS_PER_SEEK);
+    lastTarget = null;
     current = cursor.seek(target);
   }
 
@@ -50,8 +52,7 @@ final class EntryWalker {
       }
     }
     wasLastSkipLong = true;
-    budget.consumeSteps(STEPS_PER_SEEK);
-    current = cursor.seekForward(target);
+    seekForward(target);
   }
 
   /**
@@ -65,8 +66,21 @@ final class EntryWalker {
         return;
       }
     }
+    seekForward(SeekKeys.afterColumn(column));
+  }
+
+  /** In a corrupt source a seek can move backward, and then repeat forever. */
+  private void seekForward(Entry target) throws IOException {
+    checkOrder(lastTarget == null || lastTarget.compareKey(target) < 0, target);
+    lastTarget = target;
     budget.consumeSteps(STEPS_PER_SEEK);
-    current = cursor.seekForward(SeekKeys.afterColumn(column));
+    current = cursor.seekForward(target);
+  }
+
+  static void checkOrder(boolean isSorted, Entry entry) throws IOException {
+    if (!isSorted) {
+      throw new IOException("a corrupt source has entries out of order near key=(" + entry + ")");
+    }
   }
 
   /** Returns whether the current entry writes the cell of {@code write} after {@code floor}. */

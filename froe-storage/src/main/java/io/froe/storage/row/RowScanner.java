@@ -140,7 +140,11 @@ final class RowScanner implements RowCursor {
       return null;
     }
     walker.seek(SeekKeys.beforeRow(last.copyRow()));
-    return walker.getCurrent();
+    Entry first = walker.getCurrent();
+    if (first != null && (hasStarted || bound.length > 0)) {
+      EntryWalker.checkOrder(first.compareRow(bound) < 0, first);
+    }
+    return first;
   }
 
   /** Returns the selector's output for the current row. Only that and one batch are in memory. */

@@ -55,7 +55,7 @@ final class BlockFormat {
     if (contentLength > maxContentLength) {
       throw new OversizedBlockException(maxContentLength);
     }
-    byte[] content = new byte[contentLength];
+    byte[] content = codec.allocateContent(stored, offset, payloadLength, contentLength);
     codec.decompress(stored, offset, payloadLength, content);
     return content;
   }

@@ -3,6 +3,7 @@ package io.froe.storage.sstable;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.froe.storage.cell.Bytes;
+import io.froe.storage.compression.ContentLengths;
 import io.froe.storage.compression.Zstandard;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -78,6 +79,21 @@ public enum Codec {
       }
     }
     return content.length - offset < Integer.BYTES ? -1 : Bytes.getInt(content, offset);
+  }
+
+  /** Returns a buffer for {@link #decompress}, unless the input cannot fill it. */
+  byte[] allocateContent(byte[] input, int offset, int length, int contentLength)
+      throws CorruptBlockException {
+    long maxLength =
+        switch (this) {
+          case NONE -> length;
+          case LZ4 -> ContentLengths.getLz4Bound(length);
+          case ZSTD -> ContentLengths.getZstandardBound(input, offset, length);
+        };
+    if (contentLength > maxLength) {
+      throw new CorruptBlockException("the payload cannot hold contentLength=" + contentLength);
+    }
+    return new byte[contentLength];
   }
 
   /** Fills all of {@code output}, or throws. */

@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import io.froe.storage.cell.Bytes;
+import io.froe.storage.compression.ContentLengths;
 import io.froe.storage.compression.Zstandard;
 import io.froe.storage.wal.RecordConsumer;
 import java.io.IOException;
@@ -58,8 +59,12 @@ public final class BlockBundle {
     return stored;
   }
 
+  /** Returns 0 if the header is corrupt, so that a read of the bundle allocates nothing. */
   static int getContentLength(byte[] bundle) {
-    return Bytes.getInt(bundle, Integer.BYTES);
+    int length = bundle.length < HEADER_LENGTH ? 0 : Bytes.getInt(bundle, Integer.BYTES);
+    long maxLength =
+        ContentLengths.getZstandardBound(bundle, HEADER_LENGTH, bundle.length - HEADER_LENGTH);
+    return length < 0 || length > maxLength ? 0 : length;
   }
 
   /** Passes on the blocks of adjacent bundles, none of which exceeds {@code maxContentLength}. */

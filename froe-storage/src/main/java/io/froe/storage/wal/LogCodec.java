@@ -2,6 +2,7 @@ package io.froe.storage.wal;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import io.froe.storage.compression.ContentLengths;
 import io.froe.storage.compression.Zstandard;
 import java.util.Arrays;
 import net.jpountz.lz4.LZ4Exception;
@@ -43,6 +44,15 @@ public enum LogCodec {
             output,
             Zstandard.compressBytes(Zstandard.FAST_LEVEL, source, 0, source.length, output, 0));
       }
+    };
+  }
+
+  /** Returns an upper bound on the result of {@link #decompressBytes}. */
+  long getContentBound(byte[] source, int sourceLength) {
+    return switch (this) {
+      case NONE -> sourceLength;
+      case LZ4 -> ContentLengths.getLz4Bound(sourceLength);
+      case ZSTD -> ContentLengths.getZstandardBound(source, 0, sourceLength);
     };
   }
 

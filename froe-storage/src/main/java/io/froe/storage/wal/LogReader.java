@@ -115,6 +115,10 @@ public final class LogReader {
       return payload;
     }
     int expectedLength = header.uncompressedLength();
+    if (expectedLength > header.codec().getContentBound(payload, header.payloadLength())) {
+      throw new CorruptLogException(
+          path, offset, "the payload cannot hold uncompressedLength=" + expectedLength);
+    }
     if (records.length < expectedLength) {
       records = new byte[BatchReader.getBufferLength(expectedLength)];
     }
