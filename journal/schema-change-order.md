@@ -22,3 +22,7 @@ Tests for the whole kind found more: one server accepted a family that another d
 The suspension is soft state. The commit is the same single record as before, so a new coordinator resumes no procedure. `model/schema_change.pml` checks this in 55,496 states, and each of five mutants fails. What remains is the window of any two-phase commit: a coordinator that fails within those two syncs holds that table until the takeover.
 
 A change whose caller has timed out is dropped. Committing it later would still be linearizable, but a deletion that happens a minute after GetTable showed the table is of no use to anybody.
+
+## A bug found later: compactions ignored the suspension
+
+An owner that was cut off after it had suspended the table kept compacting, with the old max-age at the current time. A cell whose max-age had been raised 3 s before it expired was lost. A compaction now reads the clock, then checks the suspension, and then takes the schema, as a read does.

@@ -6,6 +6,8 @@ import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
 import com.google.bigtable.admin.v2.ColumnFamily;
 import com.google.bigtable.admin.v2.GetTableRequest;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest.Modification;
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.RangeSelection;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.Simulation;
 import io.grpc.Status.Code;
@@ -49,6 +51,24 @@ final class SchemaChangeOrderTest {
     presences.add(table.readPresence("server-1", "a").orElseThrow());
 
     assertThat(presences).isSortedAccordingTo(Comparator.reverseOrder());
+  }
+
+  @Test
+  void compactsNoCellWhoseMaxAgeWasRaisedBeforeItExpired() throws IOException {
+    table.createWithRows(Duration.ofSeconds(60));
+    cluster
+        .getAdmin()
+        .call(
+            AdminServiceGrpc.getFlushRangesMethod(),
+            RangeSelection.newBuilder().setTable(AgedTable.NAME).build());
+    simulation.runFor(Duration.ofSeconds(57));
+    partitionAt("schema.suspended");
+    simulation.await(table.startRuleChange(LONG_AGE));
+    simulation.runFor(Duration.ofSeconds(6));
+    setPartitioned(false);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(table.readPresence("server-1", "a")).contains(true);
   }
 
   @Test

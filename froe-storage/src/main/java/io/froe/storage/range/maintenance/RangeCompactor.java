@@ -64,6 +64,7 @@ public final class RangeCompactor {
     return core.getState() == RangeState.SERVING
         && view != null
         && !view.hasRecoveredRun()
+        && core.isTableAvailable()
         && (needsFlushFirst(view)
             || selectFiles(view, getCompactionTime(view, context.getClock().getPassedMicros()))
                 != null);
@@ -132,6 +133,13 @@ public final class RangeCompactor {
 
   private void compactSelectedFiles(boolean isFull) throws IOException {
     long clockMicros = context.getClock().getPassedMicros();
+    // In this order, a GC rule is never applied at a time after the suspension that ends it.
+    if (!core.isTableAvailable()) {
+      if (isFull) {
+        throw new IOException("the table of " + core + " is being changed; repeat the compaction");
+      }
+      return;
+    }
     try (RangeView view = core.tryAcquireView()) {
       if (view == null || view.hasRecoveredRun() || view.getCommittedFiles().isEmpty()) {
         return;

@@ -118,7 +118,7 @@ public final class RangeCore {
    * Returns false if the table is suspended or deleted. A write checks it under the range lock, so
    * that none follows the last flush of a deleted table.
    */
-  boolean isTableAvailable() {
+  public boolean isTableAvailable() {
     return !context.getSuspendedTableNames().contains(getSchema().getTableName())
         && !getSchema().getDescriptor().getIsDeleted();
   }
