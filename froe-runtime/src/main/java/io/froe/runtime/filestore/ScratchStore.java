@@ -16,6 +16,9 @@ public interface ScratchStore {
 
     void readFully(long position, byte[] buffer, int offset, int length) throws IOException;
 
+    /** Writes the appended bytes to the disk now, so that the kernel does not do so in a burst. */
+    default void writeBack() throws IOException {}
+
     /** Frees the space. Later reads fail. */
     void delete();
   }

@@ -112,6 +112,9 @@ final class StandbyLoader {
         });
     awaitAll(coveredRuns.values().stream().map(RunAssembler::awaitRelease))
         .thenRun(snapshot::releaseFiles);
+    if (loads.isEmpty()) {
+      return loads;
+    }
     awaitAll(loads.values().stream().map(Load::completion))
         .thenRun(
             () ->

@@ -11,6 +11,7 @@ import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.SeekKeys;
 import io.froe.storage.logsplit.BlockDecoder;
 import io.froe.storage.logsplit.IntervalSorter;
+import io.froe.storage.sstable.SsTableSettings;
 import io.froe.storage.sstable.SsTableWriter;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -33,11 +34,14 @@ final class RunWriter implements WritableFile {
   private final Settings tableSettings;
   private final SharedFile file;
   private final OutputStream output;
+  private final long writeBackBytes;
   private long fileLength;
+  private long writtenBackLength;
 
   private RunWriter(Settings tableSettings, SharedFile file) {
     this.tableSettings = tableSettings;
     this.file = file;
+    writeBackBytes = tableSettings.get(SsTableSettings.SYNC_SIZE);
     output =
         new BufferedOutputStream(
             new OutputStream() {
@@ -115,6 +119,11 @@ final class RunWriter implements WritableFile {
   public void write(byte[] bytes, int offset, int length) throws IOException {
     output.write(bytes, offset, length);
     fileLength += length;
+    if (fileLength - writtenBackLength >= writeBackBytes) {
+      // Log syncs on the same disk wait behind whatever is written back at once.
+      file.file.writeBack();
+      writtenBackLength = fileLength;
+    }
   }
 
   /** Runs are soft state, and are never synced. */
