@@ -1,6 +1,7 @@
 package io.froe.coordinator;
 
 import io.froe.coordinator.admin.AdminService;
+import io.froe.coordinator.health.HealthMonitor;
 import io.froe.coordinator.health.HealthViewService;
 import io.froe.coordinator.health.LivenessSettings;
 import io.froe.coordinator.health.LockView;
@@ -104,6 +105,11 @@ public final class Coordinator {
   /** Returns whether this process has taken over, and has not yet noticed a successor. */
   public boolean isActive() {
     return activeTerm.isPresent();
+  }
+
+  /** See {@link HealthMonitor#submitExitNotice}. */
+  public void submitExitNotice(String token) {
+    activeTerm.ifPresent(term -> term.health().submitExitNotice(token));
   }
 
   private void startServices(Settings settings, Transport transport) throws IOException {

@@ -9,6 +9,7 @@ import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
 import io.froe.runtime.filestore.LocalScratchStore;
+import io.froe.runtime.lock.LockService;
 import io.froe.runtime.memory.MemoryPlan;
 import io.froe.server.TableServer;
 import io.froe.storage.filestore.HdfsFileStore;
@@ -17,9 +18,12 @@ import io.froe.transport.GrpcTransport;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,14 +40,18 @@ final class FroeDaemons {
     SystemEnvironment environment = SystemEnvironment.createForProcess(registry);
     GrpcTransport transport = GrpcTransport.create(settings);
     HdfsFileStore fileStore = HdfsFileStore.connect(settings);
+    LockService lockService = CuratorLockService.connect(settings);
     TableServer server =
         TableServer.start(
             environment,
             settings,
             fileStore,
             new LocalScratchStore(directory.resolve("scratch")),
-            CuratorLockService.connect(settings),
+            lockService,
             transport);
+    String exitToken = UUID.randomUUID().toString();
+    server.setExitToken(exitToken);
+    lockService.watchCoordinator(ExitNotices.startWatcher(exitToken));
     ClassPreloader.schedulePreload(
         environment,
         List.of(GrpcTransport.class, HdfsFileStore.class, FroeClient.class, TableServer.class));
@@ -80,8 +88,14 @@ final class FroeDaemons {
     HdfsFileStore fileStore = HdfsFileStore.connect(settings);
     SealWarmUp.scheduleWarmUp(
         environment, fileStore, settings, RuntimeSettings.getNodeName(settings));
-    Coordinator.start(
-        environment, settings, fileStore, CuratorLockService.connect(settings), transport);
+    Coordinator coordinator =
+        Coordinator.start(
+            environment, settings, fileStore, CuratorLockService.connect(settings), transport);
+    ExitNotices.startReceiver(
+        new DatagramSocket(
+            new InetSocketAddress(
+                settings.get(RuntimeSettings.NODE_HOST), settings.get(RuntimeSettings.NODE_PORT))),
+        coordinator::submitExitNotice);
     ClassPreloader.schedulePreload(environment, List.of(GrpcTransport.class, Coordinator.class));
     new Monitor(environment, settings, registry).startWithStatusPage(transport);
     Thread.currentThread().join();

@@ -159,7 +159,7 @@ public final class HdfsDaemons {
   }
 
   /** Formats a new file system on the first NameNode, or else copies the other NameNode's image. */
-  private void initializePairMember(int index, NameDirectories directories) {
+  private void initializePairMember(int index, NameDirectories directories) throws IOException {
     try {
       if (index == 0 && journalNodes.stream().allMatch(Ports::isListening)) {
         NameNode.format(new Configuration(configuration));
@@ -170,6 +170,8 @@ public final class HdfsDaemons {
     } catch (IOException e) {
       logger.warn("Cannot initialize {} yet: {}", directories.roots(), e.toString());
     }
+    // A failed download leaves a VERSION file without an image.
+    directories.discardDamagedImages(/* hasJournalNodes= */ true);
     if (!directories.isFormatted()) {
       Uninterruptibles.sleepUninterruptibly(FORMAT_RETRY_DELAY);
     }

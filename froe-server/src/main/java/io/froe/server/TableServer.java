@@ -55,6 +55,7 @@ public final class TableServer {
   private final Transport transport;
   private final CoordinatorLocator locator;
   private volatile boolean isReady;
+  private volatile String exitToken = "";
   private volatile BooleanSupplier isEvicted = () -> false;
   private volatile BooleanSupplier hasRanges = () -> false;
 
@@ -102,6 +103,11 @@ public final class TableServer {
   /** Returns whether a coordinator has accepted the server, which then takes requests. */
   public boolean isReady() {
     return isReady;
+  }
+
+  /** Sets the secret with which another process may report the exit of this one. */
+  public void setExitToken(String token) {
+    exitToken = token;
   }
 
   /** Returns whether load balancers should use other servers, although this one answers. */
@@ -220,7 +226,7 @@ public final class TableServer {
             incarnation.log(),
             dataApi::setEvicted);
     isEvicted = health::isEvicted;
-    health.startReports();
+    health.startReports(() -> exitToken);
     worker.start(address);
     new RecoveryWarmUp(context, fileStore, transport, worker).start();
     hosting.start(routingTable::apply);

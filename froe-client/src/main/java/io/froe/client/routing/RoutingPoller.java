@@ -8,7 +8,6 @@ import io.froe.protocol.GetRoutesRequest;
 import io.froe.protocol.GetRoutesResponse;
 import io.froe.protocol.RoutingServiceGrpc;
 import io.froe.runtime.Backoff;
-import io.froe.runtime.Cancellable;
 import io.froe.runtime.Environment;
 import io.froe.transport.Transport;
 import io.froe.transport.UnaryCalls;
@@ -26,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps a client's {@link RoutingTable} current by a long poll of one table server, the source.
  *
  * <p>A source that fails or does not answer is replaced. One that answers but has lost the
- * coordinator looks idle, so a second server is also polled at intervals, and becomes the source if
- * it is ahead. Thread-safe.
+ * coordinator looks idle, so a second server has a long poll too, a different one each time, and
+ * becomes the source if it is first with an update. No single slow server therefore delays new
+ * routes. Thread-safe.
  */
 public final class RoutingPoller implements RoutingSource, AutoCloseable {
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(2);
@@ -39,10 +39,10 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
   private final RoutingTable routingTable;
   private final List<String> bootstrapEndpoints;
   private final Duration pollInterval;
-  private final AtomicBoolean isCrossCheckRunning = new AtomicBoolean();
+
   private final AtomicBoolean isReportedCheckRunning = new AtomicBoolean();
   private final AtomicBoolean needsConfirmation = new AtomicBoolean();
-  private volatile @Nullable Cancellable crossCheckTimer;
+
   private volatile String sourceEndpoint;
   private volatile @Nullable Long lastRefreshNanos;
   private volatile String lastFailure = "no response yet";
@@ -68,8 +68,7 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
 
   public void start() {
     pollSource(0);
-    crossCheckTimer =
-        environment.scheduleRepeatedly(pollInterval.multipliedBy(2), this::crossCheck);
+    environment.schedule(pollInterval, this::pollSecondServer);
   }
 
   /** Returns a server that answered recently, if any did. */
@@ -116,10 +115,6 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    Cancellable timer = crossCheckTimer;
-    if (timer != null) {
-      timer.cancel();
-    }
   }
 
   private void pollSource(int failureCount) {
@@ -159,27 +154,32 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
   /** The source may have hung, and a server that has given up a range knows its new route. */
   @Override
   public void reportOutdatedRoutes(String endpoint) {
-    if (!isClosed && !endpoint.equals(sourceEndpoint)) {
-      checkServer(endpoint, isReportedCheckRunning);
+    if (!isClosed
+        && !endpoint.equals(sourceEndpoint)
+        && isReportedCheckRunning.compareAndSet(false, true)) {
+      pollServer(endpoint, Duration.ZERO)
+          .whenComplete((unused, failure) -> isReportedCheckRunning.set(false));
     }
   }
 
-  private void crossCheck() {
-    checkServer(chooseOtherEndpoint(), isCrossCheckRunning);
+  private void pollSecondServer() {
+    if (!isClosed) {
+      pollServer(chooseOtherEndpoint(), pollInterval)
+          .whenComplete(
+              (unused, failure) ->
+                  environment.schedule(
+                      failure == null ? Duration.ZERO : MAX_RETRY_DELAY, this::pollSecondServer));
+    }
   }
 
   /** Makes {@code endpoint} the source if it has newer routes. */
-  private void checkServer(String endpoint, AtomicBoolean isRunning) {
-    if (!isRunning.compareAndSet(false, true)) {
-      return;
-    }
-    fetchRoutes(endpoint, Duration.ZERO, pollInterval.multipliedBy(2))
-        .whenComplete(
-            (response, failure) -> {
-              if (failure == null && response.getUpdatesCount() > 0) {
+  private CompletableFuture<Void> pollServer(String endpoint, Duration pollTimeout) {
+    return fetchRoutes(endpoint, pollTimeout, pollTimeout.plus(pollInterval.multipliedBy(2)))
+        .thenAccept(
+            response -> {
+              if (response.getUpdatesCount() > 0 && !response.getIsEvicted()) {
                 sourceEndpoint = endpoint;
               }
-              isRunning.set(false);
             });
   }
 

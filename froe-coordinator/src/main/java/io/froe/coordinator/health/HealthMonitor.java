@@ -27,8 +27,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -66,6 +68,8 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
   private final Timer hostSilences;
   private final Timer processSilences;
   private final DistributionSummary badRoundCounts;
+
+  private final Map<String, Long> incarnationsByExitToken = new ConcurrentHashMap<>();
 
   private List<NodeHealth> statuses = List.of();
   private List<NodeHealth> publishedStatuses = List.of();
@@ -147,6 +151,15 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
     return call;
   }
 
+  /** Fences the server that has reported {@code token}, if any. May be called on any thread. */
+  public void submitExitNotice(String token) {
+    Long incarnation = incarnationsByExitToken.remove(token);
+    if (incarnation != null) {
+      environment.reachProbe("health.exit-notice");
+      log.getLoop().execute(() -> handleExit(incarnation));
+    }
+  }
+
   @Override
   public void onSessionOpened(ServerSession session, boolean isFirst) {
     if (isFirst) {
@@ -174,10 +187,15 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
   @Override
   public void onServerFencing(CatalogServer server) {
     view.removeServer(server.getIncarnation());
+    incarnationsByExitToken.values().remove(server.getIncarnation());
   }
 
   private HealthVerdicts answerReport(HealthReport report) {
     view.recordReport(report, environment.getMonotonicNanos());
+    CatalogServer server = catalog.findServer(report.getIncarnation());
+    if (server != null && server.isLive() && !report.getExitToken().isEmpty()) {
+      incarnationsByExitToken.put(report.getExitToken(), report.getIncarnation());
+    }
     for (PeerEvidence peer : report.getPeersList()) {
       hostSilences.record(Duration.ofMillis(peer.getHostSilenceMillis()));
       processSilences.record(Duration.ofMillis(peer.getProcessSilenceMillis()));
@@ -194,7 +212,7 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
   }
 
   private void handleExit(long incarnation) {
-    view.recordRefusedPort(incarnation);
+    view.recordExit(incarnation);
     executeVerdicts();
   }
 
@@ -212,7 +230,7 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
   }
 
   private void checkCatalogSync() {
-    if (view.hasStalledServer() && !isCheckingCatalogSync) {
+    if (view.needsCatalogSync() && !isCheckingCatalogSync) {
       isCheckingCatalogSync = true;
       log.appendBarrier();
       log.runWhenDurable(

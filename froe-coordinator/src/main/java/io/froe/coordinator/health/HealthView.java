@@ -43,6 +43,7 @@ final class HealthView {
 
   private static final long MIN_STALL_MILLIS = 1000;
   private static final long FENCED_STALL_MILLIS = 5000;
+  private static final int FENCED_STALL_ROUND_COUNT = 6;
   private static final long MIN_LONG_PAUSE_NANOS = MILLISECONDS.toNanos(4000);
   private static final long DRAIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
 
@@ -64,11 +65,7 @@ final class HealthView {
   /** Faults of servers that still work, whose evictions use the budget. */
   private static final ImmutableSet<Cause> BUDGETED_CAUSES =
       Sets.immutableEnumSet(
-          Cause.LOG_STALLED,
-          Cause.PARTITIONED,
-          Cause.PACKET_LOSS,
-          Cause.SLOW_RESPONSES,
-          Cause.SLOW_SYNCS);
+          Cause.PARTITIONED, Cause.PACKET_LOSS, Cause.SLOW_RESPONSES, Cause.SLOW_SYNCS);
 
   private final Duration defaultSessionTimeout;
   private final LongPredicate ownsRanges;
@@ -84,6 +81,7 @@ final class HealthView {
   private final Set<NodeId> reportingServers = new TreeSet<>();
   private LinkAnalysis links = new LinkAnalysis();
   private PipelineAnalysis pipelines = new PipelineAnalysis();
+  private boolean needsCatalogSync;
   private boolean hasCatalogSynced;
   private long roundStartNanos;
 
@@ -128,7 +126,7 @@ final class HealthView {
     }
   }
 
-  void recordRefusedPort(long incarnation) {
+  void recordExit(long incarnation) {
     ObservedServer server = serversByIncarnation.get(incarnation);
     if (server != null) {
       fenceServer(server, new Finding(Cause.PROCESS_EXITED, "its process exited"));
@@ -148,6 +146,7 @@ final class HealthView {
     reportingServers.add(witness.id);
     witness.sessionTimeoutNanos = MILLISECONDS.toNanos(report.getSessionTimeoutMillis());
     witness.nameNodeSilenceMillis = report.getNameNodeSilenceMillis();
+    witness.hasLogAdvanced |= report.getHasLogAdvanced();
     witness.cpuUsage = report.getCpuUsage();
     witness.logBytesPerSecond = report.getLogBytesPerSecond();
     report.getPipelinesList().forEach(evidence -> pipelines.addEvidence(witness.id, evidence));
@@ -175,6 +174,8 @@ final class HealthView {
       links = new LinkAnalysis();
       pipelines = new PipelineAnalysis();
       reportingServers.clear();
+      needsCatalogSync = servers.stream().anyMatch(HealthView::isStalled);
+      servers.forEach(server -> server.hasLogAdvanced = false);
       hasCatalogSynced = false;
       roundStartNanos = now;
     }
@@ -189,8 +190,11 @@ final class HealthView {
     return result;
   }
 
-  boolean hasStalledServer() {
-    return servers.stream().anyMatch(HealthView::isStalled);
+  /**
+   * Returns whether the current round needs {@link #recordCatalogSync} to judge a stalled server.
+   */
+  boolean needsCatalogSync() {
+    return needsCatalogSync;
   }
 
   boolean isCoordinatorCutOff(LockView locks, long now) {
@@ -232,6 +236,10 @@ final class HealthView {
     PipelineAnalysis.Result syncs =
         pipelines.findFaultyNodes(loads, node -> isEvicted(node) || findings.containsKey(node));
     syncs.findings().forEach(findings::putIfAbsent);
+    // A server that was fenced during the round keeps the evidence for that.
+    Set<NodeId> liveServers =
+        servers.stream().map(server -> server.id).collect(ImmutableSet.toImmutableSet());
+    findings.keySet().removeIf(node -> node.isServer() && !liveServers.contains(node));
     for (Role role : List.of(Role.SERVER, Role.DATANODE)) {
       Set<NodeId> newlyBad =
           Sets.filter(findings.keySet(), node -> node.role() == role && !isEvicted(node));
@@ -243,7 +251,9 @@ final class HealthView {
         .filter(server -> isInAllowedPause(server, now))
         .forEach(server -> findings.remove(server.id));
     List<ObservedServer> stalledServers = findStalledServers();
-    stalledServers.forEach(server -> findings.put(server.id, describeStall(server)));
+    stalledServers.stream()
+        .filter(server -> isEvicted(server.id))
+        .forEach(server -> findings.put(server.id, describeStall(server)));
 
     findings.keySet().forEach(this::getHistory);
     for (NodeId node : List.copyOf(historiesByNode.keySet())) {
@@ -253,13 +263,7 @@ final class HealthView {
           node.isServer() ? reportingServers.contains(node) : syncs.isConclusive(node),
           now);
     }
-    // Such a server serves nothing, so fencing it takes no capacity away and needs no budget.
-    stalledServers.stream()
-        .filter(
-            server ->
-                server.getStallMillis() >= FENCED_STALL_MILLIS
-                    && getHistory(server.id).isPersistentlyBad())
-        .forEach(server -> fenceServer(server, describeStall(server)));
+    fenceStalledServers(stalledServers);
     historiesByNode.values().removeIf(NodeHistory::isExpired);
     probePlanner.planProbes(
         List.copyOf(reportingServers),
@@ -285,6 +289,18 @@ final class HealthView {
           .forEach(server -> startDrain(server, finding, now));
     } else if (!wasSuspect && history.getBadRoundCount() >= NodeHistory.SUSPECT_ROUND_COUNT) {
       verdicts.add(new Verdict(Action.SUSPECT, node, 0, finding));
+    }
+  }
+
+  /** Such a server serves nothing, so fencing it takes no capacity away and needs no budget. */
+  private void fenceStalledServers(List<ObservedServer> stalledServers) {
+    for (ObservedServer server : List.copyOf(servers)) {
+      server.stalledRoundCount = isStalled(server) ? server.stalledRoundCount : 0;
+      if (stalledServers.contains(server)
+          && ++server.stalledRoundCount >= FENCED_STALL_ROUND_COUNT
+          && server.getStallMillis() >= FENCED_STALL_MILLIS) {
+        fenceServer(server, describeStall(server));
+      }
     }
   }
 

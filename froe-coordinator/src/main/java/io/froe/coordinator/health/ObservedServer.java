@@ -27,6 +27,9 @@ final class ObservedServer {
 
   Heartbeat heartbeat = Heartbeat.getDefaultInstance();
   long nameNodeSilenceMillis;
+  int stalledRoundCount;
+  // In the current round. An overloaded log has old records too, but it advances.
+  boolean hasLogAdvanced;
   double cpuUsage;
   double logBytesPerSecond;
   // A moving average, which follows a new hot range only after several seconds.
@@ -44,6 +47,6 @@ final class ObservedServer {
 
   /** Returns for how long the server has been unable to use the file store. */
   long getStallMillis() {
-    return Math.max(heartbeat.getLogStallMillis(), nameNodeSilenceMillis);
+    return Math.max(hasLogAdvanced ? 0 : heartbeat.getLogStallMillis(), nameNodeSilenceMillis);
   }
 }

@@ -141,6 +141,9 @@ final class SilenceRules {
         agreeing.add(report.witness());
       }
     }
+    if (agreeing.isEmpty()) {
+      return List.of();
+    }
     List<ObservedServer> available = servers.stream().filter(other -> !isLate(other, now)).toList();
     return agreeing.size() >= Math.min(REQUIRED_WITNESS_COUNT, available.size())
             && countRacks(agreeing) >= Math.min(REQUIRED_WITNESS_COUNT, countRacks(available))

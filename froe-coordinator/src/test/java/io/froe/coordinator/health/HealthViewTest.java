@@ -14,6 +14,8 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rounds of scripted evidence from 400 servers and 400 DataNodes. */
 final class HealthViewTest {
@@ -60,6 +62,23 @@ final class HealthViewTest {
     slowHostCpuUsage = 8;
 
     assertThat(runRounds(8, host -> host == 3)).doesNotContain("server-3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void fencesServerWithOldLogRecordsOnlyIfItsLogDoesNotAdvance(boolean isAdvancing) {
+    for (int round = 0; round < 10; round++) {
+      view.recordHeartbeat(
+          1, Heartbeat.newBuilder().setLogStallMillis(8000).build(), 1000, nowNanos);
+      view.recordReport(
+          createReport(0, host -> false).toBuilder().setHasLogAdvanced(isAdvancing).build(),
+          nowNanos);
+      view.recordCatalogSync();
+      nowNanos += HealthView.ROUND_DURATION.toNanos();
+      view.advanceTime(LockView.UNREACHABLE, /* isElected= */ true, nowNanos);
+    }
+
+    assertThat(view.takeVerdicts().isEmpty()).isEqualTo(isAdvancing);
   }
 
   /** Returns the names of the nodes that were evicted. */

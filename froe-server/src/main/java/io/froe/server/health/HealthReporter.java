@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,8 +49,10 @@ public final class HealthReporter {
   private final AtomicBoolean isReporting = new AtomicBoolean();
 
   private volatile HealthVerdicts verdicts = HealthVerdicts.getDefaultInstance();
+  private volatile Supplier<String> exitToken = () -> "";
   private volatile boolean hasReportFailed;
   private volatile double cpuUsage;
+  private volatile long reportedDurablePosition;
   private volatile double logBytesPerSecond;
 
   // Confined to the timer.
@@ -92,7 +95,9 @@ public final class HealthReporter {
     }.bindService();
   }
 
-  public void startReports() {
+  /** {@code exitToken} supplies {@link HealthReport#getExitToken}. */
+  public void startReports(Supplier<String> exitToken) {
+    this.exitToken = exitToken;
     environment.scheduleRepeatedly(PeerProbe.INTERVAL, this::runInterval);
   }
 
@@ -127,16 +132,20 @@ public final class HealthReporter {
   }
 
   private void sendReport(boolean includesVerdicts) {
+    long durablePosition = log.getDurablePosition();
     HealthReport.Builder report =
         HealthReport.newBuilder()
             .setIncarnation(address.getIncarnation())
             .setSessionTimeoutMillis(sessionTimeout.toMillis())
             .setNameNodeSilenceMillis(log.getNameNodeSilence().toMillis())
             .setCpuUsage(cpuUsage)
+            .setHasLogAdvanced(durablePosition > reportedDurablePosition)
+            .setExitToken(exitToken.get())
             .setLogBytesPerSecond(logBytesPerSecond)
             .addAllPeers(peers.takeEvidence())
             .addAllPipelines(log.getSyncRecorder().takeEvidence())
             .addAllEarlierVerdicts(includesVerdicts ? verdicts.getNodesList() : List.of());
+    reportedDurablePosition = durablePosition;
     if (hasReportFailed) {
       // This report may wait in a stalled connection, and would then describe the past.
       report.clearPeers().clearPipelines();

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,6 +86,7 @@ final class FalseAlarmTest {
 
   @ParameterizedTest
   @ValueSource(doubles = {0.01, 0.03, 0.1})
+  @Tag("full")
   void sparesServersThatAllLosePackets(double probability) {
     cluster
         .getNodeNames()

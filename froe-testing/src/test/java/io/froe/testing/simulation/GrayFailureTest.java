@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -69,6 +70,9 @@ final class GrayFailureTest {
       assertThat(load.measureMaxLatency(5)).isBetween(1.0, 2.0);
       assertThat(load.cluster.getAdmin().listRecoveries().get(0).getReason())
           .startsWith("its host has not answered witnesses=[server-");
+      assertThat(load.listEvictedNodes())
+          .extracting(NodeHealth::getCause)
+          .containsExactly(Cause.HOST_SILENT);
     }
   }
 
@@ -98,6 +102,7 @@ final class GrayFailureTest {
 
   @ParameterizedTest
   @MethodSource("listServerFaults")
+  @Tag("full")
   void evictsDegradedServerUntilItIsRepaired(ServerFault fault, int serverCount)
       throws IOException {
     try (LoadedCluster load = new LoadedCluster(SEED, serverCount, 6)) {
