@@ -75,6 +75,12 @@ DataNodes, 7 of about 25). The files of a log and the logs of the catalog are se
 one restart with a lost disk took up to nine waits. A takeover that was not done after 16 s also
 started again. Files that lack a replica in close succession now share one wait.
 
+**A corrupt header in the longest replica kept a log unsealed** (1 of 300 later seeds). One disk was
+destroyed, and after a power loss the intact replica lacked an unacknowledged tail. Only the corrupt
+replica was therefore known to be complete, and the sealer read no other. It now combines the replicas
+as a last resort. If the corruption lies in a tail that only one replica has, and HDFS's checksum does
+not reveal it, the log still stays unsealed.
+
 **A server refused a client's batch of valid writes for good** (6 of 2,000 seeds). With little memory,
 the batch that had built up during an outage exceeded the limit on parsed bytes, and the error was
 `INVALID_ARGUMENT`.

@@ -156,10 +156,21 @@ final class FileFence {
         }
       }
     } while (current.awaitOutcome());
-    if (failure != null) {
+    if (failure == null) {
+      return Optional.empty();
+    }
+    // A stock replica can fail in the read of its header, before it is known to be complete.
+    if (hasStockReplica) {
       throw failure;
     }
-    return Optional.empty();
+    environment.reachProbe("wal.seal-combines-replicas");
+    long length = failedResponses.get(0).report().readableLength();
+    try (ReadableFile replicas = new CombinedReplicas(current.getResponses(), length)) {
+      return Optional.of(read.readFrom(new BatchReader(replicas, file.getPath(), length)));
+    } catch (IOException e) {
+      failure.addSuppressed(e);
+      throw failure;
+    }
   }
 
   private OptionalLong findUpperBound(FenceRound current) {

@@ -128,6 +128,25 @@ class ReplicaLossTest {
     log.assertRecovered(log.simulation.await(seal));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsAroundCorruptionInTheOnlyReplicaThatIsKnownToBeComplete(boolean isSilent)
+      throws IOException {
+    List<StorageNode> nodes = writeRecords();
+    nodes.get(2).setDiskStalled(true);
+    log.submitRecords(1, 100);
+    log.simulation.runFor(ofMillis(10));
+    log.writerProcess.crash();
+    log.hdfs.corruptReplica(LogFixture.getPath(1), 0, 100, isSilent);
+    nodes.get(1).destroyDisk();
+    nodes.get(2).cutPower();
+    nodes.get(2).setDiskStalled(false);
+    nodes.get(2).restart();
+
+    log.assertRecovered(log.sealLog());
+    assertThat(log.simulation.getProbeCount("wal.seal-combines-replicas")).isPositive();
+  }
+
   @Test
   void waitsOnceForAMissingNodeThatSeveralFilesShare() throws IOException {
     try (LogFixture threeNodes = new LogFixture(2, 3)) {
