@@ -1,5 +1,7 @@
 # When to fence a server
 
+The rules below remain as the backstop of [one view of health](one-view-of-health.md).
+
 ## Problem
 
 Fencing is always safe, but a wrong one costs a recovery, and a wrong one of every server costs the
