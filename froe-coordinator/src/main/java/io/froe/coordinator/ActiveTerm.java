@@ -23,6 +23,7 @@ import io.froe.coordinator.gc.FileCollector;
 import io.froe.coordinator.health.HealthMonitor;
 import io.froe.coordinator.health.LockView;
 import io.froe.coordinator.isolation.WorkIsolator;
+import io.froe.coordinator.recovery.FailureTimes;
 import io.froe.coordinator.recovery.RecoveryManager;
 import io.froe.coordinator.recovery.RecoveryTimelines;
 import io.froe.coordinator.recovery.ReplayPreparer;
@@ -71,8 +72,9 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
     Balancer balancer = new Balancer(environment, settings, log, pool, loads, operations);
     RangeResizer resizer =
         new RangeResizer(environment, settings, log, sessions, publisher, pool, loads, operations);
+    FailureTimes failureTimes = new FailureTimes(environment, settings);
     RecoveryTimelines timelines =
-        new RecoveryTimelines(environment, log, process.splitQueue(), loads);
+        new RecoveryTimelines(environment, log, process.splitQueue(), loads, failureTimes);
     RecoveryManager recoveries =
         new RecoveryManager(
             environment,
@@ -121,7 +123,8 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
             barrier,
             maintenance)
         .forEach(catalog::addListener);
-    List.of(publisher, loads, pool, operations, barrier, health).forEach(sessions::addListener);
+    List.of(publisher, loads, failureTimes, pool, operations, barrier, health)
+        .forEach(sessions::addListener);
     loads.addReportListener(timelines::examineRange);
     loads.addReportListener(resizer::examineRange);
     log.addBatchListener(operations::completeOperations);

@@ -1,6 +1,7 @@
 package io.froe.coordinator;
 
 import io.froe.coordinator.admin.AdminService;
+import io.froe.coordinator.admin.TermCondition;
 import io.froe.coordinator.health.HealthMonitor;
 import io.froe.coordinator.health.HealthViewService;
 import io.froe.coordinator.health.LivenessSettings;
@@ -64,7 +65,7 @@ public final class Coordinator {
   // From the start of a takeover to the end of its term.
   private volatile boolean hasTerm;
   private volatile Optional<ActiveTerm> activeTerm = Optional.empty();
-  private volatile Optional<String> takeoverFailure = Optional.empty();
+  private volatile Optional<IOException> takeoverFailure = Optional.empty();
 
   private Coordinator(ProcessResources process, LockService lockService) {
     this.process = process;
@@ -112,6 +113,25 @@ public final class Coordinator {
     activeTerm.ifPresent(term -> term.health().submitExitNotice(token));
   }
 
+  /** Returns whether this process has a session with the lock service. */
+  public boolean reachesLockService() {
+    return lockView.holders().isPresent();
+  }
+
+  /** Returns why this process is elected and not active, once a takeover has failed. */
+  public Optional<IOException> getTakeoverFailure() {
+    return takeoverFailure.filter(unused -> isElected);
+  }
+
+  /** Waits for no sync. The result is empty unless this process is active. */
+  public CompletableFuture<Optional<TermCondition>> collectCondition() {
+    return Environment.submitTask(
+        eventThread,
+        () ->
+            activeTerm.map(
+                term -> TermCondition.collectCondition(term.admin(), environment.getWallMicros())));
+  }
+
   private void startServices(Settings settings, Transport transport) throws IOException {
     String endpoint = RuntimeSettings.getEndpoint(settings);
     transport.listen(
@@ -123,7 +143,7 @@ public final class Coordinator {
                     environment,
                     RuntimeSettings.getNodeName(settings),
                     () -> activeTerm.map(ActiveTerm::admin),
-                    () -> takeoverFailure.filter(unused -> isElected))
+                    () -> getTakeoverFailure().map(Coordinator::describeTakeoverFailure))
                 .bindService(),
             new HealthViewService(() -> activeTerm.map(ActiveTerm::health)).bindService(),
             process.splitQueue().getService()));
@@ -213,13 +233,15 @@ public final class Coordinator {
   }
 
   private void reportTakeoverFailure(IOException cause) {
-    String failure =
-        "No coordinator is active, so nothing recovers or flushes. The takeover of the catalog is"
-            + " retried; if it names a file, bring back its DataNodes, or see \"A lost catalog"
-            + " file\" in docs/operations.md. It failed with "
-            + cause;
-    logger.warn(failure);
-    takeoverFailure = Optional.of(failure);
+    logger.warn(describeTakeoverFailure(cause));
+    takeoverFailure = Optional.of(cause);
+  }
+
+  private static String describeTakeoverFailure(IOException cause) {
+    return "No coordinator is active, so nothing recovers or flushes. The takeover of the catalog is"
+        + " retried; if it names a file, bring back its DataNodes, or see \"A lost catalog"
+        + " file\" in docs/runbook.md. It failed with "
+        + cause;
   }
 
   private void activateTerm(CatalogLog log, long startNanos) {

@@ -5,6 +5,10 @@ import io.froe.coordinator.Coordinator;
 import io.froe.daemon.config.DaemonSettings;
 import io.froe.daemon.lock.CuratorLockService;
 import io.froe.daemon.monitor.Monitor;
+import io.froe.daemon.monitor.TableGauges;
+import io.froe.daemon.verdict.CoordinatorVerdictSource;
+import io.froe.daemon.verdict.ServerVerdictSource;
+import io.froe.daemon.verdict.VerdictTracker;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
@@ -41,6 +45,8 @@ final class FroeDaemons {
     GrpcTransport transport = GrpcTransport.create(settings);
     HdfsFileStore fileStore = HdfsFileStore.connect(settings);
     LockService lockService = CuratorLockService.connect(settings);
+    VerdictTracker tracker = new VerdictTracker(settings, transport);
+    transport.addService(tracker.bindService());
     TableServer server =
         TableServer.start(
             environment,
@@ -59,8 +65,8 @@ final class FroeDaemons {
     Duration stopTimeout = settings.get(DaemonSettings.SERVER_STOP_TIMEOUT);
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> finishForwardedCalls(server, transport, stopTimeout)));
-    new Monitor(environment, settings, registry)
-        .start(() -> server.isReady() && !server.isEvicted());
+    tracker.startPolls(environment, lockService, new ServerVerdictSource(settings, server));
+    new Monitor(environment, settings, registry).start(transport, tracker);
     Thread.currentThread().join();
   }
 
@@ -88,16 +94,24 @@ final class FroeDaemons {
     HdfsFileStore fileStore = HdfsFileStore.connect(settings);
     SealWarmUp.scheduleWarmUp(
         environment, fileStore, settings, RuntimeSettings.getNodeName(settings));
+    LockService lockService = CuratorLockService.connect(settings);
+    VerdictTracker tracker = new VerdictTracker(settings, transport);
+    transport.addService(tracker.bindService());
     Coordinator coordinator =
-        Coordinator.start(
-            environment, settings, fileStore, CuratorLockService.connect(settings), transport);
+        Coordinator.start(environment, settings, fileStore, lockService, transport);
     ExitNotices.startReceiver(
         new DatagramSocket(
             new InetSocketAddress(
                 settings.get(RuntimeSettings.NODE_HOST), settings.get(RuntimeSettings.NODE_PORT))),
         coordinator::submitExitNotice);
     ClassPreloader.schedulePreload(environment, List.of(GrpcTransport.class, Coordinator.class));
-    new Monitor(environment, settings, registry).startWithStatusPage(transport);
+    tracker.startPolls(
+        environment,
+        lockService,
+        CoordinatorVerdictSource.startProbes(
+            environment, settings, fileStore, lockService, coordinator));
+    TableGauges.startRefreshes(environment, settings, transport);
+    new Monitor(environment, settings, registry).start(transport, tracker);
     Thread.currentThread().join();
   }
 }

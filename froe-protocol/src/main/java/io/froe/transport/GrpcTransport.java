@@ -42,6 +42,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   private final UnsentResponseLimiter unsentResponseLimiter;
   private final Map<PeerKey, Peer> peersByKey = new ConcurrentHashMap<>();
   private final Queue<Server> servers = new ConcurrentLinkedQueue<>();
+  private final List<ServerServiceDefinition> processServices = new CopyOnWriteArrayList<>();
 
   private record PeerKey(String endpoint, int connectionIndex) {}
 
@@ -134,6 +136,11 @@ public final class GrpcTransport implements Transport, AutoCloseable {
     return peer.channel;
   }
 
+  /** Adds {@code service} to those of each later call of {@link #listen}. */
+  public void addService(ServerServiceDefinition service) {
+    processServices.add(service);
+  }
+
   @Override
   public void listen(String endpoint, List<ServerServiceDefinition> services) throws IOException {
     checkHost(HostAndPort.fromString(endpoint).getHost());
@@ -152,7 +159,8 @@ public final class GrpcTransport implements Transport, AutoCloseable {
             .intercept(partialRequestLimiter)
             .intercept(unsentResponseLimiter)
             .intercept(new StatusShortener())
-            .addServices(services);
+            .addServices(services)
+            .addServices(processServices);
     if (pollingThreads != null) {
       builder
           .bossEventLoopGroup(pollingThreads)

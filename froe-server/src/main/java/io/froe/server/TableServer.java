@@ -4,6 +4,7 @@ import io.froe.client.routing.RoutingTable;
 import io.froe.protocol.AllocateIncarnationResponse;
 import io.froe.protocol.CoordinatorServiceGrpc;
 import io.froe.protocol.ServerAddress;
+import io.froe.protocol.ServerCondition;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
@@ -40,6 +41,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +60,7 @@ public final class TableServer {
   private volatile String exitToken = "";
   private volatile BooleanSupplier isEvicted = () -> false;
   private volatile BooleanSupplier hasRanges = () -> false;
+  private volatile Supplier<ServerCondition> condition = ServerCondition::getDefaultInstance;
 
   private record Incarnation(long id, LogWriter log) {}
 
@@ -113,6 +116,11 @@ public final class TableServer {
   /** Returns whether load balancers should use other servers, although this one answers. */
   public boolean isEvicted() {
     return isEvicted.getAsBoolean();
+  }
+
+  /** Returns what keeps this server from acknowledging writes. */
+  public ServerCondition getCondition() {
+    return condition.get();
   }
 
   /** Returns false if the server only forwards, as after a drain. */
@@ -190,6 +198,13 @@ public final class TableServer {
         new RangeHosting(
             environment, settings, address, session, commits, context, replayer, standbys);
     hasRanges = hosting::hasRanges;
+    condition =
+        () ->
+            ServerCondition.newBuilder()
+                .setLogStallMillis(incarnation.log().getStallDuration().toMillis())
+                .setNameNodeSilenceMillis(incarnation.log().getNameNodeSilence().toMillis())
+                .setOverload(hosting.isOverloaded() ? hosting.describeOverload() : "")
+                .build();
     RoutingTable routingTable = new RoutingTable();
     AdminProxy adminProxy = new AdminProxy(locator);
 

@@ -8,8 +8,12 @@ import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.cli.command.ConnectionOptions;
+import io.froe.cli.command.ExitCodes;
+import io.froe.daemon.verdict.Problems;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.AdminServiceGrpc.AdminServiceBlockingStub;
+import io.froe.protocol.ClusterProblem;
+import io.froe.protocol.ClusterVerdict;
 import io.froe.protocol.CoordinatorQuery;
 import io.froe.protocol.RangeQuery;
 import io.froe.protocol.RangeStatus;
@@ -17,6 +21,8 @@ import io.froe.protocol.RecoveryQuery;
 import io.froe.protocol.RecoveryStatus;
 import io.froe.protocol.ServerQuery;
 import io.froe.protocol.ServerStatus;
+import io.froe.protocol.VerdictQuery;
+import io.froe.protocol.VerdictServiceGrpc;
 import io.froe.runtime.Settings;
 import io.froe.transport.GrpcTransport;
 import io.grpc.Status;
@@ -38,6 +44,7 @@ public final class AdminClient implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(2);
+  private static final int MAX_VERDICT_COUNT = 3;
 
   private final List<String> endpoints;
   private final GrpcTransport transport;
@@ -111,6 +118,43 @@ public final class AdminClient implements AutoCloseable {
         Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
       }
     }
+  }
+
+  /**
+   * Returns the verdict of the first endpoint that answers within {@code timeout}. It prefers one
+   * that reaches the active coordinator, because another may itself be cut off.
+   */
+  public ClusterVerdict fetchVerdict(Duration timeout) {
+    ClusterVerdict firstVerdict = null;
+    String failure = "";
+    int answerCount = 0;
+    for (int index = 0; index < endpoints.size() && answerCount < MAX_VERDICT_COUNT; index++) {
+      String endpoint = endpoints.get(index);
+      try {
+        ClusterVerdict verdict =
+            VerdictServiceGrpc.newBlockingStub(transport.getChannel(endpoint))
+                .withDeadline(transport.createDeadline(timeout))
+                .getVerdict(VerdictQuery.getDefaultInstance());
+        if (verdict.hasCoordinator()) {
+          return verdict;
+        }
+        firstVerdict = answerCount++ == 0 ? verdict : firstVerdict;
+      } catch (StatusRuntimeException e) {
+        if (ExitCodes.classifyFailure(e) != ExitCodes.UNAVAILABLE) {
+          throw e;
+        }
+        failure =
+            "no answer from "
+                + endpoint
+                + ": "
+                + ExitCodes.describeFailure(Throwables.getRootCause(e));
+      }
+    }
+    return firstVerdict != null
+        ? firstVerdict
+        : ClusterVerdict.newBuilder()
+            .addProblems(Problems.createProblem(ClusterProblem.Cause.NO_ANSWER, failure))
+            .build();
   }
 
   /** Returns the ranges of {@code table} in key order; those of all tables if it is empty. */

@@ -11,7 +11,7 @@ import io.froe.protocol.AcceptTimeRequest;
 import io.froe.protocol.AdminServiceGrpc.AdminServiceBlockingStub;
 import io.froe.protocol.CheckReport;
 import io.froe.protocol.CheckRequest;
-import io.froe.protocol.CoordinatorQuery;
+import io.froe.protocol.ClusterVerdict;
 import io.froe.protocol.DrainServerRequest;
 import io.froe.protocol.DurabilityReport;
 import io.froe.protocol.FenceServerRequest;
@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -44,6 +45,7 @@ import picocli.CommandLine.Parameters;
     footer = "  froe admin status --endpoint 127.0.0.1:8086")
 public final class AdminCommand {
   private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(30);
+  private static final Duration VERDICT_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_FENCE_ENDPOINTS = 3;
   private static final String SERVER_DESCRIPTION = "A name from `admin servers`.";
 
@@ -67,15 +69,25 @@ public final class AdminCommand {
 
   @Command(
       name = "status",
-      description = "Summarize the cluster's servers, ranges and recoveries.",
+      description = {
+        "Print the cluster's verdict, with the cause and the next step of each problem.",
+        "Exits with 0 if it is healthy or degraded, and with 3 if it is critical, down or unknown."
+      },
       footer = "  froe admin status --json")
-  void printStatus(@Mixin ConnectionOptions connection, @Mixin OutputOptions output)
+  int printStatus(@Mixin ConnectionOptions connection, @Mixin OutputOptions output)
       throws IOException {
-    output.printReport(
-        AdminReports.describeCluster(
-            queryCluster(
-                connection,
-                stub -> stub.getCoordinatorStatus(CoordinatorQuery.getDefaultInstance()))));
+    ClusterVerdict verdict;
+    try (AdminClient client =
+        AdminClient.create(connection.getEndpoints(), connection.readSettings())) {
+      verdict = client.fetchVerdict(connection.getTimeout(VERDICT_TIMEOUT));
+    }
+    output.printReport(AdminReports.describeCluster(verdict, connection.readSettings()));
+    if (verdict.getLevel() == ClusterVerdict.Level.HEALTHY
+        || verdict.getLevel() == ClusterVerdict.Level.DEGRADED) {
+      return ExitCodes.SUCCESS;
+    }
+    System.err.println("froe: " + verdict.getProblems(0).getDescription());
+    return ExitCodes.UNAVAILABLE;
   }
 
   @Command(
@@ -127,12 +139,21 @@ public final class AdminCommand {
               paramLabel = "NAME",
               defaultValue = "",
               description = "Only the ranges of this server.")
-          String server)
+          String server,
+      @Option(
+              names = "--key",
+              paramLabel = "KEY",
+              description = "Only the range that holds this row key.")
+          Optional<ByteString> key,
+      @Option(names = "--unavailable", description = "Only the ranges that do not serve.")
+          boolean isUnavailable)
       throws IOException {
-    RangeQuery query = RangeQuery.newBuilder().setTable(table).setServer(server).build();
+    RangeQuery.Builder query =
+        RangeQuery.newBuilder().setTable(table).setServer(server).setIsUnavailable(isUnavailable);
+    key.ifPresent(query::setRowKey);
     output.printList(
         "ranges",
-        queryCluster(connection, stub -> stub.listRanges(query)).getRangesList().stream()
+        queryCluster(connection, stub -> stub.listRanges(query.build())).getRangesList().stream()
             .map(AdminReports::describeRange)
             .toList());
   }

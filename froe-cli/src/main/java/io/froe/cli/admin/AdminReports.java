@@ -2,7 +2,12 @@ package io.froe.cli.admin;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableMap;
 import io.froe.cli.command.Report;
+import io.froe.daemon.monitor.Monitor;
+import io.froe.daemon.verdict.Problems;
+import io.froe.protocol.ClusterProblem;
+import io.froe.protocol.ClusterVerdict;
 import io.froe.protocol.CoordinatorStatus;
 import io.froe.protocol.LostFile;
 import io.froe.protocol.NodeHealth;
@@ -12,10 +17,12 @@ import io.froe.protocol.RecoveryEvent;
 import io.froe.protocol.RecoveryStatus;
 import io.froe.protocol.ServerStatus;
 import io.froe.protocol.SplitAttemptStatus;
+import io.froe.runtime.Settings;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,17 +30,46 @@ import org.jspecify.annotations.Nullable;
 final class AdminReports {
   private AdminReports() {}
 
-  static Report describeCluster(CoordinatorStatus status) {
+  /** Without an active coordinator the counts are unknown, so they are null. */
+  static Report describeCluster(ClusterVerdict verdict, Settings settings) {
+    Report report =
+        new Report()
+            .addField("verdict", Problems.formatName(verdict.getLevel()))
+            .addJsonList(
+                "problems",
+                verdict.getProblemsList().stream().map(AdminReports::describeProblem).toList());
+    for (int index = 0; index < verdict.getProblemsCount(); index++) {
+      report
+          .addTextField("problem_" + (index + 1), verdict.getProblems(index).getDescription())
+          .addTextField("next_step_" + (index + 1), verdict.getProblems(index).getNextStep());
+    }
+    report
+        .addField("verdict_source", Strings.emptyToNull(verdict.getSource()))
+        .addField("active", verdict.hasCoordinator());
+    CoordinatorStatus status = verdict.getCoordinator();
+    ImmutableMap.<String, Object>of(
+            "coordinator", status.getName(),
+            "term", status.getVersion().getTerm(),
+            "table_count", status.getTableCount(),
+            "live_server_count", status.getLiveServerCount(),
+            "connected_server_count", status.getConnectedServerCount(),
+            "range_count", status.getRangeCount(),
+            "serving_range_count", status.getServingRangeCount(),
+            "active_recovery_count", status.getActiveRecoveryCount())
+        .forEach((name, value) -> report.addField(name, verdict.hasCoordinator() ? value : null));
+    return report.addField(
+        "status_page",
+        verdict.hasCoordinator()
+            ? Monitor.formatPageAddress(settings, verdict.getCoordinatorEndpoint())
+            : null);
+  }
+
+  private static Report describeProblem(ClusterProblem problem) {
     return new Report()
-        .addField("coordinator", status.getName())
-        .addField("active", status.getIsActive())
-        .addField("term", status.getVersion().getTerm())
-        .addField("table_count", status.getTableCount())
-        .addField("live_server_count", status.getLiveServerCount())
-        .addField("connected_server_count", status.getConnectedServerCount())
-        .addField("range_count", status.getRangeCount())
-        .addField("serving_range_count", status.getServingRangeCount())
-        .addField("active_recovery_count", status.getActiveRecoveryCount());
+        .addField("cause", Problems.formatName(problem.getCause()))
+        .addField("level", Problems.formatName(problem.getLevel()))
+        .addField("description", problem.getDescription())
+        .addField("next_step", problem.getNextStep());
   }
 
   static Report describeRoute(RangeRoute route) {
@@ -93,26 +129,43 @@ final class AdminReports {
   static Report describeRecovery(RecoveryStatus recovery) {
     List<RecoveryEvent> events = recovery.getEventsList();
     long startMicros = events.isEmpty() ? 0 : events.get(0).getTimeMicros();
-    return new Report()
-        .addField("server", recovery.getServer().getName())
-        .addField("incarnation", recovery.getServer().getIncarnation())
-        .addField("reason", recovery.getReason())
-        .addField("started_at", formatTime(startMicros))
-        .addJsonList("phases", events.stream().map(AdminReports::describeEvent).toList())
-        .addTextField(
-            "phases",
-            events.stream()
-                .map(event -> formatEvent(event, startMicros))
-                .collect(Collectors.joining(", ")))
-        .addField("range_count", recovery.getRangeCount())
-        .addField("serving_range_count", recovery.getServingRangeCount())
-        .addField("log_file_count", recovery.getLogFileCount())
-        .addSizeField("log", recovery.getLogBytes())
-        .addField("task_count", recovery.getTaskCount())
-        .addField("finished_task_count", recovery.getFinishedTaskCount())
-        .addField("attempt_count", recovery.getAttemptCount())
-        .addSizeField("remaining", recovery.getRemainingBytes())
-        .addField("blocking_error", Strings.emptyToNull(recovery.getBlockingError()));
+    Report report =
+        new Report()
+            .addField("server", recovery.getServer().getName())
+            .addField("incarnation", recovery.getServer().getIncarnation())
+            .addField("reason", recovery.getReason())
+            .addField("failed_at", formatTime(recovery.getFailedAtMicros()))
+            .addField("heal_seconds", computeHealSeconds(recovery).orElse(null))
+            .addField("started_at", formatTime(startMicros))
+            .addJsonList("phases", events.stream().map(AdminReports::describeEvent).toList())
+            .addTextField(
+                "phases",
+                events.stream()
+                    .map(event -> formatEvent(event, startMicros))
+                    .collect(Collectors.joining(", ")))
+            .addField("range_count", recovery.getRangeCount())
+            .addField("serving_range_count", recovery.getServingRangeCount())
+            .addField("blocking_error", Strings.emptyToNull(recovery.getBlockingError()))
+            .addJsonField("incomplete", recovery.getIsIncomplete())
+            .addField("log_file_count", recovery.getLogFileCount())
+            .addSizeField("log", recovery.getLogBytes())
+            .addField("task_count", recovery.getTaskCount())
+            .addField("finished_task_count", recovery.getFinishedTaskCount())
+            .addField("attempt_count", recovery.getAttemptCount())
+            .addSizeField("split", recovery.getSplitBytes())
+            .addSizeField("remaining", recovery.getRemainingBytes());
+    if (recovery.getIsIncomplete()) {
+      List.of(
+              "log_file_count",
+              "log",
+              "task_count",
+              "finished_task_count",
+              "attempt_count",
+              "split",
+              "remaining")
+          .forEach(name -> report.addTextField(name, "not recorded"));
+    }
+    return report;
   }
 
   static Report describeAttempt(SplitAttemptStatus attempt) {
@@ -131,6 +184,18 @@ final class AdminReports {
         .addField("length", file.getExtent().getLength())
         .addField("readable_length", file.getReadableLength())
         .addField("error", file.getError());
+  }
+
+  private static Optional<Double> computeHealSeconds(RecoveryStatus recovery) {
+    return recovery.getEventsList().stream()
+        .filter(
+            event ->
+                event.getPhase() == RecoveryEvent.Phase.REPLAYED
+                    && recovery.getFailedAtMicros() != 0)
+        .findFirst()
+        .map(
+            event ->
+                Math.round((event.getTimeMicros() - recovery.getFailedAtMicros()) / 1e3) / 1e3);
   }
 
   private static Report describeEvent(RecoveryEvent event) {

@@ -3,6 +3,7 @@ package io.froe.cli.cluster;
 import io.froe.cli.command.OutputOptions;
 import io.froe.cli.command.Report;
 import io.froe.daemon.config.Role;
+import io.froe.daemon.monitor.Monitor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -88,6 +89,13 @@ public final class ClusterCommand {
           "The cluster in %s is serving with %d processes.%n",
           cluster.getSpec().directory(), cluster.getNodes().size());
       System.out.println("Endpoints: " + String.join(",", cluster.getServerEndpoints()));
+      cluster
+          .findActiveCoordinator()
+          .ifPresent(
+              node ->
+                  System.out.println(
+                      "Status page: "
+                          + Monitor.formatPageAddress(cluster.getSettings(), node.getEndpoint())));
     }
   }
 

@@ -72,7 +72,7 @@ public final class Topology {
     if (node.role() == Role.NAMENODE) {
       values.put(HdfsDaemonSettings.RACKS_BY_HOST.key(), joinRacks());
     }
-    if (node.role() == Role.NAMENODE || node.role() == Role.JOURNALNODE) {
+    if (List.of(Role.NAMENODE, Role.JOURNALNODE, Role.COORDINATOR).contains(node.role())) {
       values.put(HdfsDaemonSettings.JOURNAL_ENDPOINTS.key(), joinEndpoints(Role.JOURNALNODE));
     }
     return Settings.createFrom(values)

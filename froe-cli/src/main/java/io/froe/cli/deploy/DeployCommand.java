@@ -2,6 +2,7 @@ package io.froe.cli.deploy;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Functions;
 import com.google.common.io.Resources;
 import io.froe.cli.cluster.Node;
 import io.froe.cli.cluster.Topology;
@@ -37,7 +38,8 @@ import picocli.CommandLine.Option;
     name = "deploy",
     description = {
       "Write the configuration files and the start script of each host of a cluster.",
-      "Copy OUTPUT/HOST to each host, and run `froe-nodes start` in it."
+      "Copy OUTPUT/HOST to each host, and run `froe-nodes start` in it.",
+      "OUTPUT/prometheus.yml scrapes all nodes."
     },
     footer =
         "  froe deploy --hosts hosts.txt --output-dir site --set server.memory=24GB --insecure")
@@ -141,6 +143,10 @@ public final class DeployCommand implements Callable<Integer> {
           Files.write(configFile.resolveSibling(SCRIPT_NAME), script),
           PosixFilePermissions.fromString("rwxr-xr-x"));
     }
+    Files.writeString(
+        outputDirectory.resolve("prometheus.yml"),
+        ScrapeConfig.formatConfig(
+            List.copyOf(settingsByNode.keySet()), Functions.forMap(settingsByNode)));
     Files.writeString(
         outputDirectory.resolve("endpoints"),
         settingsByNode.keySet().stream()

@@ -44,6 +44,7 @@ import io.froe.protocol.SplitRangeRequest;
 import io.froe.protocol.TableChange;
 import io.froe.protocol.TableList;
 import io.froe.protocol.TableQuery;
+import io.froe.protocol.TableUsageList;
 import io.froe.protocol.TimeReport;
 import io.froe.runtime.Environment;
 import io.froe.transport.UnaryCalls;
@@ -172,6 +173,11 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
   @Override
   public void listRanges(RangeQuery request, StreamObserver<RangeList> observer) {
     runDeferredQuery(observer, term -> term.queries().captureRanges(request));
+  }
+
+  @Override
+  public void listTableUsage(TableQuery request, StreamObserver<TableUsageList> observer) {
+    runDeferredQuery(observer, term -> term.queries().captureTableUsage());
   }
 
   @Override

@@ -1,7 +1,9 @@
 package io.froe.coordinator.admin;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import io.froe.coordinator.assignment.LoadTracker;
 import io.froe.coordinator.assignment.RangeLoad;
 import io.froe.coordinator.assignment.ServerPool;
@@ -31,16 +33,28 @@ import io.froe.protocol.RecoveryStatus;
 import io.froe.protocol.ServerList;
 import io.froe.protocol.ServerState;
 import io.froe.protocol.ServerStatus;
+import io.froe.protocol.TableDescriptor;
+import io.froe.protocol.TableUsage;
+import io.froe.protocol.TableUsageList;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds status output from the catalog and the soft state. Confined to the event loop. */
 public final class StatusQueries {
+  private static final int HOTTEST_RANGE_COUNT = 3;
+
+  /** The moving average of an idle range never reaches 0. */
+  private static final double MIN_HOT_RANGE_RATE = 0.5;
+
   private record CapturedRange(
       RangeDescriptor descriptor, RangeReport report, double operationsPerSecond) {}
 
@@ -96,23 +110,16 @@ public final class StatusQueries {
 
   /** Copies references only. The result builds the list, and may do so on any thread. */
   Supplier<RangeList> captureRanges(RangeQuery query) {
-    Collection<CatalogTable> tables =
-        query.getTable().isEmpty()
-            ? catalog.getTables()
-            : List.of(TableDecisions.resolveTable(catalog, query.getTable()));
-    Map<Long, String> namesByLiveOwner = new HashMap<>();
-    for (CatalogServer server : catalog.getServers()) {
-      if (server.isLive()) {
-        namesByLiveOwner.put(server.getIncarnation(), server.getAddress().getName());
-      }
-    }
-    List<CapturedRange> ranges = new ArrayList<>();
-    for (CatalogTable table : tables) {
-      for (RangeDescriptor range : table.getRanges()) {
-        RangeLoad load = loads.getLoad(range.getId());
-        ranges.add(new CapturedRange(range, load.getReport(), load.getOperationsPerSecond()));
-      }
-    }
+    Map<Long, String> namesByLiveOwner = getNamesByLiveOwner();
+    List<CapturedRange> ranges =
+        selectRanges(query)
+            .filter(
+                range ->
+                    query.getServer().isEmpty()
+                        || query.getServer().equals(namesByLiveOwner.get(range.getOwner())))
+            .limit(query.getLimit() <= 0 ? Long.MAX_VALUE : query.getLimit())
+            .map(this::captureRange)
+            .toList();
     Map<Long, Heartbeat> heartbeats = sessions.getHeartbeats();
     return () -> {
       StandbyIndex standbys = new StandbyIndex(heartbeats, namesByLiveOwner::containsKey);
@@ -133,12 +140,39 @@ public final class StatusQueries {
                         .setLagBytes(
                             ownerHeartbeat.getStandbyLagBytesOrThrow(standby.incarnation()))
                         .setIsReady(standby.coversRange(descriptor, descriptor.getEpoch())));
-        if (query.getServer().isEmpty() || query.getServer().equals(status.getServer())) {
-          list.addRanges(status);
-        }
+        list.addRanges(status);
       }
       return list.build();
     };
+  }
+
+  /** Like {@link #captureRanges}, for the totals of each table. */
+  Supplier<TableUsageList> captureTableUsage() {
+    Map<Long, String> namesByLiveOwner = getNamesByLiveOwner();
+    List<Supplier<TableUsage>> tables = new ArrayList<>();
+    for (TableDescriptor table : catalog.listVisibleTables()) {
+      List<CapturedRange> ranges =
+          catalog.getTable(table.getId()).getRanges().stream().map(this::captureRange).toList();
+      tables.add(() -> createTableUsage(table, ranges, namesByLiveOwner));
+    }
+    return () ->
+        TableUsageList.newBuilder()
+            .addAllTables(
+                tables.stream()
+                    .map(Supplier::get)
+                    .sorted(
+                        Comparator.comparingLong(
+                            table -> -table.getFileBytes() - table.getUnflushedBytes()))
+                    .toList())
+            .build();
+  }
+
+  Duration getUnavailableDuration() {
+    return loads.getUnavailableDuration();
+  }
+
+  List<RecoveryStatus> listActiveRecoveries() {
+    return timelines.createActiveStatuses();
   }
 
   ServerList listServers() {
@@ -158,6 +192,78 @@ public final class StatusQueries {
   RecoveryList listRecoveries(RecoveryQuery query) {
     return RecoveryList.newBuilder()
         .addAllRecoveries(timelines.createStatuses(query.getAttemptsOf()))
+        .build();
+  }
+
+  private Stream<RangeDescriptor> selectRanges(RangeQuery query) {
+    Collection<CatalogTable> tables =
+        query.getTable().isEmpty()
+            ? catalog.getTables()
+            : List.of(TableDecisions.resolveTable(catalog, query.getTable()));
+    Set<Long> unavailableIds = loads.getUnavailableRangeIds();
+    if (query.hasRowKey()) {
+      return tables.stream()
+          .map(table -> table.getRangeForKey(query.getRowKey()))
+          .filter(range -> !query.getIsUnavailable() || unavailableIds.contains(range.getId()));
+    }
+    if (query.getIsUnavailable()) {
+      return unavailableIds.stream()
+          .map(catalog::getRange)
+          .filter(
+              range ->
+                  query.getTable().isEmpty()
+                      || tables.contains(catalog.getTable(range.getTableId())))
+          .sorted(
+              Comparator.comparingLong(RangeDescriptor::getTableId)
+                  .thenComparing(
+                      RangeDescriptor::getStartKey,
+                      ByteString.unsignedLexicographicalComparator()));
+    }
+    return tables.stream().flatMap(table -> table.getRanges().stream());
+  }
+
+  private CapturedRange captureRange(RangeDescriptor range) {
+    RangeLoad load = loads.getLoad(range.getId());
+    return new CapturedRange(range, load.getReport(), load.getOperationsPerSecond());
+  }
+
+  private Map<Long, String> getNamesByLiveOwner() {
+    return catalog.getServers().stream()
+        .filter(CatalogServer::isLive)
+        .collect(
+            Collectors.toMap(
+                CatalogServer::getIncarnation, server -> server.getAddress().getName()));
+  }
+
+  private static TableUsage createTableUsage(
+      TableDescriptor table, List<CapturedRange> ranges, Map<Long, String> namesByLiveOwner) {
+    List<CapturedRange> hottestRanges =
+        ranges.stream()
+            .filter(range -> range.operationsPerSecond >= MIN_HOT_RANGE_RATE)
+            .collect(
+                Comparators.greatest(
+                    HOTTEST_RANGE_COUNT,
+                    Comparator.comparingDouble(CapturedRange::operationsPerSecond)));
+    return TableUsage.newBuilder()
+        .setTableId(table.getId())
+        .setName(table.getName())
+        .setRangeCount(ranges.size())
+        .setServingRangeCount(
+            (int)
+                ranges.stream()
+                    .filter(range -> range.report.getState() == RangeState.SERVING)
+                    .count())
+        .setFileBytes(ranges.stream().mapToLong(range -> range.report.getFileBytes()).sum())
+        .setUnflushedBytes(
+            ranges.stream().mapToLong(range -> range.report.getUnflushedBytes()).sum())
+        .setOperationsPerSecond(
+            ranges.stream().mapToDouble(CapturedRange::operationsPerSecond).sum())
+        .addAllHottestRanges(
+            hottestRanges.stream()
+                .map(
+                    range ->
+                        createRangeStatus(range, namesByLiveOwner.get(range.descriptor.getOwner())))
+                .toList())
         .build();
   }
 

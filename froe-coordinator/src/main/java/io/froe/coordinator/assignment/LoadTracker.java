@@ -1,8 +1,10 @@
 package io.froe.coordinator.assignment;
 
+import com.google.common.collect.Sets;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogListener;
 import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.coordinator.catalog.CatalogTable;
 import io.froe.coordinator.session.ServerSession;
 import io.froe.coordinator.session.SessionListener;
 import io.froe.protocol.Heartbeat;
@@ -10,10 +12,13 @@ import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeReport;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -28,6 +33,8 @@ public final class LoadTracker implements CatalogListener, SessionListener {
   private final long windowNanos;
   private final Map<Long, RangeLoad> loadsByRangeId = new HashMap<>();
   private final Map<Long, Double> ratesByIncarnation = new HashMap<>();
+  // When each range that does not serve was created or last served, oldest first.
+  private final Map<Long, Long> unavailableNanosByRangeId = new LinkedHashMap<>();
   private final List<BiConsumer<RangeDescriptor, RangeLoad>> reportListeners = new ArrayList<>();
   private double totalRate;
   private int servingRangeCount;
@@ -36,6 +43,9 @@ public final class LoadTracker implements CatalogListener, SessionListener {
     this.environment = environment;
     this.catalog = catalog;
     windowNanos = Math.max(1, settings.get(AssignmentSettings.BALANCER_DELAY).toNanos());
+    for (CatalogTable table : catalog.getTables()) {
+      table.getRanges().forEach(range -> markUnavailable(range.getId()));
+    }
   }
 
   /** Adds a listener for each accepted report. It must not change the catalog. */
@@ -45,8 +55,7 @@ public final class LoadTracker implements CatalogListener, SessionListener {
 
   /** Requires a range that is in the catalog. */
   public RangeLoad getLoad(long rangeId) {
-    return loadsByRangeId.computeIfAbsent(
-        rangeId, unused -> new RangeLoad(environment.getMonotonicNanos()));
+    return loadsByRangeId.computeIfAbsent(rangeId, this::createLoad);
   }
 
   public double getServerRate(long incarnation) {
@@ -55,6 +64,18 @@ public final class LoadTracker implements CatalogListener, SessionListener {
 
   public int getServingRangeCount() {
     return servingRangeCount;
+  }
+
+  /** Returns the ids of the ranges that do not serve. */
+  public Set<Long> getUnavailableRangeIds() {
+    return Sets.union(unavailableNanosByRangeId.keySet(), catalog.getUnassignedRangeIds());
+  }
+
+  /** Returns the longest time for which a range has not served in this term. */
+  public Duration getUnavailableDuration() {
+    long now = environment.getMonotonicNanos();
+    return Duration.ofNanos(
+        now - unavailableNanosByRangeId.values().stream().findFirst().orElse(now));
   }
 
   double getTotalRate() {
@@ -89,17 +110,18 @@ public final class LoadTracker implements CatalogListener, SessionListener {
   public void onRangeReleased(RangeDescriptor range) {
     RangeLoad load = getLoad(range.getId());
     addRate(range.getOwner(), -load.operationsPerSecond);
-    clearReport(load);
+    clearReport(range.getId());
   }
 
   @Override
   public void onRangeRemoved(RangeDescriptor range) {
     loadsByRangeId.remove(range.getId());
+    unavailableNanosByRangeId.remove(range.getId());
   }
 
   @Override
   public void onServerFencing(CatalogServer server) {
-    server.getRangeIds().forEach(rangeId -> clearReport(getLoad(rangeId)));
+    server.getRangeIds().forEach(this::clearReport);
   }
 
   @Override
@@ -115,10 +137,12 @@ public final class LoadTracker implements CatalogListener, SessionListener {
     load.report = report;
     load.unflushedBytes = report.getUnflushedBytes();
     if (!load.isServing()) {
+      markUnavailable(report.getRangeId());
       load.baseline = null;
       return;
     }
     servingRangeCount++;
+    unavailableNanosByRangeId.remove(report.getRangeId());
     if (load.baseline != null) {
       long elapsedNanos = now - load.baselineNanos;
       if (elapsedNanos <= windowNanos / SAMPLES_PER_WINDOW) {
@@ -133,7 +157,18 @@ public final class LoadTracker implements CatalogListener, SessionListener {
     load.baselineNanos = now;
   }
 
-  private void clearReport(RangeLoad load) {
+  private RangeLoad createLoad(long rangeId) {
+    markUnavailable(rangeId);
+    return new RangeLoad(environment.getMonotonicNanos());
+  }
+
+  private void markUnavailable(long rangeId) {
+    unavailableNanosByRangeId.putIfAbsent(rangeId, environment.getMonotonicNanos());
+  }
+
+  private void clearReport(long rangeId) {
+    RangeLoad load = getLoad(rangeId);
+    markUnavailable(rangeId);
     servingRangeCount -= load.isServing() ? 1 : 0;
     load.report = null;
     load.baseline = null;

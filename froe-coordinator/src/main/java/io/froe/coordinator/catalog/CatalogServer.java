@@ -3,6 +3,7 @@ package io.froe.coordinator.catalog;
 import static java.util.Objects.requireNonNull;
 
 import io.froe.protocol.FileId;
+import io.froe.protocol.RecoveryStatus;
 import io.froe.protocol.ServerAddress;
 import io.froe.protocol.ServerDead;
 import io.froe.protocol.ServerFencing;
@@ -11,6 +12,7 @@ import io.froe.protocol.ServerState;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ public final class CatalogServer {
           Comparator.comparingLong(FileId::getIncarnation).thenComparingLong(FileId::getNumber));
   @Nullable ServerFencing fencing;
   @Nullable ServerDead death;
+  @Nullable RecoveryStatus healedRecovery;
   boolean isDraining;
   long firstLogFileNumber;
   long fileWatermark;
@@ -41,6 +44,7 @@ public final class CatalogServer {
     heldFiles.addAll(snapshot.getHeldFilesList());
     fencing = snapshot.hasFencing() ? snapshot.getFencing() : null;
     death = snapshot.hasDeath() ? snapshot.getDeath() : null;
+    healedRecovery = snapshot.hasHealedRecovery() ? snapshot.getHealedRecovery() : null;
     isDraining = snapshot.getIsDraining();
     firstLogFileNumber = snapshot.getFirstLogFileNumber();
     fileWatermark = snapshot.getFileWatermark();
@@ -99,6 +103,11 @@ public final class CatalogServer {
     return requireNonNull(death);
   }
 
+  /** Returns the figures of the server's recovery, once all of its ranges have served again. */
+  public Optional<RecoveryStatus> getHealedRecovery() {
+    return Optional.ofNullable(healedRecovery);
+  }
+
   /** Returns the lowest log file number that is not trimmed; 0 before the first trim. */
   public long getFirstLogFileNumber() {
     return firstLogFileNumber;
@@ -129,6 +138,7 @@ public final class CatalogServer {
     if (death != null) {
       snapshot.setDeath(death);
     }
+    getHealedRecovery().ifPresent(snapshot::setHealedRecovery);
     return snapshot.build();
   }
 

@@ -60,6 +60,10 @@ final class RecordApplier {
               record.getDrainChanged().getIsDraining();
       case SERVER_FENCING -> fenceServer(record.getServerFencing());
       case SERVER_DEAD -> declareDead(record.getServerDead());
+      case RECOVERY_HEALED ->
+          catalog.getServer(record.getRecoveryHealed().getServer().getIncarnation())
+                  .healedRecovery =
+              record.getRecoveryHealed();
       case LOSS_ACCEPTED -> acceptLoss(record.getLossAccepted());
       case WATERMARK_ADVANCED -> advanceWatermark(record.getWatermarkAdvanced());
       case COMMITTED -> applyCommit(record.getCommitted());

@@ -199,6 +199,8 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
     for (PeerEvidence peer : report.getPeersList()) {
       hostSilences.record(Duration.ofMillis(peer.getHostSilenceMillis()));
       processSilences.record(Duration.ofMillis(peer.getProcessSilenceMillis()));
+      recoveries.recordSilence(
+          peer.getIncarnation(), Duration.ofMillis(peer.getProcessSilenceMillis()));
     }
     if (report.getEarlierVerdictsCount() > 0) {
       publishStatuses();

@@ -4,6 +4,7 @@ import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.split.SplitStatus;
 import io.froe.protocol.RecoveryEvent;
 import io.froe.protocol.RecoveryEvent.Phase;
+import io.froe.protocol.RecoveryStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -13,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The timeline of one server's recovery. It serves only status output, and a new coordinator
- * restores only the phases that the catalog records. Confined to the event loop.
+ * restores what the catalog records. Confined to the event loop.
  */
 final class Recovery {
   private static final Logger logger = LoggerFactory.getLogger(Recovery.class);
@@ -25,11 +26,23 @@ final class Recovery {
   final Set<Long> waitingRangeIds = new TreeSet<>();
   int logFileCount;
   long logBytes;
+  long storedBytes;
+  long failedAtMicros;
   SplitStatus split = SplitStatus.NONE;
   String sealError = "";
 
   Recovery(CatalogServer server) {
     this.server = server;
+    failedAtMicros =
+        server
+            .getHealedRecovery()
+            .map(RecoveryStatus::getFailedAtMicros)
+            .orElse(server.getFencing().getFailedAtMicros());
+  }
+
+  /** Converts a size in the compressed files, as split tasks count it, to one of records. */
+  long convertToLogBytes(long fileBytes) {
+    return Math.min(logBytes, Math.round((double) fileBytes * logBytes / Math.max(1, storedBytes)));
   }
 
   boolean hasPhase(Phase phase) {

@@ -120,6 +120,7 @@ public final class RecoveryManager implements CatalogListener {
                 ServerFencing.newBuilder()
                     .setIncarnation(server.getIncarnation())
                     .setReason(reason)
+                    .setFailedAtMicros(timelines.takeFailureMicros(server))
                     .setTimeMicros(environment.getWallMicros())));
     log.runWhenDurable(
         () -> {
@@ -129,6 +130,11 @@ public final class RecoveryManager implements CatalogListener {
           startSeal(server, MIN_RETRY_DELAY);
           splitQueue.removeWorker(server.getIncarnation());
         });
+  }
+
+  /** Reports that a witness has had no answer from {@code incarnation} for {@code silence}. */
+  public void recordSilence(long incarnation, Duration silence) {
+    timelines.recordSilence(incarnation, silence);
   }
 
   /**

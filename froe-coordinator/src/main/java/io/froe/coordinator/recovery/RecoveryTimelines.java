@@ -12,6 +12,7 @@ import io.froe.coordinator.split.SplitProgress;
 import io.froe.coordinator.split.SplitStatus;
 import io.froe.coordinator.split.SplitTaskQueue;
 import io.froe.coordinator.store.CatalogLog;
+import io.froe.protocol.CatalogRecord;
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeState;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Follows each recovery through its phases, for status output and the log. Nothing that it holds
@@ -41,18 +43,26 @@ public final class RecoveryTimelines implements CatalogListener {
   private final Catalog catalog;
   private final SplitTaskQueue splitQueue;
   private final LoadTracker loads;
+  private final FailureTimes failureTimes;
+  private final long termStartMicros;
   private final Map<Long, Recovery> recoveriesByIncarnation = new LinkedHashMap<>();
   private final ListMultimap<Long, Recovery> recoveriesByWaitingRangeId =
       MultimapBuilder.hashKeys().arrayListValues(1).build();
 
   public RecoveryTimelines(
-      Environment environment, CatalogLog log, SplitTaskQueue splitQueue, LoadTracker loads) {
+      Environment environment,
+      CatalogLog log,
+      SplitTaskQueue splitQueue,
+      LoadTracker loads,
+      FailureTimes failureTimes) {
+    this.failureTimes = failureTimes;
 
     this.environment = environment;
     this.log = log;
     this.splitQueue = splitQueue;
     this.loads = loads;
     catalog = log.getCatalog();
+    termStartMicros = environment.getWallMicros();
   }
 
   /** Rebuilds the timelines that earlier coordinators began. */
@@ -62,6 +72,10 @@ public final class RecoveryTimelines implements CatalogListener {
         continue;
       }
       Recovery recovery = getRecovery(server);
+      if (server.getHealedRecovery().isPresent()) {
+        recovery.events.addAll(server.getHealedRecovery().get().getEventsList());
+        continue;
+      }
       recovery.restorePhase(Phase.SUSPECTED, server.getFencing().getTimeMicros());
       if (server.isDead()) {
         recovery.restorePhase(Phase.SEALED, server.getDeath().getSealedAtMicros());
@@ -97,6 +111,29 @@ public final class RecoveryTimelines implements CatalogListener {
   public void examineRange(RangeDescriptor range, RangeLoad load) {
     if (load.getReport().getState() == RangeState.SERVING) {
       removeWaitingRange(range.getId());
+    }
+  }
+
+  long takeFailureMicros(CatalogServer server) {
+    return failureTimes.takeFailureMicros(server.getIncarnation());
+  }
+
+  /** Only witnesses can date a failure that preceded this term. They may report after the fence. */
+  void recordSilence(long incarnation, Duration silence) {
+    CatalogServer server = catalog.findServer(incarnation);
+    if (server == null) {
+      return;
+    }
+    long answerMicros = environment.getWallMicros() - TimeUnit.MICROSECONDS.convert(silence);
+    // A later time is only when a new witness began to ask.
+    if (answerMicros >= termStartMicros) {
+      return;
+    }
+    if (server.isLive()) {
+      failureTimes.recordLastAnswer(incarnation, answerMicros);
+    } else if (getRecovery(server).failedAtMicros == 0) {
+      getRecovery(server).failedAtMicros =
+          Math.min(answerMicros, server.getFencing().getTimeMicros());
     }
   }
 
@@ -160,6 +197,8 @@ public final class RecoveryTimelines implements CatalogListener {
     recovery.logFileCount = death.getLog().getExtentsCount();
     recovery.logBytes =
         death.getLog().getExtentsList().stream().mapToLong(LogExtent::getUncompressedLength).sum();
+    recovery.storedBytes =
+        death.getLog().getExtentsList().stream().mapToLong(LogExtent::getLength).sum();
     for (long rangeId : recovery.server.getPendingRangeIds()) {
       recovery.waitingRangeIds.add(rangeId);
       recoveriesByWaitingRangeId.put(rangeId, recovery);
@@ -226,10 +265,36 @@ public final class RecoveryTimelines implements CatalogListener {
   private void completePhase(Recovery recovery, Phase phase) {
     if (!recovery.hasPhase(phase)) {
       log.runWhenDurable(recovery.completePhase(phase, environment.getWallMicros()));
+      if (phase == Phase.REPLAYED || phase == Phase.RETIRED) {
+        // A listener must not change the catalog.
+        log.getLoop().execute(() -> recordFigures(recovery));
+      }
+    }
+  }
+
+  private void recordFigures(Recovery recovery) {
+    if (catalog.findServer(recovery.server.getIncarnation()) != null) {
+      log.appendRecord(CatalogRecord.newBuilder().setRecoveryHealed(createStatus(recovery, 0)));
     }
   }
 
   private RecoveryStatus createStatus(Recovery recovery, long attemptsOf) {
+    return recovery
+        .server
+        .getHealedRecovery()
+        .orElseGet(() -> measureProgress(recovery))
+        .toBuilder()
+        .clearEvents()
+        .addAllEvents(recovery.events)
+        .setFailedAtMicros(recovery.failedAtMicros)
+        .addAllAttempts(
+            recovery.server.getIncarnation() == attemptsOf
+                ? recovery.split.describeAttempts()
+                : List.of())
+        .build();
+  }
+
+  private RecoveryStatus measureProgress(Recovery recovery) {
     CatalogServer server = recovery.server;
     SplitProgress progress = recovery.split.progress();
     int rangeCount = server.isDead() ? server.getLostRangeCount() : server.getRangeIds().size();
@@ -242,17 +307,19 @@ public final class RecoveryTimelines implements CatalogListener {
     return RecoveryStatus.newBuilder()
         .setServer(server.getAddress())
         .setReason(server.getFencing().getReason())
-        .addAllEvents(recovery.events)
+        .setIsIncomplete(server.isRetired() && !recovery.hasPhase(Phase.REPLAYED))
         .setRangeCount(rangeCount)
         .setServingRangeCount(server.isDead() ? rangeCount - recovery.waitingRangeIds.size() : 0)
         .setLogFileCount(recovery.logFileCount)
         .setLogBytes(recovery.logBytes)
         .setTaskCount(progress.taskCount())
         .setFinishedTaskCount(progress.finishedTaskCount())
-        .setRemainingBytes(progress.totalBytes() - progress.finishedBytes())
+        .setSplitBytes(recovery.convertToLogBytes(progress.totalBytes()))
+        .setRemainingBytes(
+            recovery.hasPhase(Phase.REPLAYED)
+                ? 0
+                : recovery.convertToLogBytes(progress.totalBytes() - progress.finishedBytes()))
         .setAttemptCount(progress.attemptCount())
-        .addAllAttempts(
-            server.getIncarnation() == attemptsOf ? recovery.split.describeAttempts() : List.of())
         .setBlockingError(blockingError)
         .build();
   }

@@ -3,13 +3,19 @@ package io.froe.daemon.monitor;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
+import com.google.common.net.HostAndPort;
 import io.froe.daemon.monitor.HttpEndpoints.Response;
+import io.froe.daemon.verdict.Problems;
+import io.froe.daemon.verdict.VerdictTracker;
+import io.froe.protocol.ClusterProblem;
+import io.froe.protocol.ClusterVerdict;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.transport.Transport;
 import io.froe.transport.security.AccessRole;
 import io.froe.transport.security.Credentials;
+import io.froe.transport.security.SecuritySettings;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
@@ -19,20 +25,20 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.Optional;
 
 /** Starts the HTTP port of a table server or a coordinator. */
 public final class Monitor {
-  private static final int THREAD_COUNT = 8;
+  /** Pages that wait for a coordinator must not delay a load balancer's checks. */
+  private static final int THREAD_COUNT = StatusPage.MAX_CALL_COUNT + 4;
 
   private final Environment environment;
-  private final Settings settings;
   private final HttpEndpoints endpoints;
 
   public Monitor(Environment environment, Settings settings, PrometheusMeterRegistry registry) {
     this.environment = environment;
-    this.settings = settings;
     // The JDK server has no default limit on the time for which a stalled client holds a thread.
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
     System.setProperty("sun.net.httpserver.maxRspTime", "60");
@@ -58,22 +64,35 @@ public final class Monitor {
         "/health", AccessRole.ANONYMOUS, uri -> Response.createText(HTTP_OK, "running"));
   }
 
-  /** Serves metrics, health and readiness. */
-  public void start(BooleanSupplier isReady) throws IOException {
-    endpoints.addRoute(
-        "/ready",
-        AccessRole.ANONYMOUS,
-        uri ->
-            isReady.getAsBoolean()
-                ? Response.createText(HTTP_OK, "ready")
-                : Response.createText(HTTP_UNAVAILABLE, "not ready"));
+  /** Returns the address of the status page of the process whose gRPC port is {@code endpoint}. */
+  public static String formatPageAddress(Settings settings, String endpoint) {
+    HostAndPort address = HostAndPort.fromString(endpoint);
+    return "%s://%s/"
+        .formatted(
+            settings.get(SecuritySettings.CA_FILE).isEmpty() ? "http" : "https",
+            HostAndPort.fromParts(
+                address.getHost(), address.getPort() + RuntimeSettings.HTTP_PORT_OFFSET));
+  }
+
+  /** Serves metrics, health, readiness and the status page. */
+  public void start(Transport transport, VerdictTracker tracker) throws IOException {
+    VerdictGauges.registerGauges(environment.getMeterRegistry(), tracker);
+    endpoints.addRoute("/ready", AccessRole.ANONYMOUS, uri -> describeReadiness(tracker));
+    new StatusPage(transport, tracker).addRoutes(endpoints);
     endpoints.start(environment.createExecutor("http", THREAD_COUNT));
   }
 
-  /** Also serves the status page. A coordinator is ready while it is the active one. */
-  public void startWithStatusPage(Transport transport) throws IOException {
-    StatusPage page = new StatusPage(transport, RuntimeSettings.getEndpoint(settings));
-    page.addRoutes(endpoints);
-    start(page::isCoordinatorActive);
+  /** Omits the descriptions, which name nodes and files, because the caller is anonymous. */
+  private static Response describeReadiness(VerdictTracker tracker) {
+    ClusterVerdict verdict = tracker.getLastVerdict();
+    Optional<String> unreadyReason = tracker.findUnreadyReason();
+    List<String> lines = new ArrayList<>();
+    lines.add(unreadyReason.map(reason -> "not ready: " + reason).orElse("ready"));
+    lines.add("verdict: " + Problems.formatName(verdict.getLevel()));
+    for (ClusterProblem problem : verdict.getProblemsList()) {
+      lines.add(Problems.formatName(problem.getCause()) + ": " + problem.getNextStep());
+    }
+    return Response.createText(
+        unreadyReason.isEmpty() ? HTTP_OK : HTTP_UNAVAILABLE, String.join("\n", lines));
   }
 }

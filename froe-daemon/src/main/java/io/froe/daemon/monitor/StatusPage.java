@@ -9,8 +9,8 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
 import io.froe.daemon.monitor.HttpEndpoints.Response;
+import io.froe.daemon.verdict.VerdictTracker;
 import io.froe.protocol.AdminServiceGrpc;
-import io.froe.protocol.CoordinatorQuery;
 import io.froe.protocol.RangeQuery;
 import io.froe.protocol.RecoveryQuery;
 import io.froe.protocol.ServerQuery;
@@ -20,49 +20,51 @@ import io.froe.transport.Transport;
 import io.froe.transport.UnaryCalls;
 import io.froe.transport.security.AccessRole;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /**
- * The coordinator's web page: static files, and its read-only admin calls as JSON. The query string
- * of a call is its request in JSON.
+ * The web page of a server or a coordinator: static files, the verdict, and the elected
+ * coordinator's read-only admin calls as JSON. The query string of a call is its request in JSON.
  */
 final class StatusPage {
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+  static final int MAX_CALL_COUNT = 16;
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
   private final Transport transport;
-  private final String coordinatorEndpoint;
+  private final VerdictTracker tracker;
+  // Separate, because in an outage the admin calls wait until their timeout.
+  private final Semaphore verdictPermits = new Semaphore(MAX_CALL_COUNT / 2);
+  private final Semaphore adminPermits = new Semaphore(MAX_CALL_COUNT / 2);
 
-  StatusPage(Transport transport, String coordinatorEndpoint) {
+  private interface Call {
+    CompletableFuture<? extends Message> startCall(String requestJson)
+        throws InvalidProtocolBufferException;
+  }
+
+  StatusPage(Transport transport, VerdictTracker tracker) {
     this.transport = transport;
-    this.coordinatorEndpoint = coordinatorEndpoint;
+    this.tracker = tracker;
   }
 
   void addRoutes(HttpEndpoints endpoints) {
     addFile(endpoints, "/", "index.html", "text/html");
     addFile(endpoints, "/status.css", "status.css", "text/css");
-    for (String script : new String[] {"status.js", "elements.js", "timeline.js"}) {
-      addFile(endpoints, "/" + script, script, "text/javascript");
+    for (String script :
+        List.of(
+            "api", "elements", "keys", "ranges", "recoveries", "servers", "status", "timeline")) {
+      addFile(endpoints, "/" + script + ".js", script + ".js", "text/javascript");
     }
-    addCall(
-        endpoints, AdminServiceGrpc.getGetCoordinatorStatusMethod(), CoordinatorQuery::newBuilder);
-    addCall(endpoints, AdminServiceGrpc.getListTablesMethod(), TableQuery::newBuilder);
-    addCall(endpoints, AdminServiceGrpc.getListServersMethod(), ServerQuery::newBuilder);
-    addCall(endpoints, AdminServiceGrpc.getListRangesMethod(), RangeQuery::newBuilder);
-    addCall(endpoints, AdminServiceGrpc.getListRecoveriesMethod(), RecoveryQuery::newBuilder);
-  }
-
-  boolean isCoordinatorActive() {
-    try {
-      return callCoordinator(
-              AdminServiceGrpc.getGetCoordinatorStatusMethod(),
-              CoordinatorQuery.getDefaultInstance())
-          .getIsActive();
-    } catch (IOException | StatusRuntimeException e) {
-      return false;
-    }
+    addCall(endpoints, "GetVerdict", verdictPermits, json -> tracker.refreshVerdict());
+    addAdminCall(endpoints, AdminServiceGrpc.getListTableUsageMethod(), TableQuery::newBuilder);
+    addAdminCall(endpoints, AdminServiceGrpc.getListServersMethod(), ServerQuery::newBuilder);
+    addAdminCall(endpoints, AdminServiceGrpc.getListRangesMethod(), RangeQuery::newBuilder);
+    addAdminCall(endpoints, AdminServiceGrpc.getListRecoveriesMethod(), RecoveryQuery::newBuilder);
   }
 
   /** The files hold no cluster data, so a browser can load them before it has a token. */
@@ -78,37 +80,60 @@ final class StatusPage {
   }
 
   @SuppressWarnings("unchecked") // Each caller passes the builder of the method's request type.
-  private <Q extends Message, R extends Message> void addCall(
+  private <Q extends Message, R extends Message> void addAdminCall(
       HttpEndpoints endpoints,
       MethodDescriptor<Q, R> method,
       Supplier<Message.Builder> createBuilder) {
+    addCall(
+        endpoints,
+        String.valueOf(method.getBareMethodName()),
+        adminPermits,
+        json -> {
+          Message.Builder request = createBuilder.get();
+          JsonFormat.parser().merge(json, request);
+          String endpoint =
+              tracker
+                  .getElectedEndpoint()
+                  .orElseThrow(
+                      Status.UNAVAILABLE.withDescription("no coordinator is elected")
+                          ::asRuntimeException);
+          return UnaryCalls.startCall(
+              transport.getChannel(endpoint),
+              method,
+              (Q) request.build(),
+              transport.createDeadline(CALL_TIMEOUT));
+        });
+  }
+
+  private static void addCall(HttpEndpoints endpoints, String name, Semaphore permits, Call call) {
     endpoints.addRoute(
-        "/api/" + method.getBareMethodName(),
+        "/api/" + name,
         AccessRole.READ,
         uri -> {
+          if (!permits.tryAcquire()) {
+            return Response.createText(
+                HTTP_UNAVAILABLE, "too many pages are waiting for this node");
+          }
           try {
-            Message.Builder request = createBuilder.get();
-            JsonFormat.parser().merge(uri.getQuery() == null ? "{}" : uri.getQuery(), request);
+            Message response =
+                Failures.joinFuture(call.startCall(uri.getQuery() == null ? "{}" : uri.getQuery()));
             return Response.createOk(
                 "application/json",
                 JsonFormat.printer()
                     .alwaysPrintFieldsWithNoPresence()
                     .omittingInsignificantWhitespace()
-                    .print(callCoordinator(method, (Q) request.build())));
+                    .print(response));
           } catch (InvalidProtocolBufferException e) {
             return Response.createText(HTTP_BAD_REQUEST, "invalid query: " + e.getMessage());
           } catch (StatusRuntimeException e) {
-            return Response.createText(HTTP_UNAVAILABLE, String.valueOf(e.getMessage()));
+            return Response.createText(
+                HTTP_UNAVAILABLE,
+                e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED
+                    ? "the coordinator does not answer"
+                    : String.valueOf(e.getMessage()));
+          } finally {
+            permits.release();
           }
         });
-  }
-
-  private <Q, R> R callCoordinator(MethodDescriptor<Q, R> method, Q request) throws IOException {
-    return Failures.joinFuture(
-        UnaryCalls.startCall(
-            transport.getChannel(coordinatorEndpoint),
-            method,
-            request,
-            transport.createDeadline(CALL_TIMEOUT)));
   }
 }

@@ -1,6 +1,8 @@
 // Builds elements and formats values. Strings only ever become text nodes.
 
 const countFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+// The address holds the selection, so that it can be shared.
+export const selection = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
 
 export function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
@@ -10,7 +12,7 @@ export function createElement(tag, properties, ...children) {
 
 // Makes the children of parent equal to nodes. A child that stays keeps its focus, tooltip and
 // selected text, and a click that spans the update is not lost. Equal ids must mean equal handlers.
-export function updateChildren(parent, nodes) {
+function updateChildren(parent, nodes) {
   const oldNodes = [...parent.childNodes];
   oldNodes.slice(nodes.length).forEach((oldNode) => oldNode.remove());
   nodes.forEach((node, index) => {
@@ -24,9 +26,37 @@ export function updateChildren(parent, nodes) {
   });
 }
 
+export function renderInto(id, ...children) {
+  const focusedId = document.activeElement?.id;
+  updateChildren(document.getElementById(id), children);
+  if (focusedId) document.getElementById(focusedId)?.focus({ preventScroll: true });
+}
+
+// A button that changes the selection, and then has the element with id targetId shown.
+export function createSelector(kind, value, targetId, properties, ...children) {
+  const onclick = () => changeSelection({ [kind]: value }, targetId);
+  return createElement("button", { id: `${kind}:${value}`, onclick, ariaPressed: selection[kind] === value, ...properties }, ...children);
+}
+
+export function changeSelection(values, targetId) {
+  history.replaceState(null, "", `#${new URLSearchParams(Object.assign(selection, values))}`);
+  dispatchEvent(new CustomEvent("selection", { detail: targetId }));
+}
+
+// On a narrow screen each row becomes a block, whose cells show their headings.
 export function createTable(headings, rows) {
-  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
-  return createElement("table", {}, createRow("th", headings), ...rows.map((cells) => createRow("td", cells)));
+  const createCell = (cell, index) => {
+    const element = createElement("td", {}, cell);
+    element.dataset.heading = headings[index];
+    return element;
+  };
+  const headingRow = createElement("tr", {}, ...headings.map((heading) => createElement("th", {}, heading)));
+  return createElement("table", {}, headingRow, ...rows.map((cells) => createElement("tr", {}, ...cells.map(createCell))));
+}
+
+// A node serves its page on the port after that of its endpoint.
+export function createPageLink(name, endpoint) {
+  return createElement("a", { href: `${location.protocol}//${endpoint.replace(/\d+$/, (port) => Number(port) + 1)}/${location.hash}` }, name);
 }
 
 export function formatCount(value) {
@@ -40,9 +70,4 @@ export function formatSize(value) {
 
 export function formatSeconds(micros) {
   return `${(micros / 1e6).toFixed(2)} s`;
-}
-
-export function formatKey(base64) {
-  const escapeByte = (character) => `\\x${character.charCodeAt(0).toString(16).padStart(2, "0")}`;
-  return atob(base64).replace(/[^ -[\]-~]/g, escapeByte);
 }

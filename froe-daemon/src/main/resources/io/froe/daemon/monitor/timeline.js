@@ -4,7 +4,7 @@ import { createElement, formatSeconds } from "./elements.js";
 
 const ATTEMPT_ROW_PIXELS = 6;
 const PHASE_NAMES = {
-  SUSPECTED: "Suspect",
+  SUSPECTED: "Detect",
   SEALED: "Seal the log",
   DECLARED_DEAD: "Declare dead",
   REASSIGNED: "Reassign",
@@ -24,10 +24,9 @@ export function findEventMicros(recovery, phase) {
 }
 
 export function getStartMicros(recovery) {
-  return Math.min(...recovery.events.map((event) => Number(event.timeMicros)));
+  return Number(recovery.failedAtMicros) || Math.min(...recovery.events.map((event) => Number(event.timeMicros)));
 }
 
-// A coordinator knows only the first phases of a recovery that ended before its term.
 export function isHealed(recovery) {
   return findEventMicros(recovery, "DECLARED_DEAD") !== undefined && recovery.servingRangeCount === recovery.rangeCount;
 }
@@ -47,7 +46,7 @@ export function createTimeline(recovery) {
   const events = recovery.events.toSorted((first, second) => first.timeMicros - second.timeMicros);
   const phaseLanes = events.map((event, index) => {
     const label = createElement("span", {}, formatSeconds(event.timeMicros - startMicros));
-    const fromMicros = events[Math.max(0, index - 1)].timeMicros;
+    const fromMicros = events[index - 1]?.timeMicros ?? startMicros;
     return createLane(getPhaseName(event.phase), [createBar(fromMicros, event.timeMicros, { className: "bar" }, label)]);
   });
 

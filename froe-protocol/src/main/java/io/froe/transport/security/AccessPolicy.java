@@ -37,6 +37,7 @@ final class AccessPolicy {
       case "google.bigtable.admin.v2.BigtableTableAdmin",
           "google.bigtable.admin.v2.BigtableInstanceAdmin",
           "google.longrunning.Operations",
+          "froe.VerdictService",
           "froe.AdminService" ->
           name.startsWith("Get") || name.startsWith("List") ? READ : ADMIN;
       default -> NODE;

@@ -17,6 +17,7 @@ import io.froe.server.api.direct.CoordinatorRoutes;
 import io.froe.server.api.direct.DirectService;
 import io.froe.server.api.direct.LocalOwner;
 import io.froe.server.api.direct.RoutingService;
+import io.froe.server.api.metrics.RequestMetrics;
 import io.froe.server.api.stream.StalledScans;
 import io.froe.server.hosting.RangeHost;
 import io.froe.transport.Transport;
@@ -28,7 +29,6 @@ import io.micrometer.core.instrument.Gauge;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** The services of a table server through which clients read and write rows. */
 public final class DataApi {
@@ -99,6 +99,9 @@ public final class DataApi {
                     : ServingStatus.SERVING);
     routingTable.addListener(updateHealth);
     updateHealth.run();
+    RequestMetrics metrics =
+        new RequestMetrics(environment, name -> routingTable.findTable(name) != null);
+    routingTable.addListener(metrics::removeDeletedTables);
     return new DataApi(
         dispatcher,
         isEvicted -> {
@@ -106,16 +109,19 @@ public final class DataApi {
           updateHealth.run();
         },
         new RowDropper(dispatcher, deadlines),
-        Stream.of(
-                bigtableService.createDefinition(),
+        List.of(
+            metrics.measureService(
+                "bigtable", bigtableService.createDefinition(), admission::guardDataService),
+            metrics.measureService(
+                RequestMetrics.DIRECT_API,
+                new DirectService(owner, stalledScans, metrics).bindService(),
+                admission::guardDataService),
+            admission.guardDataService(
                 UnsupportedCalls.bindService(
-                    new BigtableInstanceAdminGrpc.BigtableInstanceAdminImplBase() {}),
-                new DirectService(owner, stalledScans).bindService(),
-                routingService.bindService(),
-                health.getHealthService().bindService(),
-                ProtoReflectionServiceV1.newInstance().bindService())
-            .map(admission::guardDataService)
-            .toList());
+                    new BigtableInstanceAdminGrpc.BigtableInstanceAdminImplBase() {})),
+            admission.guardDataService(routingService.bindService()),
+            admission.guardDataService(health.getHealthService().bindService()),
+            admission.guardDataService(ProtoReflectionServiceV1.newInstance().bindService())));
   }
 
   public List<ServerServiceDefinition> getServices() {

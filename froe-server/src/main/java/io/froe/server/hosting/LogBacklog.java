@@ -57,7 +57,8 @@ final class LogBacklog {
   }
 
   long getBacklogBytes() {
-    return log.getAppendPosition() - oldestPosition;
+    // Without unflushed edits, oldestPosition is one past the end of the log.
+    return Math.max(0, log.getAppendPosition() - oldestPosition);
   }
 
   int getFileCount() {

@@ -8,6 +8,8 @@ import io.froe.server.hosting.FlushPacer.OverdueRange;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.context.WorkTracker;
 import io.froe.storage.range.state.RangeStatistics;
+import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.function.Predicate;
  * the event thread, except for {@link #getLargestFileCount}.
  */
 final class MaintenanceScheduler {
+  private static final Duration DEBT_SAMPLE_INTERVAL = Duration.ofSeconds(5);
   private static final Comparator<Candidate> OLDEST_FIRST =
       Comparator.comparingLong(candidate -> candidate.statistics.oldestLogPosition());
   private static final Comparator<Candidate> LARGEST_FIRST =
@@ -43,6 +46,8 @@ final class MaintenanceScheduler {
   private final long recoveredFlushRate;
   private final long recoveredDeferralNanos;
   private volatile int largestFileCount;
+  private volatile long debtBytes;
+  private long debtSampleNanos;
 
   private record Candidate(HostedRange hosted, RangeStatistics statistics) {}
 
@@ -83,6 +88,9 @@ final class MaintenanceScheduler {
     recoveredFlushLimit = settings.get(HostingSettings.RECOVERED_FLUSH_THREADS);
     recoveredFlushRate = settings.get(HostingSettings.RECOVERED_FLUSH_RATE);
     recoveredDeferralNanos = settings.get(HostingSettings.RECOVERED_FLUSH_DEFERRAL).toNanos();
+    debtSampleNanos = environment.getMonotonicNanos();
+    Gauge.builder("froe.compaction.debt.bytes", () -> debtBytes)
+        .register(environment.getMeterRegistry());
   }
 
   int getLargestFileCount() {
@@ -129,6 +137,18 @@ final class MaintenanceScheduler {
       startRecoveredFlushes(candidates);
     }
     startCompactions(candidates);
+    sampleCompactionDebt();
+  }
+
+  private void sampleCompactionDebt() {
+    long nowNanos = environment.getMonotonicNanos();
+    if (nowNanos - debtSampleNanos >= DEBT_SAMPLE_INTERVAL.toNanos()) {
+      debtSampleNanos = nowNanos;
+      debtBytes =
+          ranges.getRanges().stream()
+              .mapToLong(hosted -> hosted.range.computeCompactionDebt())
+              .sum();
+    }
   }
 
   private void flushLargestRanges(List<Candidate> candidates) {

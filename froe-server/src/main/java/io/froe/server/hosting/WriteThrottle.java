@@ -5,6 +5,7 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryUse;
 import io.froe.storage.range.context.RangeContext;
+import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,10 @@ final class WriteThrottle {
     memtableBudget = context.getMemoryPool().getBudget(MemoryUse.MEMTABLES);
     maxBufferedBytes = context.getMemoryPool().getPlan().getMaxBytes(MemoryUse.LOG_BUFFER);
     maxFileCount = settings.get(HostingSettings.THROTTLE_FILE_COUNT);
+    Gauge.builder(
+            "froe.compaction.throttle.ratio",
+            () -> (double) scheduler.getLargestFileCount() / maxFileCount)
+        .register(environment.getMeterRegistry());
   }
 
   boolean isOverloaded() {

@@ -39,6 +39,7 @@ import io.froe.storage.sstable.BlockCache;
 import io.froe.storage.token.TokenTable;
 import io.froe.storage.wal.LogWriter;
 import io.froe.transport.Transport;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -226,6 +227,7 @@ final class ApiCluster implements AutoCloseable {
     Server(int index) throws IOException {
       incarnation = index + 1L;
       process = simulation.createProcess(getEndpoint(index));
+      process.setMeterRegistry(new SimpleMeterRegistry());
       FileStore fileStore = hdfs.connect(process);
       String directory = StorePaths.getLogDirectory(incarnation);
       fileStore.createDirectories(directory);

@@ -9,6 +9,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.bigtable.admin.v2.DropRowRangeRequest;
 import com.google.bigtable.v2.BigtableGrpc;
@@ -37,12 +38,15 @@ import io.grpc.Status;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -107,6 +111,57 @@ final class BigtableServiceTest {
     assertThat(call.status).isNull();
     assertThat(call.awaitStatus().isOk()).isTrue();
     assertThat(formatEntries(call)).containsExactlyInAnyOrder("0:14", "1:0", "2:0");
+  }
+
+  @Test
+  void countsEachCallOnceWithItsOutcomeAndItsHeldTime() {
+    writeRow(createWrite("p"));
+    executeCall(BigtableGrpc.getReadRowsMethod(), FULL_SCAN);
+    executeCall(BigtableGrpc.getReadRowsMethod(), FULL_SCAN.toBuilder().clearTableName().build());
+    cluster.assignRange(1, 1, /* isRecovering= */ true);
+    RecordedCall<?> cancelled = startCall(BigtableGrpc.getMutateRowMethod(), createWrite("h"), 1);
+    cluster.simulation.runFor(ofMillis(200));
+    cancelled.clientCall.cancel("test", null);
+    executeCall(BigtableGrpc.getMutateRowsMethod(), createBatch(List.of("a", "h", "i")));
+
+    MeterRegistry registry = cluster.servers.get(0).process.getMeterRegistry();
+    assertThat(registry.get("froe.requests").counters())
+        .extracting(
+            counter -> counter.getId().getTag("method"),
+            counter -> counter.getId().getTag("table"),
+            counter -> counter.getId().getTag("status"),
+            Counter::count)
+        .containsExactlyInAnyOrder(
+            tuple("MutateRow", TABLE, "OK", 1.0),
+            tuple("ReadRows", TABLE, "OK", 1.0),
+            tuple("ReadRows", "(unknown)", "INVALID_ARGUMENT", 1.0),
+            tuple("MutateRow", TABLE, "CANCELLED", 1.0),
+            tuple("MutateRows", TABLE, "UNAVAILABLE", 1.0));
+    assertThat(
+            registry
+                .get("froe.request.duration")
+                .tag("method", "MutateRows")
+                .timer()
+                .totalTime(TimeUnit.SECONDS))
+        .isBetween(4.0, 5.0);
+    MeterRegistry ownerRegistry = cluster.servers.get(2).process.getMeterRegistry();
+    for (String method : List.of("WriteRows", "ReadPage")) {
+      assertThat(
+              ownerRegistry
+                  .counter(
+                      "froe.requests",
+                      "api",
+                      "direct",
+                      "method",
+                      method,
+                      "table",
+                      TABLE,
+                      "status",
+                      "OK")
+                  .count())
+          .as(method)
+          .isEqualTo(1);
+    }
   }
 
   @Test

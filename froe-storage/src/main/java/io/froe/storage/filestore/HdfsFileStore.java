@@ -174,6 +174,11 @@ public final class HdfsFileStore implements FileStore, Closeable {
     return hostsByName;
   }
 
+  /** Asks the active NameNode for its mode, its space and its DataNodes. */
+  public HdfsStatus fetchStatus() throws IOException {
+    return HdfsStatus.fetchStatus(client, prober, dataBlockSize);
+  }
+
   @Override
   public void setUnhealthyNodes(Set<String> nodes) {
     prober.setUnhealthyNodes(nodes);

@@ -282,6 +282,11 @@ public final class Range {
     return compactor.needsCompaction();
   }
 
+  /** Returns the size of the files that {@code compact(false)} would read. */
+  public long computeCompactionDebt() {
+    return compactor.computeDebtBytes();
+  }
+
   /**
    * Blocks for one compaction: of the files that the policy selects or, if {@code isFull}, of all
    * edits so far. Does nothing unless the range is serving. A failure changes nothing.

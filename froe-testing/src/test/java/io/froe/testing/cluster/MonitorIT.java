@@ -1,5 +1,8 @@
 package io.froe.testing.cluster;
 
+import static io.froe.testing.cluster.WebClients.fetchUrl;
+import static io.froe.testing.cluster.WebClients.renderPage;
+import static io.froe.testing.cluster.WebClients.runProgram;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,22 +10,15 @@ import com.google.common.hash.Hashing;
 import io.froe.cli.Main;
 import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
-import io.froe.cli.cluster.Node;
-import io.froe.daemon.config.Role;
 import io.froe.runtime.Settings;
-import io.froe.testing.compatibility.ClientTools;
 import io.froe.transport.security.Credentials;
 import java.io.IOException;
-import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,34 +28,28 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(600)
 class MonitorIT {
   private static final String MARKUP = "<img src=x onerror=alert(1)>";
+  private static final List<String> KEYS =
+      List.of("gerät", "m\\\\x\\xe2\\x80\\xae", "x\\xc3\\xa4\\xff\\x00");
 
   @Test
-  void showsRecoveryInBrowserAndExportsMetrics() throws Exception {
+  void showsRecoveryAndKeysOnPageOfServer() throws Exception {
     Path directory = TestClusters.createDirectory(MonitorIT.class);
-    try (LocalCluster cluster = startCluster(directory, Map.of())) {
+    try (LocalCluster cluster = startCluster(directory, Map.of("standby.group-size", "0"))) {
       String endpoint = "--endpoint=" + cluster.getNode("server-1").getEndpoint();
       assertThat(
-              Main.runCommand("table", "create", "t", "--family=f", "--split=" + MARKUP, endpoint))
+              Main.runCommand(
+                  "table",
+                  "create",
+                  "t",
+                  "--family=f",
+                  "--split=" + MARKUP,
+                  "--split=" + KEYS.get(0),
+                  "--split=" + KEYS.get(1),
+                  "--split=" + KEYS.get(2),
+                  endpoint))
           .isZero();
       assertThat(Main.runCommand("set", "t", "!", "f:q=1", endpoint)).isZero();
       assertThat(Main.runCommand("set", "t", "z", "f:q=1", endpoint)).isZero();
-      HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-      StringBuilder metrics = new StringBuilder();
-      for (Node node : cluster.getNodes()) {
-        boolean isHdfs = node.role() == Role.DATANODE || node.role() == Role.NAMENODE;
-        HttpResponse<String> response =
-            fetchUrl(
-                client, "http://" + node.getHttpEndpoint() + (isHdfs ? "/prom" : "/metrics"), "");
-        assertThat(response.statusCode()).as(node.name()).isEqualTo(200);
-        metrics.append(response.body());
-      }
-      for (String file : List.of("deploy/alerts.yml", "docs/monitoring.md")) {
-        Pattern.compile("froe_[a-z_]+")
-            .matcher(Files.readString(Path.of("..", file)))
-            .results()
-            .forEach(
-                name -> assertThat(metrics.indexOf(name.group())).as(name.group()).isNotNegative());
-      }
       String fencedEndpoint = "--endpoint=" + cluster.getNode("server-0").getEndpoint();
       assertThat(Main.runCommand("admin", "fence", "server-0", fencedEndpoint)).isZero();
       assertThat(Main.runCommand("read", "t", "!", "z", endpoint)).isZero();
@@ -67,7 +57,9 @@ class MonitorIT {
       String page =
           renderPage(
               directory,
-              "http://" + cluster.getNode("coordinator-0").getHttpEndpoint() + "/#server=server-1");
+              "http://"
+                  + cluster.getNode("server-1").getHttpEndpoint()
+                  + "/#server=server-1&table=t&key=%5Cxff");
       assertThat(page)
           .contains(
               "Recovery of server-0",
@@ -76,7 +68,11 @@ class MonitorIT {
               "Ranges of server-1",
               "rack-1")
           .contains("&lt;img src=x onerror=alert(1)&gt;")
-          .doesNotContain("<img");
+          .doesNotContain("<img")
+          .contains("href=\"http://" + cluster.getNode("coordinator-0").getHttpEndpoint())
+          .contains(KEYS.stream().map(key -> '"' + key + '"').toList())
+          .containsSubsequence(
+              "id=\"owner\"", KEYS.get(2), "<bdi>\"\"", "server-1", "id=\"recoveries\"");
     }
   }
 
@@ -123,7 +119,7 @@ class MonitorIT {
     }
   }
 
-  private static LocalCluster startCluster(Path directory, Map<String, String> settings)
+  static LocalCluster startCluster(Path directory, Map<String, String> settings)
       throws IOException {
     return LocalCluster.startCluster(
         ClusterSpec.createBuilder(directory.resolve("cluster"))
@@ -135,49 +131,10 @@ class MonitorIT {
             .build());
   }
 
-  private static int runCommand(
-      LocalCluster cluster, Map<String, String> settings, String command) {
+  static int runCommand(LocalCluster cluster, Map<String, String> settings, String command) {
     List<String> arguments = new ArrayList<>(List.of(command.split(" ", -1)));
     arguments.add("--endpoint=" + cluster.getNode("server-1").getEndpoint());
     settings.forEach((key, value) -> arguments.add("--set=" + key + "=" + value));
     return Main.runCommand(arguments.toArray(String[]::new));
-  }
-
-  private static HttpResponse<String> fetchUrl(HttpClient client, String url, String token)
-      throws Exception {
-    return client.send(
-        HttpRequest.newBuilder(URI.create(url)).header("Authorization", "Bearer " + token).build(),
-        HttpResponse.BodyHandlers.ofString());
-  }
-
-  /** Returns the page's DOM after its scripts have run. */
-  private static String renderPage(Path directory, String url) throws Exception {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                ClientTools.getTool("chromium").toString(),
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                "--user-data-dir=" + directory.resolve("browser"),
-                "--virtual-time-budget=3500",
-                "--dump-dom",
-                url));
-    if (System.getProperty("user.name").equals("root")) {
-      command.add("--no-sandbox");
-    }
-    return runProgram(command);
-  }
-
-  private static String runProgram(List<String> command) throws Exception {
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    assertThat(process.waitFor()).as("%s: %s", command, output).isZero();
-    return output;
   }
 }

@@ -97,8 +97,8 @@ final class AssignmentTest {
                 && status.getServingRangeCount() == status.getRangeCount());
     assertThat(listRangeCounts()).hasSize(30).containsOnly(36);
     assertThat(cluster.getStatus().getVersion().getIndex() - indexBefore)
-        .as("a fence and a death for each log, and two assignments for each survivor")
-        .isEqualTo(2 * 6 + 2 * 30);
+        .as("a fence, a death and the figures for each log, and two assignments for each survivor")
+        .isEqualTo(3 * 6 + 2 * 30);
   }
 
   @Test

@@ -14,6 +14,9 @@ import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.WriteRowsRequest;
 import io.froe.protocol.WriteRowsResponse;
+import io.froe.server.api.metrics.MethodMetrics;
+import io.froe.server.api.metrics.RequestLabels;
+import io.froe.server.api.metrics.RequestMetrics;
 import io.froe.server.api.stream.PacedStream;
 import io.froe.server.api.stream.StalledScans;
 import io.grpc.Context;
@@ -31,8 +34,12 @@ public final class DirectService extends DirectServiceGrpc.DirectServiceImplBase
 
   private final LocalOwner owner;
   private final StalledScans stalledScans;
+  private final MethodMetrics writeMetrics;
+  private final MethodMetrics readMetrics;
 
-  public DirectService(LocalOwner owner, StalledScans stalledScans) {
+  public DirectService(LocalOwner owner, StalledScans stalledScans, RequestMetrics metrics) {
+    writeMetrics = metrics.getMethodMetrics(RequestMetrics.DIRECT_API, "WriteRows");
+    readMetrics = metrics.getMethodMetrics(RequestMetrics.DIRECT_API, "ReadPage");
     this.stalledScans = stalledScans;
     this.owner = owner;
   }
@@ -81,15 +88,22 @@ public final class DirectService extends DirectServiceGrpc.DirectServiceImplBase
 
   private CompletableFuture<WriteRowsResponse> executeStreamedWrite(NumberedWrite write) {
     long number = write.getNumber(); // The callback must not retain the request.
+    String tableName = write.getRequest().getTableName();
+    long startNanos = writeMetrics.getStartNanos();
     return owner
         .writeRows(write.getRequest())
-        .thenApply(response -> response.toBuilder().setNumber(number).build());
+        .thenApply(
+            response -> {
+              writeMetrics.recordRequest(tableName, RequestLabels.getStatus(response), startNanos);
+              return response.toBuilder().setNumber(number).build();
+            });
   }
 
   private CompletableFuture<NumberedPage> executeStreamedRead(NumberedRead read) {
     if (!read.getRequest().hasScan()) {
       return CompletableFuture.failedFuture(createMethodMismatch(read.getRequest()));
     }
+    long startNanos = readMetrics.getStartNanos();
     return owner
         .readSmallPage(read.getRequest(), Context.current()::isCancelled)
         .thenApply(
@@ -98,6 +112,10 @@ public final class DirectService extends DirectServiceGrpc.DirectServiceImplBase
               int responseBytes = response.getSerializedSize();
               if (responseBytes > 0 && responseBytes <= MAX_STREAMED_PAGE_BYTES) {
                 page.setResponse(response);
+                readMetrics.recordRequest(
+                    read.getRequest().getTableName(),
+                    RequestLabels.getStatus(response),
+                    startNanos);
               }
               return page.build();
             });

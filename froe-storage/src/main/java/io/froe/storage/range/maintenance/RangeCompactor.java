@@ -70,6 +70,21 @@ public final class RangeCompactor {
                 != null);
   }
 
+  /** Returns the size of the files that the next compaction would read. */
+  public long computeDebtBytes() {
+    RangeView view = core.peekView();
+    if (view == null || core.getState() != RangeState.SERVING) {
+      return 0;
+    }
+    Selection selection =
+        selectFiles(view, getCompactionTime(view, context.getClock().getPassedMicros()));
+    return selection == null
+        ? 0
+        : view.getCommittedFiles().subList(selection.startIndex(), selection.endIndex()).stream()
+            .mapToLong(FileReference::getEstimatedBytes)
+            .sum();
+  }
+
   /** See {@link Range#compact}. */
   public void compact(boolean isFull) throws IOException {
     mutex.runExclusively(

@@ -1,0 +1,181 @@
+package io.froe.daemon.verdict;
+
+import com.google.common.net.HostAndPort;
+import io.froe.coordinator.Coordinator;
+import io.froe.hdfs.HdfsDaemonSettings;
+import io.froe.protocol.ClusterProblem.Cause;
+import io.froe.protocol.ClusterVerdict;
+import io.froe.protocol.NodeReport;
+import io.froe.protocol.ServerCondition;
+import io.froe.runtime.Environment;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import io.froe.runtime.lock.LockService;
+import io.froe.storage.filestore.HdfsDefaults;
+import io.froe.storage.filestore.HdfsFileStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The evidence of a coordinator: its term, its probes and the reports of the other processes. */
+public final class CoordinatorVerdictSource implements VerdictSource {
+  private static final Duration REPORT_LIFETIME = Duration.ofSeconds(5);
+
+  private record ReceivedReport(NodeReport report, long timeNanos) {}
+
+  private final Environment environment;
+  private final String name;
+  private final String endpoint;
+  private final Coordinator coordinator;
+  private final HdfsWatcher hdfs;
+  private final List<MemberProbe> nameNodes;
+  private final List<MemberProbe> journalNodes;
+  private final List<MemberProbe> zooKeepers;
+  private final long startNanos;
+  private final Map<String, ReceivedReport> reportsByName = new ConcurrentHashMap<>();
+  private volatile long electionNanos;
+  private volatile boolean isOtherElected;
+  private volatile boolean knowsOtherCoordinator;
+
+  private CoordinatorVerdictSource(
+      Environment environment,
+      Settings settings,
+      HdfsFileStore fileStore,
+      Coordinator coordinator) {
+    this.environment = environment;
+    this.coordinator = coordinator;
+    name = RuntimeSettings.getNodeName(settings);
+    endpoint = RuntimeSettings.getEndpoint(settings);
+    hdfs = new HdfsWatcher(environment, fileStore);
+    nameNodes =
+        MemberProbe.startProbes(
+            HdfsDefaults.getNameNodeAddresses(settings).stream()
+                .map(HostAndPort::fromString)
+                .toList(),
+            MemberProbe.HADOOP_REQUEST);
+    journalNodes =
+        MemberProbe.startProbes(
+            settings.get(HdfsDaemonSettings.JOURNAL_ENDPOINTS), MemberProbe.HADOOP_REQUEST);
+    zooKeepers =
+        MemberProbe.startProbes(
+            settings.get(RuntimeSettings.ZOOKEEPER_ENDPOINTS), MemberProbe.ZOOKEEPER_REQUEST);
+    startNanos = environment.getMonotonicNanos();
+    electionNanos = startNanos;
+  }
+
+  /** Starts the probes of HDFS and ZooKeeper. A standby runs them too. */
+  public static CoordinatorVerdictSource startProbes(
+      Environment environment,
+      Settings settings,
+      HdfsFileStore fileStore,
+      LockService lockService,
+      Coordinator coordinator) {
+    CoordinatorVerdictSource source =
+        new CoordinatorVerdictSource(environment, settings, fileStore, coordinator);
+    source.hdfs.startPolls();
+    lockService.watchCoordinator(source::recordElection);
+    return source;
+  }
+
+  @Override
+  public NodeReport createReport() {
+    return NodeReport.newBuilder().setName(name).setIsCoordinator(true).build();
+  }
+
+  @Override
+  public void acceptReport(NodeReport report) {
+    reportsByName.put(
+        report.getName(), new ReceivedReport(report, environment.getMonotonicNanos()));
+    if (report.getIsCoordinator()) {
+      knowsOtherCoordinator = true;
+    }
+  }
+
+  @Override
+  public CompletableFuture<ClusterVerdict> deriveVerdict(Optional<String> coordinatorFailure) {
+    return coordinator
+        .collectCondition()
+        .thenApply(
+            term -> {
+              VerdictBuilder builder = new VerdictBuilder(name);
+              addProbes(builder);
+              // A coordinator that has yielded keeps its term, but no server uses it.
+              if (term.isPresent() && coordinatorFailure.isEmpty()) {
+                builder.addTerm(term.get(), endpoint);
+              } else {
+                builder.addMissingCoordinator(coordinatorFailure.orElseGet(this::describeTakeover));
+              }
+              addReports(builder, coordinatorFailure.isEmpty() && hasExpired(electionNanos));
+              return builder.buildVerdict();
+            });
+  }
+
+  @Override
+  public Optional<String> findUnreadyReason(ClusterVerdict verdict) {
+    if (!coordinator.isActive() || isOtherElected) {
+      return Optional.of("this coordinator is not the active one");
+    }
+    return verdict.getProblemsList().stream()
+            .anyMatch(problem -> problem.getCause() == Cause.WRITES_STOPPED)
+        ? Optional.of("no log can be synced")
+        : Optional.empty();
+  }
+
+  private void recordElection(String electedEndpoint) {
+    electionNanos = environment.getMonotonicNanos();
+    isOtherElected = !electedEndpoint.equals(endpoint);
+    if (isOtherElected) {
+      knowsOtherCoordinator = true;
+    }
+  }
+
+  private String describeTakeover() {
+    return coordinator
+        .getTakeoverFailure()
+        .map(failure -> "the takeover by " + name + " fails with " + failure)
+        .orElse(name + " is taking over");
+  }
+
+  private void addProbes(VerdictBuilder builder) {
+    hdfs.addEvidence(builder);
+    builder.addNodes(
+        Cause.NAMENODE_DOWN, "NameNodes do not answer", MemberProbe.listDownMembers(nameNodes));
+    builder.addNodes(
+        Cause.JOURNALNODE_DOWN,
+        "JournalNodes do not answer",
+        MemberProbe.listDownMembers(journalNodes));
+    builder.addNodes(
+        Cause.ZOOKEEPER_DOWN,
+        "ZooKeeper servers do not answer",
+        MemberProbe.listDownMembers(zooKeepers));
+    if (!coordinator.reachesLockService() && hasExpired(startNanos)) {
+      builder.addProblem(
+          Cause.NO_ZOOKEEPER_QUORUM,
+          "%s reaches no ZooKeeper quorum, so no coordinator or NameNode can fail over.",
+          name);
+    }
+  }
+
+  private void addReports(VerdictBuilder builder, boolean isComplete) {
+    reportsByName.values().removeIf(received -> hasExpired(received.timeNanos));
+    List<NodeReport> reports = reportsByName.values().stream().map(ReceivedReport::report).toList();
+    Map<String, ServerCondition> serversByName = new TreeMap<>();
+    reports.stream()
+        .filter(NodeReport::hasServer)
+        .forEach(report -> serversByName.put(report.getName(), report.getServer()));
+    builder.addServers(serversByName, isComplete);
+    if (isComplete
+        && knowsOtherCoordinator
+        && reports.stream().noneMatch(NodeReport::getIsCoordinator)) {
+      builder.addProblem(Cause.NO_STANDBY_COORDINATOR, "No standby reports to %s.", name);
+    }
+  }
+
+  private boolean hasExpired(long timeNanos) {
+    return environment.getMonotonicNanos() - timeNanos > REPORT_LIFETIME.toNanos();
+  }
+}

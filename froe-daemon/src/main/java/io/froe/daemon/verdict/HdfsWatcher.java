@@ -1,0 +1,81 @@
+package io.froe.daemon.verdict;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.runtime.Environment;
+import io.froe.runtime.process.DaemonThreads;
+import io.froe.storage.filestore.HdfsFileStore;
+import io.froe.storage.filestore.HdfsStatus;
+import io.micrometer.core.instrument.Gauge;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps asking the NameNode for the state of HDFS, and exports it as metrics. Thread-safe. */
+final class HdfsWatcher {
+  private static final Logger logger = LoggerFactory.getLogger(HdfsWatcher.class);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private final Environment environment;
+  private final HdfsFileStore fileStore;
+  private volatile Optional<HdfsStatus> status = Optional.empty();
+  // The start of the first attempt after the last answer.
+  private volatile long attemptNanos;
+
+  HdfsWatcher(Environment environment, HdfsFileStore fileStore) {
+    this.environment = environment;
+    this.fileStore = fileStore;
+    attemptNanos = environment.getMonotonicNanos();
+  }
+
+  void startPolls() {
+    addGauge("capacity.bytes", HdfsStatus::capacityBytes);
+    addGauge("used.bytes", HdfsStatus::usedBytes);
+    addGauge("remaining.bytes", HdfsStatus::remainingBytes);
+    addGauge("datanodes.live", HdfsStatus::liveCount);
+    addGauge("datanodes.writable", HdfsStatus::writableCount);
+    addGauge("datanodes.dead", hdfs -> hdfs.deadNodes().size());
+    DaemonThreads.startThread(
+        "froe-hdfs-watcher",
+        () -> {
+          while (true) {
+            pollStatus();
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+          }
+        });
+  }
+
+  void addEvidence(VerdictBuilder builder) {
+    builder.addNameNodeSilence(getSilence());
+    getCurrentStatus().ifPresent(builder::addHdfsStatus);
+  }
+
+  private void pollStatus() {
+    try {
+      status = Optional.of(fileStore.fetchStatus());
+      attemptNanos = environment.getMonotonicNanos() + POLL_INTERVAL.toNanos();
+    } catch (IOException | RuntimeException e) {
+      logger.debug("Cannot fetch the status of HDFS: {}", e.toString());
+    }
+  }
+
+  private Duration getSilence() {
+    return Duration.ofNanos(environment.getMonotonicNanos() - attemptNanos);
+  }
+
+  private Optional<HdfsStatus> getCurrentStatus() {
+    return status.filter(unused -> !VerdictBuilder.isLasting(getSilence()));
+  }
+
+  private void addGauge(String name, ToLongFunction<HdfsStatus> getter) {
+    Gauge.builder(
+            "froe.hdfs." + name,
+            () ->
+                getCurrentStatus()
+                    .map(hdfs -> (double) getter.applyAsLong(hdfs))
+                    .orElse(Double.NaN))
+        .register(environment.getMeterRegistry());
+  }
+}

@@ -1,0 +1,104 @@
+package io.froe.daemon.verdict;
+
+import com.google.common.base.Ascii;
+import io.froe.protocol.ClusterProblem;
+import io.froe.protocol.ClusterProblem.Cause;
+import io.froe.protocol.ClusterVerdict.Level;
+
+/** The level and the next step of each cause. */
+public final class Problems {
+  private Problems() {}
+
+  public static ClusterProblem createProblem(Cause cause, String description) {
+    return ClusterProblem.newBuilder()
+        .setCause(cause)
+        .setLevel(getLevel(cause))
+        .setDescription(description)
+        .setNextStep(getNextStep(cause))
+        .build();
+  }
+
+  /** Returns the name of a level or a cause in all output. */
+  public static String formatName(Enum<?> value) {
+    return Ascii.toLowerCase(value.name());
+  }
+
+  private static Level getLevel(Cause cause) {
+    return switch (cause) {
+      case NO_ANSWER, UNRECOGNIZED -> Level.UNKNOWN;
+      case NAMENODE_DOWN,
+          JOURNALNODE_DOWN,
+          ZOOKEEPER_DOWN,
+          DATANODE_DOWN,
+          NO_STANDBY_COORDINATOR,
+          SERVER_DOWN,
+          NODE_EVICTED,
+          WRONG_CLOCK,
+          LOW_SPACE,
+          REPLICA_DEFICIT ->
+          Level.DEGRADED;
+      case NO_NAMENODE,
+          SAFE_MODE,
+          TOO_FEW_DATANODES,
+          NO_ZOOKEEPER_QUORUM,
+          NO_COORDINATOR,
+          CATALOG_STALLED,
+          LOG_STALLED,
+          WORK_ISOLATED,
+          RECOVERY_BLOCKED,
+          RANGES_UNAVAILABLE,
+          SERVER_OVERLOADED,
+          LAST_REPLICA ->
+          Level.CRITICAL;
+      case NO_SERVER, WRITES_STOPPED -> Level.DOWN;
+    };
+  }
+
+  private static String getNextStep(Cause cause) {
+    return switch (cause) {
+      case NO_ANSWER, UNRECOGNIZED ->
+          "Pass other servers or a coordinator with --endpoint. If no node runs, start the "
+              + "cluster.";
+      case NO_NAMENODE ->
+          "Start the NameNode. A pair also needs most JournalNodes and ZooKeeper servers.";
+      case SAFE_MODE ->
+          "Start the missing DataNodes. If their disks are gone, see docs/runbook.md.";
+      case TOO_FEW_DATANODES -> "Start DataNodes, or add disks.";
+      case NO_ZOOKEEPER_QUORUM -> "Start the ZooKeeper servers, with empty directories if need be.";
+      case NO_COORDINATOR ->
+          "Repair HDFS and ZooKeeper first. If no coordinator runs, start one on any machine."
+              + " If the error names a catalog file, see docs/runbook.md.";
+      case CATALOG_STALLED -> "Check HDFS, and the coordinator's connections to it.";
+      case NO_SERVER -> "Start the table servers.";
+      case WRITES_STOPPED ->
+          "Bring back a NameNode and three DataNodes. Requests then resume without a restart "
+              + "of Froe.";
+      case LOG_STALLED -> "Check HDFS, and these servers' connections to it.";
+      case WORK_ISOLATED ->
+          "Find the work with `froe admin check`, remove its cause, and run `froe admin "
+              + "release`.";
+      case RECOVERY_BLOCKED ->
+          "Bring back the log's DataNodes. If their disks are gone, see `froe admin "
+              + "accept-loss`.";
+      case RANGES_UNAVAILABLE ->
+          "A recovery needs no action. If this lasts a minute, see `froe admin ranges "
+              + "--unavailable`.";
+      case SERVER_OVERLOADED -> "Check the DataNodes' disks. Reduce the load, or add servers.";
+      case LAST_REPLICA ->
+          "Stop no DataNode, and start the missing ones. `froe admin check` names the files.";
+      case NAMENODE_DOWN -> "Start the NameNode again.";
+      case JOURNALNODE_DOWN -> "Start the JournalNode again.";
+      case ZOOKEEPER_DOWN -> "Start the ZooKeeper server again.";
+      case DATANODE_DOWN ->
+          "Start the DataNode again, with its disk or an empty one, or retire it.";
+      case NO_STANDBY_COORDINATOR -> "Start the other coordinator again.";
+      case SERVER_DOWN -> "Start the server again.";
+      case NODE_EVICTED ->
+          "Check the machine's disks, processors and network. It returns once it passes its "
+              + "probes.";
+      case WRONG_CLOCK -> "Correct the machine's clock.";
+      case LOW_SPACE -> "Add DataNodes or disks, or delete backups and purge deleted tables.";
+      case REPLICA_DEFICIT -> "Stop no DataNode until `froe admin await-replicas` returns.";
+    };
+  }
+}

@@ -1,0 +1,219 @@
+package io.froe.daemon.verdict;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.FormatMethod;
+import io.froe.coordinator.admin.TermCondition;
+import io.froe.protocol.ClusterProblem;
+import io.froe.protocol.ClusterProblem.Cause;
+import io.froe.protocol.ClusterVerdict;
+import io.froe.protocol.ClusterVerdict.Level;
+import io.froe.protocol.CoordinatorStatus;
+import io.froe.protocol.DurabilityReport;
+import io.froe.protocol.ServerCondition;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.storage.filestore.HdfsStatus;
+import io.froe.storage.wal.LogSettings;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+
+/** The rules that turn evidence into a verdict. It has no clock or I/O. Not thread-safe. */
+final class VerdictBuilder {
+  /** Longer than a range's move, a log's switch to other DataNodes, and a NameNode's failover. */
+  static final Duration PROBLEM_DELAY = Duration.ofSeconds(5);
+
+  /** A load balancer closes the connections of a server that is not ready, so this is longer. */
+  private static final Duration STOP_DELAY = Duration.ofSeconds(10);
+
+  private static final double MIN_REMAINING_FRACTION = 0.15;
+  private static final int MAX_LISTED_NAME_COUNT = 5;
+
+  private final ClusterVerdict.Builder verdict = ClusterVerdict.newBuilder();
+  private final Map<Cause, ClusterProblem> problemsByCause = new EnumMap<>(Cause.class);
+
+  VerdictBuilder(String sourceName) {
+    verdict.setSource(sourceName);
+  }
+
+  static boolean hasStopped(ServerCondition server) {
+    return server.getLogStallMillis() >= STOP_DELAY.toMillis();
+  }
+
+  void addNameNodeSilence(Duration silence) {
+    if (isLasting(silence)) {
+      addProblem(
+          Cause.NO_NAMENODE,
+          "No active NameNode has answered for %d s. Reads and writes stop after %s.",
+          silence.toSeconds(),
+          LogSettings.DIRECTORY_CHECK_VALIDITY.key());
+    }
+  }
+
+  void addHdfsStatus(HdfsStatus hdfs) {
+    if (hdfs.isInSafeMode()) {
+      addProblem(Cause.SAFE_MODE, "The NameNode is in safe mode, so no file can be created.");
+    }
+    if (hdfs.listsDataNodes() && hdfs.writableCount() < FileStore.REPLICA_COUNT) {
+      addProblem(
+          Cause.TOO_FEW_DATANODES,
+          "%d of %d DataNodes answer and have space. A write needs %d.",
+          hdfs.writableCount(),
+          hdfs.liveCount() + hdfs.deadNodes().size(),
+          FileStore.REPLICA_COUNT);
+    }
+    addNodes(Cause.DATANODE_DOWN, "DataNodes do not answer", hdfs.deadNodes());
+    long usableBytes = hdfs.usedBytes() + hdfs.remainingBytes();
+    if (hdfs.remainingBytes() < MIN_REMAINING_FRACTION * usableBytes) {
+      addProblem(
+          Cause.LOW_SPACE,
+          "HDFS has %d%% of its space left.",
+          100 * hdfs.remainingBytes() / usableBytes);
+    }
+  }
+
+  void addMissingCoordinator(String reason) {
+    addProblem(
+        Cause.NO_COORDINATOR,
+        "No coordinator is active, so nothing recovers or flushes: %s.",
+        reason);
+  }
+
+  void addTerm(TermCondition term, String endpoint) {
+    verdict.setCoordinator(term.status()).setCoordinatorEndpoint(endpoint);
+    if (isLasting(term.catalogStall())) {
+      addProblem(
+          Cause.CATALOG_STALLED,
+          "The catalog has not synced for %d s, so nothing recovers or flushes.",
+          term.catalogStall().toSeconds());
+    }
+    addRanges(term);
+    addDurability(term.durability());
+    addNodes(Cause.SERVER_DOWN, "Servers have failed and not returned", term.deadServers());
+    addNodes(
+        Cause.NODE_EVICTED,
+        "Nodes are evicted",
+        term.evictedNodes().stream()
+            .map(node -> node.getName() + " (" + Problems.formatName(node.getCause()) + ")")
+            .toList());
+    addNodes(
+        Cause.WRONG_CLOCK,
+        "Servers get no ranges because of their clocks",
+        term.serversWithWrongClock());
+  }
+
+  /**
+   * Follows {@link #addTerm}, if there is a term.
+   *
+   * @param isComplete whether every running server has had the time to report
+   */
+  void addServers(Map<String, ServerCondition> serversByName, boolean isComplete) {
+    CoordinatorStatus status = verdict.getCoordinator();
+    if ((verdict.hasCoordinator() && status.getLiveServerCount() == 0)
+        || (isComplete && serversByName.isEmpty() && status.getConnectedServerCount() == 0)) {
+      addProblem(Cause.NO_SERVER, "No table server is serving.");
+    } else if (serversByName.size() >= Math.max(1, status.getConnectedServerCount())
+        && serversByName.values().stream().allMatch(VerdictBuilder::hasStopped)) {
+      addNodes(
+          Cause.WRITES_STOPPED,
+          "Reads and writes fail, because no server can sync its log",
+          serversByName.keySet());
+    } else {
+      addNodes(
+          Cause.LOG_STALLED,
+          "Servers cannot sync their logs",
+          Maps.filterValues(
+                  serversByName, server -> server.getLogStallMillis() >= PROBLEM_DELAY.toMillis())
+              .keySet());
+      addNodes(
+          Cause.SERVER_OVERLOADED,
+          "Servers refuse writes",
+          serversByName.entrySet().stream()
+              .filter(server -> !server.getValue().getOverload().isEmpty())
+              .map(server -> server.getKey() + " (" + server.getValue().getOverload() + ")")
+              .toList());
+    }
+  }
+
+  /** Adds a problem unless {@code names} is empty. */
+  void addNodes(Cause cause, String statement, Collection<String> names) {
+    if (!names.isEmpty()) {
+      int unlistedCount = names.size() - MAX_LISTED_NAME_COUNT;
+      addProblem(
+          cause,
+          "%s: %s%s.",
+          statement,
+          String.join(", ", Iterables.limit(names, MAX_LISTED_NAME_COUNT)),
+          unlistedCount > 0 ? " and " + unlistedCount + " more" : "");
+    }
+  }
+
+  @FormatMethod
+  void addProblem(Cause cause, String format, Object... arguments) {
+    problemsByCause.put(
+        cause, Problems.createProblem(cause, String.format(Locale.ROOT, format, arguments)));
+  }
+
+  ClusterVerdict buildVerdict() {
+    return verdict
+        .clone()
+        .setLevel(
+            problemsByCause.values().stream()
+                .map(ClusterProblem::getLevel)
+                .max(Comparator.naturalOrder())
+                .orElse(Level.HEALTHY))
+        .addAllProblems(problemsByCause.values())
+        .build();
+  }
+
+  private void addRanges(TermCondition term) {
+    CoordinatorStatus status = term.status();
+    int unavailableCount = status.getRangeCount() - status.getServingRangeCount();
+    if (unavailableCount > 0
+        && (!term.recoveries().isEmpty() || isLasting(term.unavailableDuration()))) {
+      addProblem(
+          Cause.RANGES_UNAVAILABLE,
+          "%d of %d ranges do not serve. Recoveries in progress: %d.",
+          unavailableCount,
+          status.getRangeCount(),
+          term.recoveries().size());
+    }
+    addNodes(
+        Cause.RECOVERY_BLOCKED,
+        "Recoveries are blocked",
+        term.recoveries().stream()
+            .filter(recovery -> !recovery.getBlockingError().isEmpty())
+            .map(
+                recovery ->
+                    "%s incarnation=%s (%s)"
+                        .formatted(
+                            recovery.getServer().getName(),
+                            recovery.getServer().getIncarnation(),
+                            recovery.getBlockingError()))
+            .toList());
+    if (status.getIsolatedRangeCount() > 0) {
+      addProblem(
+          Cause.WORK_ISOLATED,
+          "%d ranges have work that was running when successive owners died.",
+          status.getIsolatedRangeCount());
+    }
+  }
+
+  private void addDurability(DurabilityReport report) {
+    if (report.getDeficitCount() > 0) {
+      addProblem(
+          report.getMinReplicaCount() <= 1 ? Cause.LAST_REPLICA : Cause.REPLICA_DEFICIT,
+          "%d files lacked a replica %d s ago. The lowest replica count was %d.",
+          report.getDeficitCount(),
+          report.getScanAgeSeconds(),
+          report.getMinReplicaCount());
+    }
+  }
+
+  static boolean isLasting(Duration duration) {
+    return duration.compareTo(PROBLEM_DELAY) >= 0;
+  }
+}

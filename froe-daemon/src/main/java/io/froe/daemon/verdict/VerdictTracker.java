@@ -1,0 +1,138 @@
+package io.froe.daemon.verdict;
+
+import io.froe.protocol.ClusterVerdict;
+import io.froe.protocol.NodeReport;
+import io.froe.protocol.VerdictQuery;
+import io.froe.protocol.VerdictServiceGrpc;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Failures;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.Settings;
+import io.froe.runtime.lock.LockService;
+import io.froe.transport.Transport;
+import io.froe.transport.UnaryCalls;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Gives a process the verdict of the elected coordinator, so that all nodes agree, or its own while
+ * that coordinator does not answer. No step waits for the file store. Thread-safe.
+ */
+public final class VerdictTracker extends VerdictServiceGrpc.VerdictServiceImplBase {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+  private final Transport transport;
+  private final String ownEndpoint;
+  private final CompletableFuture<VerdictSource> source = new CompletableFuture<>();
+  private volatile Optional<String> electedEndpoint = Optional.empty();
+  private volatile CompletableFuture<ClusterVerdict> currentPoll;
+  private volatile ClusterVerdict lastVerdict = ClusterVerdict.getDefaultInstance();
+
+  /** Calls of the service wait until {@link #startPolls}. */
+  public VerdictTracker(Settings settings, Transport transport) {
+    this.transport = transport;
+    ownEndpoint = RuntimeSettings.getEndpoint(settings);
+    currentPoll = fetchVerdict(/* needsRefresh= */ false);
+  }
+
+  public void startPolls(
+      Environment environment, LockService lockService, VerdictSource ownSource) {
+    lockService.watchCoordinator(endpoint -> electedEndpoint = Optional.of(endpoint));
+    source.complete(ownSource);
+    environment.scheduleRepeatedly(
+        POLL_INTERVAL,
+        () -> {
+          if (currentPoll.isDone()) {
+            currentPoll = fetchVerdict(/* needsRefresh= */ false);
+          }
+        });
+  }
+
+  /** Returns a verdict that is derived after this call. */
+  public CompletableFuture<ClusterVerdict> refreshVerdict() {
+    return fetchVerdict(/* needsRefresh= */ true);
+  }
+
+  public ClusterVerdict getLastVerdict() {
+    return lastVerdict;
+  }
+
+  public Optional<String> getElectedEndpoint() {
+    return electedEndpoint;
+  }
+
+  /** Returns why this process should get no traffic. Requires {@link #startPolls}. */
+  public Optional<String> findUnreadyReason() {
+    return source.join().findUnreadyReason(lastVerdict);
+  }
+
+  @Override
+  public void getVerdict(VerdictQuery request, StreamObserver<ClusterVerdict> observer) {
+    UnaryCalls.sendResponse(refreshVerdict(), observer);
+  }
+
+  @Override
+  public void reportNode(NodeReport report, StreamObserver<ClusterVerdict> observer) {
+    UnaryCalls.sendResponse(
+        source.thenCompose(
+            ownSource -> {
+              ownSource.acceptReport(report);
+              // Just after an election, the last poll has the predecessor's verdict.
+              boolean isCurrent = lastVerdict.getCoordinatorEndpoint().equals(ownEndpoint);
+              return isCurrent && !report.getNeedsRefresh()
+                  ? currentPoll
+                  : deriveVerdict(ownSource, Optional.empty());
+            }),
+        observer);
+  }
+
+  private CompletableFuture<ClusterVerdict> fetchVerdict(boolean needsRefresh) {
+    return source
+        .thenCompose(ownSource -> askElectedCoordinator(ownSource, needsRefresh))
+        .thenApply(verdict -> lastVerdict = verdict);
+  }
+
+  private CompletableFuture<ClusterVerdict> askElectedCoordinator(
+      VerdictSource ownSource, boolean needsRefresh) {
+    String endpoint = electedEndpoint.orElse(null);
+    if (endpoint == null) {
+      return deriveVerdict(ownSource, Optional.of("none is elected, or ZooKeeper does not answer"));
+    }
+    if (endpoint.equals(ownEndpoint)) {
+      return deriveVerdict(ownSource, Optional.empty());
+    }
+    return UnaryCalls.startCall(
+            transport.getChannel(endpoint),
+            VerdictServiceGrpc.getReportNodeMethod(),
+            ownSource.createReport().toBuilder().setNeedsRefresh(needsRefresh).build(),
+            transport.createDeadline(CALL_TIMEOUT))
+        .exceptionallyCompose(
+            failure ->
+                deriveVerdict(
+                    ownSource,
+                    Optional.of(
+                        "the elected one at %s does not answer (%s)"
+                            .formatted(endpoint, Status.fromThrowable(failure).getCode()))));
+  }
+
+  /** Keeps a coordinator whose event thread is stuck from repeating its last verdict. */
+  private static CompletableFuture<ClusterVerdict> deriveVerdict(
+      VerdictSource ownSource, Optional<String> coordinatorFailure) {
+    return ownSource
+        .deriveVerdict(coordinatorFailure)
+        .orTimeout(CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionally(
+            failure -> {
+              String name = ownSource.createReport().getName();
+              VerdictBuilder builder = new VerdictBuilder(name);
+              builder.addMissingCoordinator(
+                  "the status query of " + name + " fails with " + Failures.unwrapFailure(failure));
+              return builder.buildVerdict();
+            });
+  }
+}

@@ -1,0 +1,119 @@
+package io.froe.daemon.verdict;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.froe.coordinator.admin.TermCondition;
+import io.froe.protocol.ClusterProblem;
+import io.froe.protocol.ClusterProblem.Cause;
+import io.froe.protocol.ClusterVerdict;
+import io.froe.protocol.ClusterVerdict.Level;
+import io.froe.protocol.CoordinatorStatus;
+import io.froe.protocol.DurabilityReport;
+import io.froe.protocol.RecoveryStatus;
+import io.froe.protocol.ServerCondition;
+import io.froe.storage.filestore.HdfsStatus;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class VerdictBuilderTest {
+  private static final ServerCondition WORKING =
+      ServerCondition.newBuilder().setLogStallMillis(900).build();
+  private static final ServerCondition STOPPED =
+      ServerCondition.newBuilder().setLogStallMillis(10_000).build();
+
+  private final VerdictBuilder builder = new VerdictBuilder("coordinator-0");
+
+  @Test
+  void ignoresMovingRangeAndShortStall() {
+    addTerm(9, Duration.ofSeconds(1), List.of());
+    builder.addServers(Map.of("a", WORKING, "b", WORKING), /* isComplete= */ true);
+    assertVerdict(Level.HEALTHY);
+  }
+
+  @Test
+  void reportsRangeThatStaysUnavailable() {
+    addTerm(9, Duration.ofSeconds(5), List.of());
+    assertVerdict(Level.CRITICAL, Cause.RANGES_UNAVAILABLE);
+  }
+
+  @Test
+  void reportsBlockedRecoveryAtOnceWithItsError() {
+    addTerm(
+        9,
+        Duration.ZERO,
+        List.of(RecoveryStatus.newBuilder().setBlockingError("no replica of 100%").build()));
+    assertVerdict(Level.CRITICAL, Cause.RECOVERY_BLOCKED, Cause.RANGES_UNAVAILABLE);
+    assertThat(builder.buildVerdict().getProblems(0).getDescription())
+        .contains("no replica of 100%");
+  }
+
+  @Test
+  void isDownWithOpenRangesAndNamesRootCauseFirst() {
+    addTerm(10, Duration.ZERO, List.of());
+    builder.addServers(Map.of("a", STOPPED, "b", STOPPED), /* isComplete= */ true);
+    builder.addHdfsStatus(new HdfsStatus(false, 100, 10, 90, 2, 2, List.of("c:1", "d:1")));
+    assertVerdict(Level.DOWN, Cause.TOO_FEW_DATANODES, Cause.WRITES_STOPPED, Cause.DATANODE_DOWN);
+  }
+
+  @Test
+  void isNotDownWhileConnectedServerHasNotReported() {
+    addTerm(10, Duration.ZERO, List.of());
+    builder.addServers(Map.of("a", STOPPED), /* isComplete= */ false);
+    assertVerdict(Level.CRITICAL, Cause.LOG_STALLED);
+  }
+
+  @Test
+  void missesServersOnlyAfterTheyHadTimeToReport() {
+    builder.addMissingCoordinator("it is taking over");
+    builder.addServers(Map.of(), /* isComplete= */ false);
+    assertVerdict(Level.CRITICAL, Cause.NO_COORDINATOR);
+    builder.addServers(Map.of(), /* isComplete= */ true);
+    assertVerdict(Level.DOWN, Cause.NO_COORDINATOR, Cause.NO_SERVER);
+  }
+
+  @Test
+  void judgesOnlySpaceOfHdfsThatHidesItsDataNodes() {
+    builder.addHdfsStatus(new HdfsStatus(false, 100, 90, 10, 0, 0, List.of()));
+    assertVerdict(Level.DEGRADED, Cause.LOW_SPACE);
+  }
+
+  @Test
+  void boundsListOfNames() {
+    builder.addNodes(Cause.SERVER_DOWN, "Failed", Collections.nCopies(400, "s"));
+    assertThat(builder.buildVerdict().getProblems(0).getDescription())
+        .isEqualTo("Failed: s, s, s, s, s and 395 more.");
+  }
+
+  private void addTerm(
+      int servingRangeCount, Duration unavailableDuration, List<RecoveryStatus> recoveries) {
+    CoordinatorStatus status =
+        CoordinatorStatus.newBuilder()
+            .setLiveServerCount(2)
+            .setConnectedServerCount(2)
+            .setRangeCount(10)
+            .setServingRangeCount(servingRangeCount)
+            .build();
+    builder.addTerm(
+        new TermCondition(
+            status,
+            DurabilityReport.getDefaultInstance(),
+            Duration.ZERO,
+            unavailableDuration,
+            recoveries,
+            List.of(),
+            List.of(),
+            List.of()),
+        "host:1");
+  }
+
+  private void assertVerdict(Level expectedLevel, Cause... expectedCauses) {
+    ClusterVerdict verdict = builder.buildVerdict();
+    assertThat(verdict.getLevel()).isEqualTo(expectedLevel);
+    assertThat(verdict.getProblemsList())
+        .extracting(ClusterProblem::getCause)
+        .containsExactly(expectedCauses);
+  }
+}
