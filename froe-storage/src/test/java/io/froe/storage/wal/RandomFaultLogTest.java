@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomFaultLogTest {
   static LongStream createSeeds() {
     return LongStream.iterate(Long.getLong("log.first-seed", 0), seed -> seed + 1)
-        .limit(Long.getLong("log.seeds", 60));
+        .limit(Long.getLong("log.seeds", 80));
   }
 
   @ParameterizedTest
@@ -39,6 +39,8 @@ class RandomFaultLogTest {
       if (Boolean.getBoolean("log.trace")) {
         log.simulation.enableTrace(System.out::println);
       }
+      log.hdfs.setStockDataNodes(seed % 80 >= 60);
+      log.hdfs.setLeaseRecoveryDelay(ofSeconds(seed % 4));
       log.startWriter();
       log.hdfs.setFaultProbability(random.nextDouble(0.1));
       log.simulation.setTaskStallProbability(random.nextDouble(0.02));
@@ -97,7 +99,14 @@ class RandomFaultLogTest {
       StorageNode node = log.hdfs.getNodes().get(random.nextInt(log.hdfs.getNodes().size()));
       switch (random.nextInt(3)) {
         case 0 -> node.kill();
-        case 1 -> node.cutPower();
+        case 1 -> {
+          // Stock DataNodes do not survive a power loss just after a lease recovery.
+          if (log.hdfs.hasStockDataNodes()) {
+            node.kill();
+          } else {
+            node.cutPower();
+          }
+        }
         default -> node.pause();
       }
       log.simulation.schedule(ofMillis(random.nextInt(3000)), node::restart);

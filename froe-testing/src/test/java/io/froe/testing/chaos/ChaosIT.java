@@ -6,15 +6,22 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 @Tag("full")
 class ChaosIT {
   /** The cluster is small and the pause limit is that of P4, because a test asserts no speed. */
-  @Test
-  void shortRunKeepsAllPromises(@TempDir Path directory) throws IOException {
+  @ParameterizedTest
+  @CsvSource({
+    "25s, 0, 'pause-server,kill-server-then-coordinator,pause-datanode'",
+    "1s, 1, kill-server"
+  })
+  void shortRunKeepsAllPromises(
+      String duration, String diskLossProbability, String faults, @TempDir Path directory)
+      throws IOException {
     Path history = directory.resolve("history.tsv");
 
     int exitCode =
@@ -22,15 +29,15 @@ class ChaosIT {
             .execute(
                 "--dir=" + directory.resolve("cluster"),
                 "--history=" + history,
-                "--duration=25s",
+                "--duration=" + duration,
                 "--servers=3",
                 "--datanodes=4",
                 "--rate=50",
                 "--rows=1000",
                 "--ranges=6",
                 "--healthy-pause-limit=60s",
-                "--disk-loss-probability=0",
-                "--faults=pause-server,kill-server-then-coordinator,pause-datanode");
+                "--disk-loss-probability=" + diskLossProbability,
+                "--faults=" + faults);
 
     assertThat(exitCode).isZero();
     assertThat(Files.readAllLines(history))
