@@ -3,8 +3,8 @@ package io.froe.coordinator.health;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import com.google.common.math.IntMath;
 import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.coordinator.health.Verdict.Action;
@@ -18,8 +18,6 @@ import io.froe.protocol.PipelineProbe;
 import io.froe.protocol.ServerAddress;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
-import io.froe.runtime.filestore.FileStore;
-import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,18 +39,12 @@ import org.jspecify.annotations.Nullable;
 final class HealthView {
   static final Duration ROUND_DURATION = Duration.ofSeconds(1);
 
-  private static final long MIN_STALL_MILLIS = 1000;
-  private static final long FENCED_STALL_MILLIS = 5000;
-  private static final int FENCED_STALL_ROUND_COUNT = 6;
   private static final long MIN_LONG_PAUSE_NANOS = MILLISECONDS.toNanos(4000);
   private static final long DRAIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
 
   /** A slow server does not flush more within the drain timeout, so it is fenced at once. */
   private static final long MAX_DRAINED_BYTES = 128 << 20;
 
-  private static final int SERVERS_PER_EVICTION = 4;
-  private static final int DATANODES_PER_EVICTION = 3;
-  private static final int MIN_REMAINING_SERVER_COUNT = 2;
   private static final int CRASH_LOOP_FAILURE_COUNT = 3;
 
   private static final ImmutableSet<Cause> LINK_CAUSES =
@@ -62,11 +54,6 @@ final class HealthView {
   private static final ImmutableSet<Cause> HOST_CAUSES =
       Sets.immutableEnumSet(Cause.HOST_SILENT, Cause.PACKET_LOSS);
 
-  /** Faults of servers that still work, whose evictions use the budget. */
-  private static final ImmutableSet<Cause> BUDGETED_CAUSES =
-      Sets.immutableEnumSet(
-          Cause.PARTITIONED, Cause.PACKET_LOSS, Cause.SLOW_RESPONSES, Cause.SLOW_SYNCS);
-
   private final Duration defaultSessionTimeout;
   private final LongPredicate ownsRanges;
   private final Map<Long, ObservedServer> serversByIncarnation = new TreeMap<>();
@@ -74,6 +61,9 @@ final class HealthView {
   private final Map<NodeId, String> hostsByDataNode = new TreeMap<>();
   private final Map<NodeId, NodeHistory> historiesByNode = new TreeMap<>();
   private final SilenceRules silenceRules;
+  private final StallRules stallRules = new StallRules(servers);
+  private final EvictionBudget budget =
+      new EvictionBudget(servers, hostsByDataNode.keySet(), historiesByNode);
   private final ProbePlanner probePlanner = new ProbePlanner();
   private final List<Verdict> verdicts = new ArrayList<>();
 
@@ -81,8 +71,7 @@ final class HealthView {
   private final Set<NodeId> reportingServers = new TreeSet<>();
   private LinkAnalysis links = new LinkAnalysis();
   private PipelineAnalysis pipelines = new PipelineAnalysis();
-  private boolean needsCatalogSync;
-  private boolean hasCatalogSynced;
+
   private long roundStartNanos;
 
   /** {@code ownsRanges} tests an incarnation. */
@@ -135,7 +124,7 @@ final class HealthView {
 
   /** Only a sync that succeeds tells the stall of a server from an outage of the file store. */
   void recordCatalogSync() {
-    hasCatalogSynced = true;
+    stallRules.recordCatalogSync();
   }
 
   void recordReport(HealthReport report, long now) {
@@ -174,9 +163,7 @@ final class HealthView {
       links = new LinkAnalysis();
       pipelines = new PipelineAnalysis();
       reportingServers.clear();
-      needsCatalogSync = servers.stream().anyMatch(HealthView::isStalled);
-      servers.forEach(server -> server.hasLogAdvanced = false);
-      hasCatalogSynced = false;
+
       roundStartNanos = now;
     }
     fenceUndrainedServers(now);
@@ -194,7 +181,7 @@ final class HealthView {
    * Returns whether the current round needs {@link #recordCatalogSync} to judge a stalled server.
    */
   boolean needsCatalogSync() {
-    return needsCatalogSync;
+    return stallRules.needsCatalogSync();
   }
 
   boolean isCoordinatorCutOff(LockView locks, long now) {
@@ -243,17 +230,16 @@ final class HealthView {
     for (Role role : List.of(Role.SERVER, Role.DATANODE)) {
       Set<NodeId> newlyBad =
           Sets.filter(findings.keySet(), node -> node.role() == role && !isEvicted(node));
-      if (newlyBad.size() > computeBudget(role)) {
+      if (newlyBad.size() > budget.computeLimit(role)) {
         newlyBad.clear();
       }
     }
     servers.stream()
         .filter(server -> isInAllowedPause(server, now))
         .forEach(server -> findings.remove(server.id));
-    List<ObservedServer> stalledServers = findStalledServers();
-    stalledServers.stream()
-        .filter(server -> isEvicted(server.id))
-        .forEach(server -> findings.put(server.id, describeStall(server)));
+    Map<ObservedServer, Finding> stalls = stallRules.finishRound();
+    Maps.filterKeys(stalls, server -> isEvicted(server.id))
+        .forEach((server, finding) -> findings.put(server.id, finding));
 
     findings.keySet().forEach(this::getHistory);
     for (NodeId node : List.copyOf(historiesByNode.keySet())) {
@@ -263,7 +249,7 @@ final class HealthView {
           node.isServer() ? reportingServers.contains(node) : syncs.isConclusive(node),
           now);
     }
-    fenceStalledServers(stalledServers);
+    Maps.filterKeys(stalls, StallRules::shouldFence).forEach(this::fenceServer);
     historiesByNode.values().removeIf(NodeHistory::isExpired);
     probePlanner.planProbes(
         List.copyOf(reportingServers),
@@ -282,7 +268,10 @@ final class HealthView {
               Action.READMIT, node, 0, new Finding(Cause.NONE, "it has passed its probation")));
     } else if (finding == null || history.isEvicted()) {
       return;
-    } else if (history.isPersistentlyBad() && hasBudget(node.role())) {
+    } else if (history.isPersistentlyBad()
+        && (node.isServer()
+            ? budget.canEvictServer(finding.cause(), reportingServers)
+            : budget.canEvictDataNode())) {
       evictNode(node, finding);
       servers.stream()
           .filter(server -> server.id.equals(node))
@@ -292,40 +281,10 @@ final class HealthView {
     }
   }
 
-  /** Such a server serves nothing, so fencing it takes no capacity away and needs no budget. */
-  private void fenceStalledServers(List<ObservedServer> stalledServers) {
-    for (ObservedServer server : List.copyOf(servers)) {
-      server.stalledRoundCount = isStalled(server) ? server.stalledRoundCount : 0;
-      if (stalledServers.contains(server)
-          && ++server.stalledRoundCount >= FENCED_STALL_ROUND_COUNT
-          && server.getStallMillis() >= FENCED_STALL_MILLIS) {
-        fenceServer(server, describeStall(server));
-      }
-    }
-  }
-
-  private List<ObservedServer> findStalledServers() {
-    return hasCatalogSynced && !silenceRules.isMajority(HealthView::isStalled)
-        ? servers.stream().filter(HealthView::isStalled).toList()
-        : List.of();
-  }
-
   /** A server with a long session timeout may pause for that long, which is not slowness. */
   private static boolean isInAllowedPause(ObservedServer server, long now) {
     long silenceNanos = server.lastHeartbeatNanos == null ? 0 : now - server.lastHeartbeatNanos;
     return silenceNanos > MIN_LONG_PAUSE_NANOS && silenceNanos < server.sessionTimeoutNanos;
-  }
-
-  private static boolean isStalled(ObservedServer server) {
-    return server.getStallMillis() >= MIN_STALL_MILLIS;
-  }
-
-  private static Finding describeStall(ObservedServer server) {
-    return Finding.formatFinding(
-        Cause.LOG_STALLED,
-        "it cannot sync its log: logStallMillis=%d, nameNodeSilenceMillis=%d",
-        server.heartbeat.getLogStallMillis(),
-        server.nameNodeSilenceMillis);
   }
 
   private void startDrain(ObservedServer server, Finding finding, long now) {
@@ -383,7 +342,7 @@ final class HealthView {
     }
     hostsByDataNode.forEach(
         (node, nodeHost) -> {
-          if (nodeHost.equals(host) && hasBudget(Role.DATANODE)) {
+          if (nodeHost.equals(host) && budget.canEvictDataNode()) {
             evictNode(node, finding);
           }
         });
@@ -391,37 +350,6 @@ final class HealthView {
 
   private static String getHost(ObservedServer server) {
     return HostAndPort.fromString(server.address.getEndpoint()).getHost();
-  }
-
-  private boolean hasBudget(Role role) {
-    long usedCount =
-        historiesByNode.entrySet().stream()
-            .filter(entry -> entry.getKey().role() == role && entry.getValue().isEvicted())
-            .filter(
-                entry ->
-                    role == Role.SERVER
-                        ? BUDGETED_CAUSES.contains(entry.getValue().getFinding().cause())
-                        : hostsByDataNode.containsKey(entry.getKey()))
-            .count();
-    return usedCount < computeBudget(role)
-        && (role != Role.SERVER
-            || countWorkingServers()
-                >= Math.max(MIN_REMAINING_SERVER_COUNT, servers.size() / 2 + 1));
-  }
-
-  private long countWorkingServers() {
-    return reportingServers.stream()
-        .map(historiesByNode::get)
-        .filter(history -> history == null || !(history.isEvicted() || history.isPersistentlyBad()))
-        .count();
-  }
-
-  private int computeBudget(Role role) {
-    return role == Role.SERVER
-        ? IntMath.divide(servers.size(), SERVERS_PER_EVICTION, RoundingMode.UP)
-        : Math.min(
-            hostsByDataNode.size() / DATANODES_PER_EVICTION,
-            hostsByDataNode.size() - FileStore.REPLICA_COUNT);
   }
 
   private boolean isEvicted(NodeId node) {

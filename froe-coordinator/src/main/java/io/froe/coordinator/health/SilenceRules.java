@@ -63,9 +63,12 @@ final class SilenceRules {
   }
 
   /** A single server is never a majority: there is no mass failure to guard against. */
-  boolean isMajority(Predicate<ObservedServer> condition) {
-    long count = servers.stream().filter(condition).count();
-    return count > 1 && 2 * count > servers.size();
+  static boolean isMajority(long count, int serverCount) {
+    return count > 1 && 2 * count > serverCount;
+  }
+
+  private boolean isMajority(Predicate<ObservedServer> condition) {
+    return isMajority(servers.stream().filter(condition).count(), servers.size());
   }
 
   Map<ObservedServer, Finding> findSilentServers(LockView locks, boolean isElected, long now) {
