@@ -25,13 +25,13 @@ public final class Entries {
   /** The most bytes that an entry takes besides its row, qualifier and value. */
   public static final int MAX_OVERHEAD = 21 + 10 + 10 + 5;
 
-  static final int ROW_LENGTH_OFFSET = 4;
-  static final int FIXED_LENGTH = 21;
+  public static final int ROW_LENGTH_OFFSET = 4;
+  public static final int FIXED_LENGTH = 21;
 
   // Offsets from the end of the row key, which is where the type is.
   static final int FAMILY_OFFSET = 1;
-  static final int QUALIFIER_LENGTH_OFFSET = 5;
-  static final int QUALIFIER_OFFSET = 7;
+  public static final int QUALIFIER_LENGTH_OFFSET = 5;
+  public static final int QUALIFIER_OFFSET = 7;
 
   private static final int CELL_CODE = EntryType.PUT.getCode();
 

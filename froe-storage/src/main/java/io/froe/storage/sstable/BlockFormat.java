@@ -1,7 +1,9 @@
 package io.froe.storage.sstable;
 
 import io.froe.storage.cell.Bytes;
+import io.froe.storage.series.SeriesDecoder;
 import java.util.zip.CRC32C;
+import java.util.zip.DataFormatException;
 
 /**
  * The stored form of every block: {@code payload, u8 codec, u32 content length, u32 checksum}.
@@ -11,6 +13,9 @@ import java.util.zip.CRC32C;
  */
 final class BlockFormat {
   static final int TRAILER_LENGTH = 9;
+
+  /** In place of a {@link Codec}'s code, marks a data block that is stored as separate streams. */
+  static final int SERIES_CODE = 3;
 
   /** Holds the largest entry, and bounds what a damaged length can make a reader allocate. */
   static final int MAX_CONTENT_LENGTH = 272 << 20;
@@ -28,8 +33,14 @@ final class BlockFormat {
     if (codec != Codec.NONE && payloadLength > length - length / 16) {
       return encode(Codec.NONE, content, offset, length, fileOffset, output);
     }
-    output[payloadLength] = (byte) codec.getCode();
-    Bytes.putInt(output, payloadLength + 1, length);
+    return appendTrailer(codec.getCode(), payloadLength, length, fileOffset, output);
+  }
+
+  /** Completes the block whose payload starts {@code output}, and returns its stored length. */
+  static int appendTrailer(
+      int code, int payloadLength, int contentLength, long fileOffset, byte[] output) {
+    output[payloadLength] = (byte) code;
+    Bytes.putInt(output, payloadLength + 1, contentLength);
     int checkedLength = payloadLength + TRAILER_LENGTH - Integer.BYTES;
     Bytes.putInt(output, checkedLength, computeChecksum(output, 0, checkedLength, fileOffset));
     return payloadLength + TRAILER_LENGTH;
@@ -47,7 +58,7 @@ final class BlockFormat {
               "expectedChecksum=%08x, but actualChecksum=%08x", expectedChecksum, actualChecksum));
     }
     int payloadLength = handle.length() - TRAILER_LENGTH;
-    Codec codec = Codec.forCode(stored[offset + payloadLength]);
+    int code = stored[offset + payloadLength];
     int contentLength = Bytes.getInt(stored, offset + payloadLength + 1);
     if (contentLength < 0 || contentLength > MAX_CONTENT_LENGTH) {
       throw new CorruptBlockException("contentLength=" + contentLength + " is out of range");
@@ -55,8 +66,27 @@ final class BlockFormat {
     if (contentLength > maxContentLength) {
       throw new OversizedBlockException(maxContentLength);
     }
+    if (code == SERIES_CODE) {
+      return decodeSeries(stored, offset, payloadLength, contentLength);
+    }
+    Codec codec = Codec.forCode(code);
     byte[] content = codec.allocateContent(stored, offset, payloadLength, contentLength);
     codec.decompress(stored, offset, payloadLength, content);
+    return content;
+  }
+
+  private static byte[] decodeSeries(
+      byte[] stored, int offset, int payloadLength, int contentLength)
+      throws CorruptBlockException {
+    if (contentLength > DataBlockEncoder.MAX_SERIES_BYTES) {
+      throw new CorruptBlockException("a series block cannot have contentLength=" + contentLength);
+    }
+    byte[] content = new byte[contentLength];
+    try {
+      SeriesDecoder.decodeBlock(stored, offset, payloadLength, content);
+    } catch (DataFormatException e) {
+      throw new CorruptBlockException(String.valueOf(e.getMessage()));
+    }
     return content;
   }
 

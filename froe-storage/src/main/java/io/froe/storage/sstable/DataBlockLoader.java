@@ -11,6 +11,9 @@ import java.io.IOException;
  * the further this reads ahead, up to the configured limit. Not thread-safe.
  */
 final class DataBlockLoader implements BlockReader.Parser<EntryBlock> {
+  /** Every cursor may hold a block of this length. */
+  static final int MIN_BLOCK_LIMIT_BYTES = 64 << 10;
+
   /** Up to this many consecutive blocks are read singly, which suits point reads. */
   private static final int MAX_SINGLE_BLOCKS = 2;
 
@@ -18,7 +21,6 @@ final class DataBlockLoader implements BlockReader.Parser<EntryBlock> {
   private static final int MAX_CACHED_BLOCKS = 32;
 
   private static final int READ_AHEAD_GROWTH = 4;
-  private static final int MIN_BLOCK_LIMIT_BYTES = 64 << 10;
   private static final byte[] EMPTY = {};
 
   private final BlockReader reader;

@@ -4,8 +4,6 @@ import io.froe.storage.cell.Bytes;
 
 /** The content of a file's last block, which is uncompressed and has a fixed length. */
 record Footer(BlockHandle metadata, BlockHandle summary, BlockHandle rootIndex) {
-  private static final int VERSION = 1;
-
   /** "FroeSST" and a line feed, as the file shows them. */
   private static final long MAGIC = 0x0A545353656F7246L;
 
@@ -20,7 +18,7 @@ record Footer(BlockHandle metadata, BlockHandle summary, BlockHandle rootIndex) 
     metadata.encode(content, 0);
     summary.encode(content, BlockHandle.ENCODED_LENGTH);
     rootIndex.encode(content, 2 * BlockHandle.ENCODED_LENGTH);
-    Bytes.putInt(content, VERSION_OFFSET, VERSION);
+    Bytes.putInt(content, VERSION_OFFSET, SsTableWriter.FORMAT_VERSION);
     Bytes.putLong(content, MAGIC_OFFSET, MAGIC);
     return content;
   }
@@ -30,9 +28,12 @@ record Footer(BlockHandle metadata, BlockHandle summary, BlockHandle rootIndex) 
       throw new CorruptBlockException("the footer lacks the SSTable magic number");
     }
     int version = Bytes.getInt(content, VERSION_OFFSET);
-    if (version != VERSION) {
+    if (version < 1 || version > SsTableWriter.FORMAT_VERSION) {
       throw new CorruptBlockException(
-          "formatVersion=" + version + ", but this build reads only version " + VERSION);
+          "formatVersion="
+              + version
+              + ", but this build reads only versions 1 to "
+              + SsTableWriter.FORMAT_VERSION);
     }
     return new Footer(
         BlockHandle.decode(content, 0),

@@ -48,6 +48,11 @@ final class LargeBlock implements DeferredValue {
     for (int replica = BlockReader.ANY_REPLICA; replica < FileStore.REPLICA_COUNT; replica++) {
       try {
         reader.readBytes(replica, handle.offset() + payloadLength, trailer, trailer.length);
+        if (trailer[0] == BlockFormat.SERIES_CODE
+            && Math.max(Bytes.getInt(trailer, 1), payloadLength)
+                <= DataBlockEncoder.MAX_SERIES_BYTES) {
+          return null;
+        }
         Codec codec = Codec.forCode(trailer[0]);
         int contentLength = Bytes.getInt(trailer, 1);
         byte[] head =

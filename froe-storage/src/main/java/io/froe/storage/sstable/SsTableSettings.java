@@ -5,7 +5,10 @@ import io.froe.runtime.Setting;
 /** Settings of SSTables and the block cache. */
 public final class SsTableSettings {
   public static final Setting<Long> BLOCK_SIZE =
-      Setting.defineSize("sstable.block-size", "16KB", "Uncompressed size of a data block.");
+      Setting.defineSize(
+          "sstable.block-size",
+          "16KB",
+          "Uncompressed size of a data block. A series block with many columns grows up to four times, to at most 64KB.");
   public static final Setting<Integer> BLOCKS_PER_PARTITION =
       Setting.defineInteger(
           "sstable.blocks-per-partition",
@@ -14,12 +17,15 @@ public final class SsTableSettings {
           "Data blocks that share one index partition and one Bloom filter.");
 
   /**
-   * LZ4 decodes a block 3 microseconds faster. It is off by default because it stores 15% more. Use
-   * it where uncached reads limit the cluster. See {@code journal/sstable-blocks.md}.
+   * LZ4 decodes a block 3 microseconds faster. It is off by default because it stores 15% more, and
+   * series several times as much. Use it where uncached reads limit the cluster. See {@code
+   * journal/sstable-blocks.md}.
    */
   public static final Setting<Codec> CODEC =
       Setting.defineEnum(
-          "sstable.codec", Codec.ZSTD, "Compression of new blocks: zstd, lz4 or none.");
+          "sstable.codec",
+          Codec.ZSTD,
+          "Compression of new blocks: zstd, lz4 or none. Only zstd also encodes series.");
 
   public static final Setting<Integer> FILTER_BITS_PER_ROW =
       Setting.defineInteger(

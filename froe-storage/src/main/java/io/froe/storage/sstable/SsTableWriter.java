@@ -17,6 +17,9 @@ import java.util.Arrays;
  * aborts the file.
  */
 public final class SsTableWriter {
+  /** Version 2 adds series blocks. Readers accept every version up to this one. */
+  public static final int FORMAT_VERSION = 2;
+
   /** Only a block of one entry can be larger. */
   static final int MAX_BLOCK_BYTES = 16 << 20;
 
@@ -27,7 +30,7 @@ public final class SsTableWriter {
 
   private final WritableFile file;
   private final Codec codec;
-  private final int blockBytes;
+  private final DataBlockEncoder dataEncoder;
   private final int blocksPerPartition;
   private final int filterBitsPerRow;
   private final long syncBytes;
@@ -48,7 +51,9 @@ public final class SsTableWriter {
   public SsTableWriter(Settings settings, WritableFile file) {
     this.file = file;
     codec = settings.get(SsTableSettings.CODEC);
-    blockBytes = (int) Math.min(settings.get(SsTableSettings.BLOCK_SIZE), MAX_BLOCK_BYTES);
+    dataEncoder =
+        new DataBlockEncoder(
+            codec, (int) Math.min(settings.get(SsTableSettings.BLOCK_SIZE), MAX_BLOCK_BYTES));
     blocksPerPartition = settings.get(SsTableSettings.BLOCKS_PER_PARTITION);
     filterBitsPerRow = settings.get(SsTableSettings.FILTER_BITS_PER_ROW);
     syncBytes = settings.get(SsTableSettings.SYNC_SIZE);
@@ -60,8 +65,9 @@ public final class SsTableWriter {
     boolean isStreamed =
         entry.getDeferredValue() != null || entry.getLength() > MAX_BUFFERED_ENTRY_BYTES;
     if (data.getLength() > 0
-        && (isStreamed || (long) data.getLength() + entry.getLength() > blockBytes)) {
-      finishDataBlock(writeBlock(data));
+        && (isStreamed
+            || (long) data.getLength() + entry.getLength() > dataEncoder.getBlockBytes())) {
+      writeDataBlock();
     }
     if (fileLength - syncedLength >= Math.max(1, syncBytes)) {
       file.sync();
@@ -100,7 +106,7 @@ public final class SsTableWriter {
   /** Writes the rest, syncs and closes the file, and returns its length. */
   public long finish(byte[] metadata) throws IOException {
     if (data.getLength() > 0) {
-      finishDataBlock(writeBlock(data));
+      writeDataBlock();
     }
     if (partition.getLength() > 0) {
       writePartition();
@@ -138,6 +144,11 @@ public final class SsTableWriter {
     }
     rowHashes[rowHashCount++] =
         Entries.hashRow(entry.getBuffer(), entry.getRowOffset(), entry.getRowLength());
+  }
+
+  private void writeDataBlock() throws IOException {
+    reserveStoredBytes(data.getLength());
+    finishDataBlock(writeStoredBytes(dataEncoder.encodeBlock(data, fileLength, stored)));
   }
 
   private BlockHandle writeLargeBlock(Entry entry) throws IOException {
@@ -184,10 +195,17 @@ public final class SsTableWriter {
               "blockLength=%d exceeds maxBlockLength=%d; the file is abandoned",
               length, BlockFormat.MAX_CONTENT_LENGTH));
     }
+    reserveStoredBytes(length);
+    return writeStoredBytes(BlockFormat.encode(blockCodec, content, 0, length, fileLength, stored));
+  }
+
+  private void reserveStoredBytes(int length) {
     if (stored.length < BlockFormat.getMaxStoredLength(length)) {
       stored = new byte[BlockFormat.getMaxStoredLength(length)];
     }
-    int storedLength = BlockFormat.encode(blockCodec, content, 0, length, fileLength, stored);
+  }
+
+  private BlockHandle writeStoredBytes(int storedLength) throws IOException {
     file.write(stored, 0, storedLength);
     return addBlock(storedLength);
   }

@@ -11,6 +11,9 @@ import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.TestEntries;
 import io.froe.storage.cell.WouldBlockException;
+import io.froe.storage.series.SeriesSamples;
+import io.froe.storage.series.SeriesSamples.Schema;
+import io.froe.storage.series.SeriesSamples.ValueFormat;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -56,6 +59,33 @@ class SsTableTest {
       for (Entry entry : entries) {
         assertThat(entry.isRangeEdit() || table.mayContainRow(entry.copyRow(), readMode)).isTrue();
       }
+    }
+  }
+
+  @Test
+  void storesSeriesInFewBytesAfterOpaqueRows() throws IOException {
+    List<Entry> opaqueRows = createRows(3000);
+    tables.writeTable(opaqueRows);
+    int opaqueLength = tables.hdfs.getFileBytes(tables.getLastPath()).length;
+    for (Schema schema : Schema.values()) {
+      NavigableSet<Entry> entries = TestEntries.createSortedSet();
+      entries.addAll(
+          SeriesSamples.createEntries(
+              SeriesSamples.generateSamples(5000), schema, ValueFormat.DOUBLES));
+      entries.addAll(opaqueRows);
+      SsTable table = tables.writeTable(entries);
+
+      CellCursor cursor = table.openCursor(ReadMode.BLOCKING);
+      cursor.setBufferLimit(0);
+      TestEntries.assertCursorMatches(cursor, entries, new Random(1), 0);
+      assertThat((tables.hdfs.getFileBytes(tables.getLastPath()).length - opaqueLength) / 50_000.0)
+          .as("bytes for each value, with schema=%s", schema)
+          .isLessThan(
+              switch (schema) {
+                case TEXT_KEY, REVERSED_BINARY_KEY -> 1.5;
+                case VERSIONS -> 2.5;
+                case QUALIFIERS -> 3.6;
+              });
     }
   }
 

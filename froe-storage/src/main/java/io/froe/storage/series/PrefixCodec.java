@@ -1,0 +1,63 @@
+package io.froe.storage.series;
+
+import java.util.Arrays;
+
+/** Encodes any byte strings as literals, without the prefix that each shares with the previous. */
+final class PrefixCodec {
+  /** A shorter prefix is often chance, and saves less than its length costs. */
+  private static final int MIN_PREFIX_LENGTH = 2;
+
+  private PrefixCodec() {}
+
+  static void writeStrings(StreamWriter output, Slices strings) {
+    byte[] buffer = strings.getBuffer();
+    long[] lengths = new long[strings.getCount()];
+    long[] suffixLengths = new long[lengths.length];
+    for (int i = 0; i < lengths.length; i++) {
+      int prefixLength = i == 0 ? 0 : getPrefixLength(strings, i);
+      int suffixLength = strings.getLength(i) - prefixLength;
+      lengths[i] = strings.getLength(i);
+      suffixLengths[i] = suffixLength;
+      output.writeLiteral(buffer, strings.getStart(i) + prefixLength, suffixLength);
+    }
+    IntegerCodec.writeIntegers(output, lengths);
+    IntegerCodec.writeIntegers(output, suffixLengths);
+  }
+
+  private static int getPrefixLength(Slices strings, int index) {
+    int length =
+        Arrays.mismatch(
+            strings.getBuffer(),
+            strings.getStart(index - 1),
+            strings.getEnd(index - 1),
+            strings.getBuffer(),
+            strings.getStart(index),
+            strings.getEnd(index));
+    if (length < 0) {
+      return strings.getLength(index);
+    }
+    return length < MIN_PREFIX_LENGTH ? 0 : length;
+  }
+
+  static Slices readStrings(StreamReader input, int count) {
+    long[] lengths = IntegerCodec.readIntegers(input, count);
+    long[] suffixLengths = IntegerCodec.readIntegers(input, count);
+    int totalLength = 0;
+    for (long length : lengths) {
+      totalLength += input.reserveStringBytes(length);
+    }
+    byte[] buffer = new byte[totalLength];
+    Slices strings = new Slices(buffer, count);
+    int previousStart = 0;
+    int start = 0;
+    for (int i = 0; i < count; i++) {
+      int prefixLength = (int) (lengths[i] - suffixLengths[i]);
+      System.arraycopy(buffer, previousStart, buffer, start, prefixLength);
+      input.readLiteral(buffer, start + prefixLength, (int) suffixLengths[i]);
+      previousStart = start;
+      start += (int) lengths[i];
+      strings.addSlice(previousStart, start);
+    }
+    return strings;
+  }
+}

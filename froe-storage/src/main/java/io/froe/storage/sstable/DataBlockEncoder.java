@@ -1,0 +1,114 @@
+package io.froe.storage.sstable;
+
+import com.google.common.primitives.Longs;
+import io.froe.storage.series.SeriesEncoder;
+
+/**
+ * Chooses the encoding and the size of each data block of one file. Not thread-safe.
+ *
+ * <p>Some blocks are encoded both as series and with the file's codec, and the blocks after them
+ * take the same choice. Data without series therefore costs almost nothing extra.
+ */
+final class DataBlockEncoder {
+  private static final int MIN_SERIES_ENTRIES = 4;
+
+  /** Bounds the memory of the encoder and the decoder, which is a few times the block's length. */
+  static final int MAX_SERIES_BYTES = 1 << 20;
+
+  private static final int MAX_COMPARISON_INTERVAL = 128;
+
+  /** With fewer entries, a column's name and first value take more space than the rest. */
+  private static final int TARGET_ENTRIES_PER_COLUMN = 48;
+
+  private static final int MAX_BLOCK_GROWTH = 4;
+
+  private final SeriesEncoder seriesEncoder = new SeriesEncoder();
+  private final Codec codec;
+  private final int configuredBlockBytes;
+  private int blockBytes;
+  private boolean usesSeries;
+
+  /** At the last comparison, the chosen payload's length for each byte of content. */
+  private double comparedRatio;
+
+  private int comparisonInterval = 1;
+  private int blocksUntilComparison;
+
+  DataBlockEncoder(Codec codec, int blockBytes) {
+    this.codec = codec;
+    this.blockBytes = blockBytes;
+    configuredBlockBytes = blockBytes;
+  }
+
+  /** Returns the content length at which the next block ends. */
+  int getBlockBytes() {
+    return blockBytes;
+  }
+
+  /** Writes the stored form of {@code block} to {@code output}, and returns its length. */
+  int encodeBlock(BlockBuilder block, long fileOffset, byte[] output) {
+    int length = block.getLength();
+    if (codec != Codec.ZSTD
+        || block.getEntryCount() < MIN_SERIES_ENTRIES
+        || length > MAX_SERIES_BYTES) {
+      blockBytes = configuredBlockBytes;
+      return encodeWithCodec(block, fileOffset, output);
+    }
+    int storedLength;
+    if (blocksUntilComparison-- <= 0) {
+      storedLength = compareEncodings(block, fileOffset, output);
+    } else {
+      storedLength =
+          usesSeries
+              ? encodeAsSeries(block, fileOffset, output)
+              : encodeWithCodec(block, fileOffset, output);
+      double ratioChange = storedLength / (comparedRatio * length);
+      if (ratioChange > 2 || ratioChange < 0.5) {
+        blocksUntilComparison /= 4; // The data has changed.
+      }
+    }
+    blockBytes = usesSeries ? chooseSeriesBlockBytes(length) : configuredBlockBytes;
+    return storedLength;
+  }
+
+  private int compareEncodings(BlockBuilder block, long fileOffset, byte[] output) {
+    int codecLength = encodeWithCodec(block, fileOffset, output);
+    int seriesLength = encodeAsSeries(block, fileOffset, output);
+    // A smaller gain means mostly opaque values, which the codec alone decodes faster.
+    boolean isSeriesBetter = seriesLength <= codecLength - codecLength / 5;
+    comparisonInterval =
+        isSeriesBetter == usesSeries
+            ? Math.min(4 * comparisonInterval, MAX_COMPARISON_INTERVAL)
+            : 2;
+    blocksUntilComparison = comparisonInterval;
+    usesSeries = isSeriesBetter;
+    int storedLength = usesSeries ? seriesLength : encodeWithCodec(block, fileOffset, output);
+    comparedRatio = (double) storedLength / block.getLength();
+    return storedLength;
+  }
+
+  private int chooseSeriesBlockBytes(int lastLength) {
+    long maxBytes =
+        Math.min(
+            (long) MAX_BLOCK_GROWTH * configuredBlockBytes, DataBlockLoader.MIN_BLOCK_LIMIT_BYTES);
+    return (int)
+        Longs.constrainToRange(
+            (long) lastLength * TARGET_ENTRIES_PER_COLUMN / seriesEncoder.getEntriesPerColumn(),
+            configuredBlockBytes,
+            Math.max(configuredBlockBytes, maxBytes));
+  }
+
+  private int encodeWithCodec(BlockBuilder block, long fileOffset, byte[] output) {
+    return BlockFormat.encode(codec, block.getContent(), 0, block.getLength(), fileOffset, output);
+  }
+
+  private int encodeAsSeries(BlockBuilder block, long fileOffset, byte[] output) {
+    int length = block.getLength();
+    int payloadLength =
+        seriesEncoder.encodeBlock(block.getContent(), length, block.getEntryCount(), output);
+    return payloadLength < length
+        ? BlockFormat.appendTrailer(
+            BlockFormat.SERIES_CODE, payloadLength, length, fileOffset, output)
+        : encodeWithCodec(block, fileOffset, output);
+  }
+}
