@@ -3,6 +3,7 @@ package io.froe.runtime.memory;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
@@ -23,6 +24,7 @@ public final class MemoryPlan {
   private static final double SPILL_HEADROOM_FRACTION = 0.08;
 
   private static final long MIN_HEAP_BYTES = 128 << 20;
+  private static final int ARRAY_HEADER_BYTES = 16;
 
   /** The sizes of one budget. It stops borrowing when the pool has only {@code headroomBytes}. */
   record Share(long guaranteedBytes, long maxBytes, long headroomBytes) {}
@@ -180,6 +182,23 @@ public final class MemoryPlan {
   /** Returns what one read may hold without a reservation: once of a row, and twice of blocks. */
   public int getThreadBufferBytes() {
     return (int) Longs.constrainToRange(heapBytes / 2048, 64 << 10, 2 << 20);
+  }
+
+  /**
+   * Returns the size of G1's regions. An array of half a region or more gets whole regions, and on
+   * Java 17 is never moved, so many long-lived ones leave no contiguous space for a large one.
+   */
+  public long getRegionBytes() {
+    return LongMath.ceilingPowerOfTwo(Longs.constrainToRange(heapBytes / 2048, 1 << 20, 32 << 20));
+  }
+
+  /** Returns the part of its regions that an array of {@code length} bytes leaves unusable. */
+  public long getArrayPaddingBytes(int length) {
+    long regionBytes = getRegionBytes();
+    long arrayBytes = (long) length + ARRAY_HEADER_BYTES;
+    return arrayBytes >= regionBytes / 2
+        ? Math.floorMod(-arrayBytes, regionBytes)
+        : regionBytes % arrayBytes / (regionBytes / arrayBytes);
   }
 
   /** Returns the blocks that the input files of one compaction may hold together. */

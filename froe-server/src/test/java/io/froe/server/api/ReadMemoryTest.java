@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Server 0 owns the rows, and has 22 MB for reads. Server 1 forwards the scans. */
 final class ReadMemoryTest {
-  private static final int VALUE_BYTES = 3_450_000;
+  private static final int VALUE_BYTES = 3_140_000;
 
   private ApiCluster cluster;
   private FroeClient client;
@@ -61,7 +61,7 @@ final class ReadMemoryTest {
 
   @Test
   void refusesRowAboveTheBudgetButServesItsCells() throws IOException {
-    writeCells("b", 6, VALUE_BYTES);
+    writeCells("b", 7, VALUE_BYTES);
 
     assertThatThrownBy(() -> cluster.simulation.await(startScan("")))
         .hasMessageContainingAll("FAILED_PRECONDITION", "rowKeyHex=62", "maxReadBytes=");

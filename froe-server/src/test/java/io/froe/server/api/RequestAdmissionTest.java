@@ -160,6 +160,13 @@ final class RequestAdmissionTest {
         .allMatch(status -> status.getCode() == 0);
   }
 
+  @Test
+  void countsALargeValueAtTheRegionsThatItOccupies() throws IOException {
+    assertThat(sendWrite(createWrite(1, 530_000))).isEqualTo(Status.OK);
+
+    assertThat(cluster.servers.get(0).context.getMemoryBytes()).isBetween(1L << 20, 1_100_000L);
+  }
+
   private static void assertInvalid(Status status, String expectedText) {
     assertThat(status.getCode()).as("%s", status).isEqualTo(Status.Code.INVALID_ARGUMENT);
     assertThat(status.getDescription()).contains(expectedText, "server.memory");

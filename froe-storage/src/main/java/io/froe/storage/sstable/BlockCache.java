@@ -45,7 +45,7 @@ public final class BlockCache {
     this.environment = environment;
     MemoryPlan plan = MemoryPlan.createFrom(settings);
     long capacityBytes = plan.getMaxCacheBytes();
-    maxBlockBytes = capacityBytes / MAX_BLOCK_FRACTION_INVERSE;
+    maxBlockBytes = Math.min(capacityBytes / MAX_BLOCK_FRACTION_INVERSE, plan.getRegionBytes() / 4);
     readAheadBytes =
         (int) Math.min(settings.get(SsTableSettings.READ_AHEAD), plan.getThreadBufferBytes());
     blocks =

@@ -41,7 +41,8 @@ final class RangeLayers {
   }
 
   void addEdit(EditWorkspace workspace, EditEncoder edit) {
-    long addedBytes = activeBuffer.addEdit(workspace, edit, core.getSchema());
+    long addedBytes =
+        activeBuffer.addEdit(workspace, edit, core.getSchema(), context.getMemoryPool().getPlan());
     if (addedBytes != 0) {
       context.getMemtableBudget().addUsedBytes(addedBytes);
     }

@@ -1,5 +1,6 @@
 package io.froe.storage.range.state;
 
+import io.froe.runtime.memory.MemoryPlan;
 import io.froe.storage.cell.CellSource;
 import io.froe.storage.edit.EditEncoder;
 import io.froe.storage.memtable.Memtable;
@@ -10,9 +11,13 @@ import io.froe.storage.wal.LogWriter;
 /** A memtable, and what is known about its edits. One thread at a time changes it; any reads it. */
 @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer at a time.
 public final class WriteBuffer {
+  /** A shorter entry wastes little of its region. */
+  private static final int MIN_PADDED_ENTRY_BYTES = 64 << 10;
+
   private final Memtable memtable = new Memtable();
   private final RunningTotals totals = new RunningTotals(memtable);
   private final long previousCounter;
+  private long paddingBytes;
   private volatile long editCount;
   private volatile long editBytes;
   private volatile long memoryBytes;
@@ -82,15 +87,19 @@ public final class WriteBuffer {
   }
 
   /** Adds the entries of {@code workspace.reader}, and returns the growth in bytes of memory. */
-  long addEdit(EditWorkspace workspace, EditEncoder edit, TableSchema schema) {
+  long addEdit(EditWorkspace workspace, EditEncoder edit, TableSchema schema, MemoryPlan plan) {
     while (workspace.reader.hasNextEntry()) {
       workspace.entries.clear();
       int offset = workspace.reader.addNextEntry(workspace.entries);
       totals.addEntry(workspace.entries.getBuffer(), offset, schema);
+      if (workspace.entries.getLength() > MIN_PADDED_ENTRY_BYTES) {
+        paddingBytes += plan.getArrayPaddingBytes(workspace.entries.getLength());
+      }
     }
     editCount++;
     editBytes += edit.getLength();
-    long addedBytes = memtable.getMemoryBytes() + totals.getMemoryBytes() - memoryBytes;
+    long addedBytes =
+        memtable.getMemoryBytes() + totals.getMemoryBytes() + paddingBytes - memoryBytes;
     if (addedBytes != 0) {
       memoryBytes += addedBytes;
     }
