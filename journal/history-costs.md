@@ -42,3 +42,15 @@ Pushing more filter types into the read hints would have fixed the two reported 
 ## Evidence
 
 `ReadCostTest` and `WideRowFilterTest` count steps. `RowResolverPropertyTest` writes through the running totals and compacts contiguous files.
+
+On a cluster of two servers, on a shared machine under load:
+
+| read | before | after | control |
+|---|---|---|---|
+| 50,000 time-range deletes | 12 to 25 s | 159 ms | 136 ms without a rule |
+| scan after up to 8,000 prefix drops | 14 s after 10,000 | 206 ms | 245 ms without drops |
+| sum, after each million of 10 million inputs | 300 ms at 4 million | 1.5 to 3.2 ms | 1.8 to 2.6 times a cell with one input |
+| 10 of 5 million columns, by regular expression | an error | 2.2 to 6.2 s | |
+| the same, by an offset of 5 or 4.5 million and a limit | an error | 11 ms, 1.2 s | |
+
+Still linear in the history: a column's time-range deletes until a compaction of the oldest files, and replayed aggregate inputs until the first flush.

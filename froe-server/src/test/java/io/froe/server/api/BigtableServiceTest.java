@@ -328,6 +328,28 @@ final class BigtableServiceTest {
   }
 
   @Test
+  void reportsTheSizeOfEachRangeInItsSample() {
+    for (String key : List.of("a", "h1", "h2", "m")) {
+      MutateRowRequest.Builder write = createWrite(key).toBuilder();
+      write
+          .getMutationsBuilder(0)
+          .getSetCellBuilder()
+          .setValue(ByteString.copyFrom(new byte[10_000]));
+      assertThat(executeCall(BigtableGrpc.getMutateRowMethod(), write.build()).getValues())
+          .hasSize(1);
+    }
+    SampleRowKeysRequest.Builder request = SampleRowKeysRequest.newBuilder().setTableName(TABLE);
+    assertThat(executeCall(BigtableGrpc.getSampleRowKeysMethod(), request.build()).getValues())
+        .extracting(sample -> sample.getOffsetBytes() / 10_000)
+        .containsExactly(1L, 4L, 4L, 4L);
+
+    request.getRowRangeBuilder().setStartKeyClosed(toBytes("b")).setEndKeyOpen(toBytes("i"));
+    assertThat(executeCall(BigtableGrpc.getSampleRowKeysMethod(), request.build()).getValues())
+        .extracting(sample -> sample.getRowKey().toStringUtf8() + sample.getOffsetBytes() / 10_000)
+        .containsExactly("g0", "i2");
+  }
+
+  @Test
   void namesTheCauseOfEachRefusal() {
     assertRefusal(
         executeCall(

@@ -14,8 +14,10 @@ import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeState;
 import io.froe.protocol.RangeWork;
 import io.froe.protocol.SequenceNumber;
+import io.froe.protocol.keys.RowKeys;
 import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.ReadMode;
+import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.context.RangeSettings;
@@ -358,6 +360,23 @@ public final class Range {
   /** Blocks to find the key that halves the range's bytes; null if it has too few rows. */
   public @Nullable ByteString findSplitKey() throws IOException {
     return SplitKeyFinder.findKeyBySize(core, getStatistics().unflushedBytes());
+  }
+
+  /** Returns the stored size of the rows in {@code [startKey, endKey)}, before replication. */
+  public long estimateBytes(ByteString startKey, ByteString endKey, ReadMode readMode)
+      throws RangeUnavailableException, IOException {
+    RangeStatistics statistics = getStatistics();
+    core.checkServing();
+    long unflushedBytes =
+        statistics.hasRecoveredRun() ? statistics.memoryBytes() : statistics.unflushedBytes();
+    if (RowKeys.compareKeys(startKey, getDescriptor().getStartKey()) <= 0
+        && !RowKeys.exceedsEnd(getDescriptor().getEndKey(), endKey)) {
+      return statistics.fileBytes() + unflushedBytes;
+    }
+    if (readMode == ReadMode.CACHED_ONLY) {
+      throw new WouldBlockException();
+    }
+    return SplitKeyFinder.sumBytesWithin(core, unflushedBytes, new KeyBounds(startKey, endKey));
   }
 
   /** Returns the key that halves the recent requests; null if they are for a single row. */

@@ -40,7 +40,7 @@ final class RangeReader {
     core.checkContainsRow(key);
     core.checkServing();
     try (RangeView view = core.acquireView()) {
-      Row row = createResolver(view).readRow(key, hints, budget);
+      Row row = createResolver(view, hints).readRow(key, hints, budget);
       countRead(key);
       return row;
     }
@@ -54,7 +54,7 @@ final class RangeReader {
     RowCursor rows = null;
     try {
       rows =
-          createResolver(view)
+          createResolver(view, hints)
               .scanRows(bounds.getStartKey(), bounds.getEndKey(), isReversed, hints, budget);
       countRead(bounds.getStartKey());
       return new ViewCursor(view, rows);
@@ -65,10 +65,11 @@ final class RangeReader {
     }
   }
 
-  private RowResolver createResolver(RangeView view) throws RangeUnavailableException {
+  private RowResolver createResolver(RangeView view, ReadHints hints)
+      throws RangeUnavailableException {
     long counter = core.getVisibleCounter();
     core.checkServing();
-    return core.createResolver(view, counter);
+    return core.createResolver(view, counter, hints);
   }
 
   private void countRead(byte[] key) {

@@ -1,10 +1,13 @@
 package io.froe.storage.row;
 
+import com.google.common.math.LongMath;
 import io.froe.storage.cell.CellCursor;
 import io.froe.storage.cell.CellSource;
+import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.EntryStream;
 import io.froe.storage.cell.MergingCursor;
 import io.froe.storage.cell.ReadMode;
+import io.froe.storage.cell.SeekKeys;
 import io.froe.storage.cell.Sequence;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * schema lacks count as dropped.
  */
 public final class RowResolver {
+  /** A time at which no max-age rule removes anything. */
+  public static final long BEFORE_ANY_EXPIRY = Long.MIN_VALUE;
+
   private static final byte[] LOWEST_ROW = {0};
 
   private final List<? extends CellSource> sources;
@@ -49,12 +55,7 @@ public final class RowResolver {
 
   /** Returns the row, or null if it has no visible cell that the hints select. */
   public @Nullable Row readRow(byte[] key, ReadHints hints, ReadBudget budget) throws IOException {
-    List<CellSource> candidates = new ArrayList<>(sources.size());
-    for (CellSource source : sources) {
-      if (key.length > 0 && source.mayContainRow(key, budget.getMode())) {
-        candidates.add(source);
-      }
-    }
+    List<CellSource> candidates = findSourcesOfRow(key, budget);
     if (candidates.isEmpty()) {
       return null;
     }
@@ -115,6 +116,72 @@ public final class RowResolver {
     return new FullCompactionStream(
         walker,
         new CellResolver(walker, rangeEdits, schema, ReadHints.ALL, readPoint, nowMicros, true));
+  }
+
+  /**
+   * Like {@link #openFullCompaction}, for the oldest files of the range and at any past time. Later
+   * edits may precede that time, so it removes by age only what no delete of newer versions can
+   * keep.
+   */
+  public EntryStream openPrefixCompaction(int bufferBytes) throws IOException {
+    EntryStream entries =
+        new RowResolver(sources, schema, readPoint, BEFORE_ANY_EXPIRY)
+            .openFullCompaction(bufferBytes);
+    return new EntryStream() {
+      @Override
+      public @Nullable Entry next() throws IOException {
+        Entry entry;
+        do {
+          entry = entries.next();
+        } while (entry != null
+            && entry.getType().isCell()
+            && schema.isExpired(entry.getFamilyId(), entry.getTimestamp(), nowMicros));
+        return entry;
+      }
+
+      @Override
+      public void close() {
+        entries.close();
+      }
+    };
+  }
+
+  /** Returns whether {@code entry} is the newest write of a visible cell. Blocks. */
+  public boolean isVisible(Entry entry, int bufferBytes) throws IOException {
+    ReadHints hints =
+        ReadHints.ALL
+            .withFamilyIds(List.of(entry.getFamilyId()))
+            .withQualifier(entry.getQualifier())
+            .withTimestamps(entry.getTimestamp(), LongMath.saturatedAdd(entry.getTimestamp(), 1));
+    ReadBudget budget = new ReadBudget(ReadMode.BLOCKING);
+    byte[] key = entry.copyRow();
+    try (CellCursor cursor = MergingCursor.open(findSourcesOfRow(key, budget), budget.getMode())) {
+      cursor.setBufferLimit(bufferBytes);
+      EntryWalker walker = new EntryWalker(cursor, budget);
+      walker.seek(SeekKeys.beforeRow(key));
+      CellResolver resolver =
+          new CellResolver(
+              walker,
+              new RangeEditIndex(sources, readPoint, budget),
+              schema,
+              hints,
+              readPoint,
+              nowMicros,
+              false);
+      resolver.startRow(entry);
+      Entry cell = resolver.nextCell();
+      return cell != null && cell.compareKey(entry) == 0;
+    }
+  }
+
+  private List<CellSource> findSourcesOfRow(byte[] key, ReadBudget budget) throws IOException {
+    List<CellSource> candidates = new ArrayList<>(sources.size());
+    for (CellSource source : sources) {
+      if (key.length > 0 && source.mayContainRow(key, budget.getMode())) {
+        candidates.add(source);
+      }
+    }
+    return candidates;
   }
 
   /** See {@link CellCursor#setBufferLimit} for {@code bufferBytes}. */

@@ -16,6 +16,7 @@ public final class TableSchema {
   private final TableDescriptor descriptor;
   private final ImmutableList<Family> families;
   private final int[] familyIds;
+  private final boolean hasHadVersionLimit;
   private final ImmutableMap<String, Family> familiesByName;
   private final ImmutableMap<ByteString, Family> familiesByNameBytes;
 
@@ -27,6 +28,13 @@ public final class TableSchema {
             .sorted(Comparator.comparingInt(Family::id))
             .collect(toImmutableList());
     familyIds = families.stream().mapToInt(Family::id).toArray();
+    hasHadVersionLimit =
+        families.stream()
+            .anyMatch(
+                family ->
+                    family.gcPolicy().dependsOnRank()
+                        || family.policyChanges().stream()
+                            .anyMatch(change -> change.previousPolicy().dependsOnRank()));
     familiesByName = Maps.uniqueIndex(families, Family::name);
     familiesByNameBytes =
         Maps.uniqueIndex(families, family -> ByteString.copyFromUtf8(family.name()));
@@ -50,6 +58,17 @@ public final class TableSchema {
 
   public boolean hasMaxAgeRule() {
     return families.stream().anyMatch(family -> family.gcPolicy().hasMaxAge());
+  }
+
+  /** Returns whether any present or past GC rule depends on the number of versions. */
+  public boolean hasHadVersionLimit() {
+    return hasHadVersionLimit;
+  }
+
+  /** Returns whether a cell's age alone removes it, however few newer versions it has. */
+  public boolean isExpired(int familyId, long timestampMicros, long nowMicros) {
+    Family family = findFamily(familyId);
+    return family != null && timestampMicros < family.gcPolicy().getCutoffMicros(0, nowMicros);
   }
 
   /** Returns the families in id order. */

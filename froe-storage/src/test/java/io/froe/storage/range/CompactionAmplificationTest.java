@@ -1,10 +1,13 @@
 package io.froe.storage.range;
 
+import static io.froe.storage.range.RangeFixture.addToSum;
+import static io.froe.storage.range.RangeFixture.deleteRow;
 import static io.froe.storage.range.RangeFixture.setCell;
 import static io.froe.storage.range.RangeFixture.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.bigtable.admin.v2.GcRule;
+import com.google.bigtable.v2.Mutation;
 import io.froe.storage.range.context.RangeSettings;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -15,131 +18,143 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Prints the bytes that compaction policies write and keep, and bounds them for the defaults. The
- * figures are counts from a simulation, so they do not depend on the machine.
+ * Prints and bounds the bytes that compactions write and keep over six retention periods. The
+ * figures are counts from a simulation, so they do not depend on the machine. {@code
+ * -Dcompaction.time-windows=0}, or another value of a compaction setting, measures another policy.
  */
 @Tag("full")
-class CompactionAmplificationTest {
-  private static final int FLUSH_COUNT = 600;
+class CompactionAmplificationTest extends RangeTestBase {
+  private static final int PERIOD_COUNT = 6;
   private static final int ROWS_PER_FLUSH = 200;
-  private static final int LIVE_FLUSH_COUNT = 100;
 
-  /** The retention of a telemetry table. */
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final MeterRegistry meters = new SimpleMeterRegistry();
+
+  /** All but the first two have a max-age of one period. */
   enum Workload {
     KEEP_ALL,
+    /** Overwrites of as many rows as one period writes. */
+    ONE_VERSION,
     MAX_AGE,
-    ONE_VERSION
+    /** 5% of the samples are up to half a period late, and 0.1% up to a period early. */
+    LATE_SAMPLES,
+    /** 0.5% of the edits delete a row. */
+    DELETES,
+    /** 10% of the edits add to counters that never expire. */
+    COUNTERS,
+    /** Overwrites of a tenth as many rows as one period writes, of which one version is kept. */
+    OVERWRITES
   }
-
-  /**
-   * The costs of one run.
-   *
-   * @param write the bytes of flushes and compactions per flushed byte
-   * @param maxSpace the largest ratio of file bytes to live bytes in the second half of the run
-   */
-  private record Amplification(double write, double maxSpace, double meanFileCount) {}
 
   @ParameterizedTest
-  @EnumSource
-  void boundsAmplificationOfDefaultPolicy(Workload workload) throws Exception {
-    for (String minFileCount : List.of("4", "10")) {
-      measurePolicy(workload, minFileCount, "0.25");
-    }
-    for (String garbageFraction : List.of("0.25", "0.33", "0.5", "100")) {
-      measurePolicy(workload, "6", garbageFraction);
-    }
-    Amplification result =
-        measurePolicy(
-            workload,
-            RangeSettings.COMPACTION_MIN_FILES.defaultValue(),
-            RangeSettings.COMPACTION_GARBAGE_FRACTION.defaultValue());
-
-    assertThat(result.write()).isLessThan(6);
-    assertThat(result.maxSpace()).isLessThan(1.8);
-    assertThat(result.meanFileCount()).isLessThan(10);
-  }
-
-  private static Amplification measurePolicy(
-      Workload workload, String minFileCount, String garbageFraction) throws Exception {
-    try (RangeFixture fixture = new RangeFixture(1)) {
-      fixture.setSetting(RangeSettings.COMPACTION_MIN_FILES, minFileCount);
-      fixture.setSetting(RangeSettings.COMPACTION_GARBAGE_FRACTION, garbageFraction);
-      fixture.setSetting(RangeSettings.COMPACTION_MIN_INTERVAL, "1s");
-      fixture.changeGcRule(createRule(workload));
-      Amplification result = runWorkload(fixture, workload);
-      System.out.printf(
-          "%s minFiles=%s garbageFraction=%s: write %.2f, space %.2f, files %.1f%n",
-          workload,
-          minFileCount,
-          garbageFraction,
-          result.write(),
-          result.maxSpace(),
-          result.meanFileCount());
-      return result;
-    }
-  }
-
-  /** Flushes once per second. With retention, the live rows equal those of 100 flushes. */
-  private static Amplification runWorkload(RangeFixture fixture, Workload workload)
+  @CsvSource({
+    "KEEP_ALL, 100, 6, 1.8, 10",
+    "ONE_VERSION, 100, 6, 1.8, 10",
+    "MAX_AGE, 30, 2.2, 1.2, 11",
+    "MAX_AGE, 100, 2.2, 1.2, 16",
+    "MAX_AGE, 200, 2.2, 1.2, 22",
+    "MAX_AGE, 500, 3.2, 1.2, 18",
+    "LATE_SAMPLES, 100, 2.2, 1.25, 17",
+    "DELETES, 100, 2.2, 1.2, 16",
+    "COUNTERS, 100, 2.3, 1.2, 17",
+    "OVERWRITES, 100, 6, 1.8, 10"
+  })
+  void boundsAmplification(
+      Workload workload,
+      int periodSeconds,
+      double maxWriteRatio,
+      double maxSpaceRatio,
+      double maxMeanFileCount)
       throws Exception {
-    Range range = fixture.createRange();
-    MeterRegistry meters = new SimpleMeterRegistry();
-    fixture.getOwner(range).process.setMeterRegistry(meters);
-    SplittableRandom random = new SplittableRandom(1);
+    Range range = createRange(workload, periodSeconds);
     LongSummaryStatistics fileCounts = new LongSummaryStatistics();
-    long startNanos = fixture.simulation.getNowNanos();
-    double maxSpace = 0;
-    for (int flushCount = 1; flushCount <= FLUSH_COUNT; flushCount++) {
-      writeRows(fixture, range, workload, random);
+    long startNanos = simulation.getNowNanos();
+    long peakBytes = 0;
+    for (int second = 1; second <= PERIOD_COUNT * periodSeconds; second++) {
+      writeRows(range, workload, periodSeconds);
       range.flush();
-      while (range.needsCompaction()) {
-        range.compact(false);
+      runCompactions(range);
+      if (second > PERIOD_COUNT * periodSeconds / 2) {
+        fileCounts.accept(range.getStatistics().fileCount());
+        peakBytes = Math.max(peakBytes, range.getStatistics().fileBytes());
       }
-      fileCounts.accept(range.getStatistics().fileCount());
-      if (flushCount > FLUSH_COUNT / 2) {
-        double liveShare =
-            workload == Workload.KEEP_ALL ? 1 : (double) LIVE_FLUSH_COUNT / flushCount;
-        double liveBytes = liveShare * getWrittenBytes(meters, "flush");
-        maxSpace = Math.max(maxSpace, range.getStatistics().fileBytes() / liveBytes);
-      }
-      long nextNanos = startNanos + Duration.ofSeconds(flushCount).toNanos();
-      fixture.simulation.runFor(
-          Duration.ofNanos(Math.max(0, nextNanos - fixture.simulation.getNowNanos())));
+      long nextNanos = startNanos + Duration.ofSeconds(second).toNanos();
+      simulation.runFor(Duration.ofNanos(Math.max(0, nextNanos - simulation.getNowNanos())));
     }
-    return new Amplification(
-        1 + getWrittenBytes(meters, "compaction") / getWrittenBytes(meters, "flush"),
-        maxSpace,
-        fileCounts.getAverage());
+    double writeRatio = 1 + getWrittenBytes("compaction") / getWrittenBytes("flush");
+    range.compact(true);
+    double spaceRatio = (double) peakBytes / range.getStatistics().fileBytes();
+    System.out.printf(
+        "%s flushesPerPeriod=%d: write %.2f, space %.2f, files %.1f%n",
+        workload, periodSeconds, writeRatio, spaceRatio, fileCounts.getAverage());
+
+    assertThat(writeRatio).isLessThan(maxWriteRatio);
+    assertThat(spaceRatio).isLessThan(maxSpaceRatio);
+    assertThat(fileCounts.getAverage()).isLessThan(maxMeanFileCount);
   }
 
-  private static void writeRows(
-      RangeFixture fixture, Range range, Workload workload, SplittableRandom random)
-      throws Exception {
+  private Range createRange(Workload workload, int periodSeconds) throws Exception {
+    for (var setting :
+        List.of(
+            RangeSettings.COMPACTION_TIME_WINDOWS,
+            RangeSettings.COMPACTION_MIN_FILES,
+            RangeSettings.COMPACTION_MAX_FILES,
+            RangeSettings.COMPACTION_GARBAGE_FRACTION)) {
+      fixture.setSetting(setting, System.getProperty(setting.key(), setting.defaultValue()));
+    }
+    fixture.setSetting(RangeSettings.COMPACTION_MIN_INTERVAL, "1s");
+    fixture.changeGcRule(createRule(workload, periodSeconds));
+    Range range = fixture.createRange();
+    fixture.getOwner(range).process.setMeterRegistry(meters);
+    return range;
+  }
+
+  private void writeRows(Range range, Workload workload, int periodSeconds) throws Exception {
     MultiRangeWriter batch = new MultiRangeWriter(fixture.getOwner(range).context);
-    long timestampMicros = fixture.simulation.getWallMicros() / 1000 * 1000;
+    long nowMicros = simulation.getWallMicros() / 1000 * 1000;
     for (int index = 0; index < ROWS_PER_FLUSH; index++) {
-      int device = random.nextInt(LIVE_FLUSH_COUNT * ROWS_PER_FLUSH);
-      String key = device + (workload == Workload.ONE_VERSION ? "" : "#" + timestampMicros);
-      String value = random.longs(6).mapToObj(Long::toHexString).collect(Collectors.joining());
-      batch.add(range, toBytes(key), List.of(setCell(timestampMicros, value)), null);
+      int device = random.nextInt(periodSeconds * ROWS_PER_FLUSH);
+      int permille = random.nextInt(1000);
+      long timestampMicros = nowMicros;
+      if (workload == Workload.LATE_SAMPLES && permille <= 50) {
+        timestampMicros += random.nextLong(periodSeconds) * (permille == 0 ? 1_000_000 : -500_000);
+      }
+      String key =
+          switch (workload) {
+            case ONE_VERSION -> "" + device;
+            case OVERWRITES -> "" + device / 10;
+            default -> device + "#" + timestampMicros;
+          };
+      Mutation mutation =
+          setCell(
+              timestampMicros,
+              random.longs(6).mapToObj(Long::toHexString).collect(Collectors.joining()));
+      if (workload == Workload.DELETES && permille < 5) {
+        mutation = deleteRow();
+      } else if (workload == Workload.COUNTERS && permille < 100) {
+        key = "" + device % 100;
+        mutation = addToSum(1);
+      }
+      batch.add(range, toBytes(key), List.of(mutation), null);
     }
-    fixture.simulation.await(batch.commit());
+    simulation.await(batch.commit());
   }
 
-  private static GcRule createRule(Workload workload) {
-    GcRule.Builder rule = GcRule.newBuilder();
-    switch (workload) {
-      case MAX_AGE -> rule.getMaxAgeBuilder().setSeconds(LIVE_FLUSH_COUNT);
-      case ONE_VERSION -> rule.setMaxNumVersions(1);
-      case KEEP_ALL -> {}
+  private static GcRule createRule(Workload workload, int periodSeconds) {
+    GcRule.Union.Builder rules = GcRule.Union.newBuilder();
+    if (workload == Workload.ONE_VERSION || workload == Workload.OVERWRITES) {
+      rules.addRulesBuilder().setMaxNumVersions(1);
     }
-    return rule.build();
+    if (workload != Workload.ONE_VERSION && workload != Workload.KEEP_ALL) {
+      rules.addRulesBuilder().getMaxAgeBuilder().setSeconds(periodSeconds);
+    }
+    return GcRule.newBuilder().setUnion(rules).build();
   }
 
-  private static double getWrittenBytes(MeterRegistry meters, String purpose) {
+  private double getWrittenBytes(String purpose) {
     return meters.counter("froe.range.written.bytes", "purpose", purpose).count();
   }
 }

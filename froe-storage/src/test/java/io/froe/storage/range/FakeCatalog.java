@@ -6,11 +6,13 @@ import com.google.protobuf.ByteString;
 import io.froe.protocol.CommitRequest;
 import io.froe.protocol.DataFile;
 import io.froe.protocol.FileId;
+import io.froe.protocol.FileStatistics;
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeCompacted;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeFlushed;
 import io.froe.protocol.SequenceNumber;
+import io.froe.protocol.keys.RowKeys;
 import io.froe.storage.range.file.FileAttempt;
 import io.froe.storage.range.file.RangeCatalog;
 import io.froe.storage.range.maintenance.RangeFlusher;
@@ -19,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** The range records of a catalog, with its conditions on commits. */
 final class FakeCatalog {
@@ -68,8 +71,14 @@ final class FakeCatalog {
     RangeDescriptor.Builder left = parent.toBuilder().setEndKey(splitKey).clearFiles();
     RangeDescriptor.Builder right = parent.toBuilder().setStartKey(splitKey).clearFiles();
     for (DataFile file : parent.getFilesList()) {
-      left.addFiles(file.toBuilder().setEndKey(splitKey));
-      right.addFiles(file.toBuilder().setStartKey(splitKey));
+      boolean hasLeftRows = RowKeys.compareKeys(file.getStartKey(), splitKey) < 0;
+      boolean hasRightRows = RowKeys.isBeforeEnd(splitKey, file.getEndKey());
+      if (hasLeftRows) {
+        left.addFiles(hasRightRows ? file.toBuilder().setEndKey(splitKey).build() : file);
+      }
+      if (hasRightRows) {
+        right.addFiles(hasLeftRows ? file.toBuilder().setStartKey(splitKey).build() : file);
+      }
     }
     return List.of(addRange(left), addRange(right));
   }
@@ -88,6 +97,13 @@ final class FakeCatalog {
                     RangeFlusher.SEQUENCE_ORDER))
             .setMaxServerTimestamp(
                 Math.max(left.getMaxServerTimestamp(), right.getMaxServerTimestamp())));
+  }
+
+  /** Edits the statistics of each file of a closed range. */
+  void changeStatistics(long rangeId, Consumer<FileStatistics.Builder> edit) {
+    RangeDescriptor.Builder range = getRange(rangeId).toBuilder();
+    range.getFilesBuilderList().forEach(file -> edit.accept(file.getStatisticsBuilder()));
+    rangesById.put(rangeId, range.build());
   }
 
   RangeCatalog connect(long incarnation) {

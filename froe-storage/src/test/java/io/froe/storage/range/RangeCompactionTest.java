@@ -13,16 +13,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.bigtable.admin.v2.GcRule;
 import com.google.protobuf.ByteString;
-import io.froe.protocol.FileStatistics;
+import io.froe.protocol.DataFile;
 import io.froe.runtime.Settings;
 import io.froe.simulation.Breakpoint;
 import io.froe.storage.range.RangeFixture.Server;
 import io.froe.storage.range.context.RangeSettings;
 import io.froe.storage.range.maintenance.CompactionPolicy;
-import io.froe.storage.range.maintenance.CompactionPolicy.Candidate;
+import io.froe.storage.range.maintenance.FileSummary;
 import io.froe.storage.row.RowCursor;
 import io.froe.storage.row.TableSchema;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -82,8 +81,8 @@ class RangeCompactionTest extends RangeTestBase {
   @Test
   void raisesRateLimitAsMergesFallBehind() {
     CompactionPolicy policy = new CompactionPolicy(Settings.DEFAULTS);
-    Candidate small = new Candidate(1 << 20, false, FileStatistics.getDefaultInstance());
-    Candidate large = new Candidate(300 << 20, false, FileStatistics.getDefaultInstance());
+    FileSummary small = new FileSummary(1 << 20, DataFile.getDefaultInstance());
+    FileSummary large = new FileSummary(300 << 20, DataFile.getDefaultInstance());
 
     assertThat(policy.getRateLimit(nCopies(8, small), 12)).isEqualTo(8 << 20);
     assertThat(policy.getRateLimit(nCopies(10, small), 12)).isEqualTo(32 << 20);
@@ -253,12 +252,5 @@ class RangeCompactionTest extends RangeTestBase {
       batch.add(range, toBytes(prefix + index), List.of(setCell(timestampMicros, value)), null);
     }
     simulation.await(batch.commit());
-  }
-
-  private static void runCompactions(Range range) throws IOException {
-    for (int count = 0; range.needsCompaction(); count++) {
-      assertThat(count).as("compactions in a row").isLessThan(5);
-      range.compact(false);
-    }
   }
 }

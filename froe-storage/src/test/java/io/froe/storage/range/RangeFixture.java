@@ -101,13 +101,18 @@ final class RangeFixture implements AutoCloseable {
   /** Changes the GC rule of {@code data} in the catalog; no open range is told. */
   @CanIgnoreReturnValue
   TableSchema changeGcRule(GcRule rule) {
+    return changeGcRule(0, rule);
+  }
+
+  @CanIgnoreReturnValue
+  TableSchema changeGcRule(int familyIndex, GcRule rule) {
     TableDescriptor.Builder builder =
         table.toBuilder().setSchemaVersion(table.getSchemaVersion() + 1);
     builder
-        .getFamiliesBuilder(0)
+        .getFamiliesBuilder(familyIndex)
         .addGcRuleChanges(
             GcRuleChange.newBuilder()
-                .setPreviousRule(table.getFamilies(0).getGcRule())
+                .setPreviousRule(table.getFamilies(familyIndex).getGcRule())
                 .setSchemaVersion(table.getSchemaVersion() + 1)
                 .setFirstEpoch(catalog.getNextEpoch())
                 .setTimeMicros(simulation.getWallMicros()))

@@ -14,7 +14,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** The reference semantics: nested maps, edits applied in order, garbage collected at once. */
-final class ReferenceTable {
+public final class ReferenceTable {
   static final Comparator<ByteString> KEY_ORDER = ByteString.unsignedLexicographicalComparator();
 
   private record Column(ByteString row, int familyId, ByteString qualifier) {}
@@ -26,13 +26,13 @@ final class ReferenceTable {
               .thenComparingInt(Column::familyId)
               .thenComparing(Column::qualifier, KEY_ORDER));
 
-  void setFamilies(List<FamilyDescriptor> descriptors) {
+  public void setFamilies(List<FamilyDescriptor> descriptors) {
     families.clear();
     descriptors.forEach(family -> families.put(family.getId(), family));
     columns.keySet().removeIf(column -> !families.containsKey(column.familyId()));
   }
 
-  void applyEntry(Entry entry) {
+  public void applyEntry(Entry entry) {
     Column target = new Column(entry.getRow(), entry.getFamilyId(), entry.getQualifier());
     NavigableMap<Long, ByteString> versions =
         columns.computeIfAbsent(target, unused -> new TreeMap<>());
@@ -78,7 +78,7 @@ final class ReferenceTable {
             }));
   }
 
-  void collectGarbage(long nowMicros) {
+  public void collectGarbage(long nowMicros) {
     columns.forEach(
         (column, versions) -> {
           GcRule rule = families.get(column.familyId()).getGcRule();
@@ -107,7 +107,7 @@ final class ReferenceTable {
     };
   }
 
-  List<Row> scanRows(ByteString startKey, ByteString endKey, ReadHints hints) {
+  public List<Row> scanRows(ByteString startKey, ByteString endKey, ReadHints hints) {
     Map<ByteString, List<Cell>> cellsByRow = new TreeMap<>(KEY_ORDER);
     columns.forEach(
         (column, versions) -> {

@@ -170,15 +170,17 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
       return;
     }
     setCancelHandler(observer, () -> {});
-    runWithTable(
-        request.getTableName(),
-        deadlines.computeDeadline(),
-        observer,
-        table -> {
-          // The samples are no larger than the routes that this server already holds.
-          RowKeySamples.createSamples(table, request).forEach(observer::onNext);
-          observer.onCompleted();
-        });
+    RowKeySamples.collectSamples(dispatcher, request, deadlines.computeDeadline())
+        .whenComplete(
+            (samples, failure) -> {
+              if (failure != null) {
+                sendFailure(failure, observer);
+                return;
+              }
+              // The samples are no larger than the routes that this server already holds.
+              samples.forEach(observer::onNext);
+              observer.onCompleted();
+            });
   }
 
   @Override

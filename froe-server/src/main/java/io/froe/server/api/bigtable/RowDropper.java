@@ -4,17 +4,13 @@ import com.google.bigtable.admin.v2.DropRowRangeRequest;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import io.froe.client.dispatch.Dispatcher;
-import io.froe.client.routing.TableRoutes;
-import io.froe.client.scan.KeyIntervals;
 import io.froe.client.status.FroeException;
 import io.froe.protocol.KeyInterval;
 import io.froe.protocol.RangeRequest;
-import io.froe.protocol.RangeRoute;
+import io.froe.protocol.RangeResponse;
 import io.froe.protocol.keys.RowKeys;
 import io.froe.runtime.Failures;
 import io.grpc.Status;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
@@ -26,8 +22,6 @@ import java.util.function.LongSupplier;
  * rows that were written after the call returned. Thread-safe; never blocks.
  */
 public final class RowDropper {
-  private static final int MAX_CONCURRENT_RANGES = 256;
-
   private final Dispatcher dispatcher;
   private final CallDeadlines deadlines;
 
@@ -56,7 +50,7 @@ public final class RowDropper {
             .build();
     return dispatcher
         .awaitTable(request.getName(), execution.deadlineSupplier.getAsLong())
-        .thenCompose(table -> execution.dropInAllRanges(table, interval))
+        .thenCompose(table -> RangeFanOut.sendRequests(table, interval, execution::dropInterval))
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(execution.convertFailure(failure).asException()));
@@ -72,25 +66,7 @@ public final class RowDropper {
       this.deadlineSupplier = deadlineSupplier;
     }
 
-    /** Completes only when no edit is in flight, also after a failure. */
-    CompletableFuture<Void> dropInAllRanges(TableRoutes table, KeyInterval interval) {
-      List<CompletableFuture<Void>> drops = new ArrayList<>();
-      for (RangeRoute route : table.getRoutes()) {
-        KeyInterval part =
-            KeyIntervals.clipInterval(interval, route.getStartKey(), route.getEndKey());
-        if (part != null) {
-          drops.add(
-              drops.size() < MAX_CONCURRENT_RANGES
-                  ? dropInterval(part)
-                  : drops
-                      .get(drops.size() - MAX_CONCURRENT_RANGES)
-                      .thenCompose(unused -> dropInterval(part)));
-        }
-      }
-      return CompletableFuture.allOf(drops.toArray(CompletableFuture<?>[]::new));
-    }
-
-    private CompletableFuture<Void> dropInterval(KeyInterval interval) {
+    private CompletableFuture<ByteString> dropInterval(KeyInterval interval) {
       return dispatcher
           .executeRequest(
               RangeRequest.newBuilder().setTableName(tableName).setDropRows(interval).build(),
@@ -103,18 +79,7 @@ public final class RowDropper {
                   hasDroppedRows.set(true);
                 }
               })
-          .thenCompose(
-              response -> {
-                // The range ends earlier than its route said if it has split since.
-                ByteString endKey = response.getDroppedRangeEndKey();
-                KeyInterval remainder =
-                    endKey.isEmpty()
-                        ? null
-                        : KeyIntervals.clipRemainder(interval, endKey, /* isReversed= */ false);
-                return remainder == null
-                    ? CompletableFuture.completedFuture(null)
-                    : dropInterval(remainder);
-              });
+          .thenApply(RangeResponse::getDroppedRangeEndKey);
     }
 
     Status convertFailure(Throwable failure) {

@@ -12,6 +12,7 @@ import io.froe.client.dispatch.OwnerConnection;
 import io.froe.client.scan.KeyIntervals;
 import io.froe.protocol.AwaitRangeRequest;
 import io.froe.protocol.AwaitRangeResponse;
+import io.froe.protocol.IntervalSize;
 import io.froe.protocol.KeyInterval;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
@@ -176,6 +177,14 @@ public final class LocalOwner implements OwnerConnection {
                 KeyIntervals.getEndKey(first), range.getDescriptor().getEndKey()))) {
       return reject(Rejections.WRONG_OWNER);
     }
+    if (scan.getReturnsSize()) {
+      return scheduler.runRequest(
+          range,
+          request,
+          isCancelled,
+          readsLargeRows,
+          budget -> measureInterval(range, first, budget));
+    }
     PageReader reader = new PageReader(environment, pageLimits, range, scan);
     CompletableFuture<RangeResponse> response =
         scheduler.runRequest(
@@ -192,6 +201,18 @@ public final class LocalOwner implements OwnerConnection {
             });
     reader.releaseMemoryAfter(response);
     return response;
+  }
+
+  private static CompletableFuture<RangeResponse> measureInterval(
+      Range range, KeyInterval interval, ReadBudget budget)
+      throws RangeUnavailableException, IOException {
+    IntervalSize.Builder size =
+        IntervalSize.newBuilder()
+            .setByteCount(
+                range.estimateBytes(
+                    interval.getStartKey(), KeyIntervals.getEndKey(interval), budget.getMode()))
+            .setRangeEndKey(range.getDescriptor().getEndKey());
+    return completedFuture(RangeResponse.newBuilder().setSize(size).build());
   }
 
   private CompletableFuture<RangeResponse> dropRows(

@@ -37,7 +37,16 @@ public final class RangeSettings {
           "compaction.max-files",
           16,
           2,
-          "Number of files in a range above which files are merged whatever their sizes.");
+          "Number of files in a range above which files are merged whatever their sizes."
+              + " Each time window adds two.");
+  public static final Setting<Integer> COMPACTION_TIME_WINDOWS =
+      Setting.defineInteger(
+          "compaction.time-windows",
+          7,
+          0,
+          "Time windows per retention period in a range whose cells expire. Each is merged once and dropped"
+              + " whole. With 0, such a range has half the files, but writes twice as much and needs"
+              + " more disk.");
   public static final Setting<Long> COMPACTION_MERGE_RATE =
       Setting.defineSize(
           "compaction.merge-bytes-per-second",

@@ -1,40 +1,31 @@
 package io.froe.storage.range.maintenance;
 
-import io.froe.protocol.FileStatistics;
+import static io.froe.storage.range.maintenance.FileSummary.sumBytes;
+import static io.froe.storage.range.maintenance.FileSummary.sumExpiredBytes;
+
 import io.froe.runtime.Settings;
 import io.froe.storage.range.context.RangeSettings;
-import io.froe.storage.row.Family;
+import io.froe.storage.range.maintenance.Selection.Reason;
 import io.froe.storage.row.TableSchema;
+import io.froe.storage.sstable.SsTableWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the files to compact, from their catalog records alone. Immutable.
  *
- * <p>Adjacent files of similar size are merged, which bounds the number of files that a read opens.
- * Only a compaction of all files frees space, so one is also chosen when enough data has expired or
- * may be deleted. {@code journal/compaction-policy.md} compares the alternatives.
+ * <p>A range whose bytes mostly expire keeps them in {@link TimeWindows}, and drops the oldest. Any
+ * other merges {@link SizeTiers}. In both, all files are rewritten when enough data may be deleted
+ * or overwritten. {@code journal/compaction-policy.md} and {@code journal/time-windows.md} compare
+ * the alternatives.
  */
 public final class CompactionPolicy {
-  /**
-   * A file as the policy sees it.
-   *
-   * @param bytes the size of the range's part of the file
-   * @param isInherited whether the file also holds rows of other ranges
-   */
-  public record Candidate(long bytes, boolean isInherited, FileStatistics statistics) {}
-
-  /** The files at {@code [startIndex, endIndex)}. */
-  record Selection(int startIndex, int endIndex) {}
-
-  /** Files are of similar size if the largest is at most this many times the mean of the rest. */
-  private static final int SIMILAR_SIZE_RATIO = 3;
-
   private static final int MAX_PACED_MERGE_SECONDS = 30;
 
   private final long mergeBytesPerSecond;
   private final int minFileCount;
   private final int maxFileCount;
+  private final int windowCount;
   private final double garbageFraction;
   private final long minIntervalMicros;
   private final long maxIntervalMicros;
@@ -44,6 +35,7 @@ public final class CompactionPolicy {
     mergeBytesPerSecond = settings.get(RangeSettings.COMPACTION_MERGE_RATE);
     minFileCount = settings.get(RangeSettings.COMPACTION_MIN_FILES);
     maxFileCount = settings.get(RangeSettings.COMPACTION_MAX_FILES);
+    windowCount = settings.get(RangeSettings.COMPACTION_TIME_WINDOWS);
     garbageFraction = settings.get(RangeSettings.COMPACTION_GARBAGE_FRACTION);
     minIntervalMicros = settings.get(RangeSettings.COMPACTION_MIN_INTERVAL).toNanos() / 1000;
     maxIntervalMicros = settings.get(RangeSettings.COMPACTION_MAX_INTERVAL).toNanos() / 1000;
@@ -54,142 +46,171 @@ public final class CompactionPolicy {
     return idleDelayNanos;
   }
 
-  /** Returns the files to merge, or null. {@code files} is oldest first. */
+  /** Returns contiguous files to compact, or null. {@code files} is oldest first. */
   @Nullable Selection selectFiles(
-      List<Candidate> files, TableSchema schema, long nowMicros, boolean isIdle) {
+      List<FileSummary> files, TableSchema schema, long nowMicros, boolean isIdle) {
     if (files.isEmpty()) {
       return null;
     }
-    if (needsFullCompaction(files, schema, nowMicros, isIdle)) {
-      return new Selection(0, files.size());
+    TimeWindows windows = TimeWindows.deriveWindows(files, windowCount);
+    ExpirySelector expiry = new ExpirySelector(files, schema, nowMicros);
+    Selection selection = expiry.selectExpiredFiles();
+    if (selection == null && getAgeMicros(files.get(0), nowMicros) >= minIntervalMicros) {
+      if (files.stream().anyMatch(file -> file.isOutdated(schema))
+          || (windows == null
+              ? hasGarbageInTiers(files, nowMicros, isIdle)
+              : hasGarbageInWindows(files, nowMicros))) {
+        selection = new Selection(0, files.size(), Reason.GARBAGE);
+      } else if (windows != null) {
+        selection =
+            exceedsGarbageLimit(sumExpiredBytes(files, nowMicros), files)
+                ? expiry.selectOldestFiles()
+                : expiry.selectMostlyExpiredFiles(windows);
+      }
     }
-    Selection selection = selectSimilarFiles(files);
-    return selection != null || files.size() <= maxFileCount
-        ? selection
-        : selectSmallestFiles(files, Math.min(files.size(), minFileCount));
+    if (selection == null) {
+      selection = selectMerge(files, windows);
+    }
+    if (selection == null) {
+      selection = selectOldFormat(files, nowMicros, isIdle);
+    }
+    return selection == null ? null : selection.extendToBoundaries(files);
   }
 
   /**
-   * Returns the bytes per second for a compaction of {@code inputs} in a range of {@code fileCount}
-   * files, or 0 for no limit. Under an even load all ranges need a merge in the same round of
-   * flushes, which at full speed would delay every log sync.
+   * Returns the bytes per second for a compaction, or 0 for no limit. Under an even load all ranges
+   * need a merge in the same round of flushes, which at full speed would delay every log sync.
    */
-  public long getRateLimit(List<Candidate> inputs, int fileCount) {
-    if (inputs.size() < minFileCount || fileCount > maxFileCount) {
-      return 0;
-    }
+  long getRateLimit(List<FileSummary> files, Selection selection) {
+    List<FileSummary> inputs = selection.getInputs(files);
+    return switch (selection.reason()) {
+      case TIME_WINDOW ->
+          getPacedRate(
+              inputs,
+              Math.max(files.size() - selection.endIndex() - 1, inputs.size() - maxFileCount));
+      case OLD_FORMAT -> getPacedRate(inputs, 0);
+      case SIZE_TIER, GARBAGE, EXPIRED_FILES -> getRateLimit(inputs, files.size());
+    };
+  }
+
+  /** Returns the limit for a size tier of {@code inputs} in a range of {@code fileCount} files. */
+  public long getRateLimit(List<FileSummary> inputs, int fileCount) {
+    return inputs.size() < minFileCount || fileCount > maxFileCount
+        ? 0
+        : getPacedRate(inputs, inputs.size() - minFileCount);
+  }
+
+  /** Each file by which compactions are behind doubles the rate. */
+  private long getPacedRate(List<FileSummary> inputs, int excessFileCount) {
     return Math.max(
-        (long) Math.scalb((double) mergeBytesPerSecond, inputs.size() - minFileCount),
+        (long) Math.scalb((double) mergeBytesPerSecond, Math.max(0, excessFileCount)),
         sumBytes(inputs) / MAX_PACED_MERGE_SECONDS);
   }
 
-  /** Returns the bytes that a full compaction of {@code inputs} removed per new byte, up to 1. */
-  static float getRemovalRatio(List<Candidate> inputs, long outputBytes) {
-    long removedBytes = Math.max(0, sumBytes(inputs) - outputBytes);
-    return Math.min(1, (float) removedBytes / Math.max(1, sumMergeableBytes(inputs)));
+  /**
+   * Returns the unexpired cells that a compaction of the oldest files removed per new cell, up to
+   * 1. Bytes would mislead, because merged samples compress better.
+   */
+  static float getRemovalRatio(
+      List<FileSummary> inputs, long outputCellCount, TableSchema schema, long nowMicros) {
+    double removedCount = (double) -outputCellCount;
+    for (FileSummary file : inputs) {
+      double maxExpiredFraction =
+          file.mayHaveExpiredCell(schema, nowMicros)
+              ? file.getExpiredFraction(nowMicros)
+                  + 1.0 / FileStatisticsCollector.EXPIRY_QUANTILE_COUNT
+              : 0;
+      removedCount += file.estimateCellCount() * Math.max(0, 1 - maxExpiredFraction);
+    }
+    double newCount =
+        getUnresolvedFiles(inputs).stream().mapToDouble(FileSummary::estimateCellCount).sum();
+    return (float) Math.min(1, Math.max(0, removedCount) / Math.max(1, newCount));
   }
 
-  /** Returns the longest run of the newest files that are of similar size, if it is long enough. */
-  private @Nullable Selection selectSimilarFiles(List<Candidate> files) {
-    Selection selection = null;
-    long totalBytes = 0;
-    long maxBytes = 0;
-    for (int count = 1; count <= files.size(); count++) {
-      long bytes = files.get(files.size() - count).bytes();
-      totalBytes += bytes;
-      maxBytes = Math.max(maxBytes, bytes);
-      if (count >= minFileCount
-          && maxBytes * (count - 1) <= SIMILAR_SIZE_RATIO * (totalBytes - maxBytes)) {
-        selection = new Selection(files.size() - count, files.size());
+  private @Nullable Selection selectMerge(List<FileSummary> files, @Nullable TimeWindows windows) {
+    Selection selection;
+    if (windows == null) {
+      int count = SizeTiers.countSimilarFiles(files);
+      selection =
+          count < minFileCount
+              ? null
+              : new Selection(files.size() - count, files.size(), Reason.SIZE_TIER);
+    } else {
+      selection = windows.selectFiles(files, minFileCount, maxFileCount);
+    }
+    // A closed window has one or two files.
+    return selection != null
+            || files.size() <= maxFileCount + (windows == null ? 0 : 2L * windowCount)
+        ? selection
+        : SizeTiers.selectSmallestFiles(files, Math.min(files.size(), minFileCount));
+  }
+
+  private @Nullable Selection selectOldFormat(
+      List<FileSummary> files, long nowMicros, boolean isIdle) {
+    for (int index = 0; index < files.size(); index++) {
+      FileSummary file = files.get(index);
+      if (file.getStatistics().getFormatVersion() < SsTableWriter.FORMAT_VERSION
+          && getAgeMicros(file, nowMicros) >= (isIdle ? minIntervalMicros : maxIntervalMicros)) {
+        return new Selection(index, index + 1, Reason.OLD_FORMAT);
       }
     }
-    return selection;
+    return null;
   }
 
-  private static Selection selectSmallestFiles(List<Candidate> files, int count) {
-    int bestIndex = 0;
-    for (int index = 1; index + count <= files.size(); index++) {
-      if (sumBytes(files.subList(index, index + count))
-          < sumBytes(files.subList(bestIndex, bestIndex + count))) {
-        bestIndex = index;
-      }
-    }
-    return new Selection(bestIndex, bestIndex + count);
-  }
-
-  private boolean needsFullCompaction(
-      List<Candidate> files, TableSchema schema, long nowMicros, boolean isIdle) {
-    FileStatistics oldest = files.get(0).statistics();
-    long ageMicros = nowMicros - oldest.getCreatedMicros();
-    if (ageMicros < minIntervalMicros) {
-      return false;
-    }
-    if (files.stream().anyMatch(file -> isOutdated(file.statistics(), schema))) {
-      return true;
-    }
-    long mergeableBytes = sumMergeableBytes(files);
-    // Overwrites leave no trace in the statistics, so they are assumed to continue at their rate.
-    double garbageBytes =
-        Math.max(
-            estimateExpiredBytes(files, nowMicros) + estimateDeletedBytes(files),
-            (double) oldest.getRemovalRatio() * mergeableBytes);
-    boolean hasInheritedFile = files.stream().anyMatch(Candidate::isInherited);
-    if (ageMicros >= maxIntervalMicros) {
-      return garbageBytes > 0 || mergeableBytes > 0 || hasInheritedFile;
+  private boolean hasGarbageInTiers(List<FileSummary> files, long nowMicros, boolean isIdle) {
+    long unresolvedBytes = sumBytes(getUnresolvedFiles(files));
+    double garbageBytes = sumExpiredBytes(files, nowMicros) + estimateReplacedBytes(files);
+    boolean hasInheritedFile = files.stream().anyMatch(FileSummary::isInherited);
+    if (getAgeMicros(files.get(0), nowMicros) >= maxIntervalMicros) {
+      return garbageBytes > 0 || unresolvedBytes > 0 || hasInheritedFile;
     }
     if (isIdle) {
       // Each newer byte may have replaced an older one, and an inherited file is deleted only when
       // no range refers to it.
-      garbageBytes += hasInheritedFile ? sumBytes(files) : mergeableBytes;
+      garbageBytes += hasInheritedFile ? sumBytes(files) : unresolvedBytes;
     }
+    return exceedsGarbageLimit(garbageBytes, files);
+  }
+
+  private boolean hasGarbageInWindows(List<FileSummary> files, long nowMicros) {
+    return exceedsGarbageLimit(estimateReplacedBytes(files), files)
+        || files.stream()
+            .anyMatch(
+                file ->
+                    file.getStatistics().getTombstoneCount() > 0
+                        && nowMicros - file.getFirstFlushMicros() >= maxIntervalMicros);
+  }
+
+  private boolean exceedsGarbageLimit(double garbageBytes, List<FileSummary> files) {
     return garbageBytes > 0 && garbageBytes >= garbageFraction * sumBytes(files);
   }
 
   /**
-   * Returns whether the file holds a range edit or a dropped family, or predates a family's GC
-   * rule.
+   * Estimates the deleted and overwritten bytes. It assumes that each tombstone removes one cell of
+   * the mean size, and that overwrites, which leave no trace in a flush, continue at their rate.
    */
-  private static boolean isOutdated(FileStatistics file, TableSchema schema) {
-    for (int familyId : file.getFamilyIdsList()) {
-      Family family = schema.findFamily(familyId);
-      if (family == null
-          || family.policyChanges().stream()
-              .anyMatch(change -> change.schemaVersion() > file.getSchemaVersion())) {
-        return true;
-      }
-    }
-    return file.getHasRangeEdits();
-  }
-
-  private static double estimateExpiredBytes(List<Candidate> files, long nowMicros) {
-    double expiredBytes = 0;
-    for (Candidate file : files) {
-      long quantileCount =
-          file.statistics().getExpiryMicrosList().stream().filter(time -> time < nowMicros).count();
-      expiredBytes +=
-          (double) file.bytes() * quantileCount / FileStatisticsCollector.EXPIRY_QUANTILE_COUNT;
-    }
-    return expiredBytes;
-  }
-
-  /** Assumes that each tombstone removes one cell of the mean size. */
-  private static double estimateDeletedBytes(List<Candidate> files) {
+  private static double estimateReplacedBytes(List<FileSummary> files) {
     long cellCount = 0;
     long tombstoneCount = 0;
-    for (Candidate file : files) {
-      cellCount += file.statistics().getCellCount();
-      tombstoneCount += file.statistics().getTombstoneCount();
+    double sampledFraction = 0;
+    for (FileSummary file : files) {
+      cellCount += file.getStatistics().getCellCount();
+      tombstoneCount += file.getStatistics().getTombstoneCount();
+      sampledFraction = Math.max(sampledFraction, file.getStatistics().getReplacedFraction());
     }
-    return (double) sumBytes(files) * tombstoneCount / Math.max(1, cellCount);
+    return Math.max(
+        sumBytes(files)
+            * Math.max(sampledFraction, (double) tombstoneCount / Math.max(1, cellCount)),
+        (double) files.get(0).getStatistics().getRemovalRatio()
+            * sumBytes(getUnresolvedFiles(files)));
   }
 
-  /** Returns the bytes that no full compaction has processed. */
-  private static long sumMergeableBytes(List<Candidate> files) {
-    return sumBytes(files)
-        - (files.get(0).statistics().getIsFullCompaction() ? files.get(0).bytes() : 0);
+  /** Returns the files whose deletes and overwrites no compaction has applied to all older ones. */
+  private static List<FileSummary> getUnresolvedFiles(List<FileSummary> files) {
+    return files.subList(files.get(0).getStatistics().getIsFullCompaction() ? 1 : 0, files.size());
   }
 
-  private static long sumBytes(List<Candidate> files) {
-    return files.stream().mapToLong(Candidate::bytes).sum();
+  private static long getAgeMicros(FileSummary file, long nowMicros) {
+    return nowMicros - file.getStatistics().getCreatedMicros();
   }
 }

@@ -78,6 +78,7 @@ final class DataFileWriter {
         .getMeterRegistry()
         .counter("froe.range.written.bytes", "purpose", purpose)
         .increment((double) length);
+    long nowMicros = context.getClock().getMicros();
     return List.of(
         DataFile.newBuilder()
             .setId(attempt.getFileId())
@@ -85,7 +86,10 @@ final class DataFileWriter {
             .setLastSequence(lastSequence)
             .setStatistics(
                 statistics
-                    .createStatistics()
+                    .createStatistics(lastSequence)
+                    .setFormatVersion(SsTableWriter.FORMAT_VERSION)
+                    .setFirstFlushMicros(nowMicros)
+                    .setLastFlushMicros(nowMicros)
                     .setRandomId(context.getEnvironment().nextRandomLong())
                     .setLastTokenSeconds(tokens.getLastCreatedSeconds()))
             .build());

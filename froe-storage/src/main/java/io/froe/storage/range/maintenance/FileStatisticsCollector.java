@@ -2,7 +2,9 @@ package io.froe.storage.range.maintenance;
 
 import com.google.common.math.LongMath;
 import io.froe.protocol.FileStatistics;
+import io.froe.protocol.SequenceNumber;
 import io.froe.storage.cell.Entry;
+import io.froe.storage.cell.Sequence;
 import io.froe.storage.row.Family;
 import io.froe.storage.row.TableSchema;
 import java.util.Arrays;
@@ -31,6 +33,9 @@ final class FileStatisticsCollector {
   private int lastFamilyId;
   private long cellCount;
   private long tombstoneCount;
+  private long minTimestampMicros = Long.MAX_VALUE;
+  private long maxTimestampMicros = Long.MIN_VALUE;
+  private Sequence firstEdit = Sequence.MAX;
 
   FileStatisticsCollector(TableSchema schema, boolean isFullCompaction, long nowMicros) {
     this.schema = schema;
@@ -41,16 +46,30 @@ final class FileStatisticsCollector {
   }
 
   void addEntry(Entry entry) {
+    if (!entry.isAfter(firstEdit)) {
+      firstEdit = Sequence.afterEdit(entry.getEpoch(), entry.getCounter());
+    }
     if (entry.getType().isCell()) {
       addCell(entry);
     } else if (entry.isRangeEdit()) {
       statistics.setHasRangeEdits(!statistics.getIsFullCompaction());
+      statistics.setRangeEditCount(statistics.getRangeEditCount() + 1);
     } else {
       tombstoneCount++;
     }
   }
 
-  FileStatistics.Builder createStatistics() {
+  FileStatistics.Builder createStatistics(SequenceNumber lastSequence) {
+    Sequence first =
+        Sequence.min(
+            firstEdit, Sequence.afterEdit(lastSequence.getEpoch(), lastSequence.getCounter()));
+    statistics.setFirstSequence(
+        SequenceNumber.newBuilder().setEpoch(first.epoch()).setCounter(first.counter()));
+    if (cellCount > 0) {
+      statistics
+          .setMinTimestampMicros(minTimestampMicros)
+          .setMaxTimestampMicros(maxTimestampMicros);
+    }
     Arrays.sort(expirySamples, 0, sampleCount);
     for (int quantile = 1; quantile <= EXPIRY_QUANTILE_COUNT && sampleCount > 0; quantile++) {
       long expiryMicros = expirySamples[(sampleCount * quantile - 1) / EXPIRY_QUANTILE_COUNT];
@@ -66,6 +85,8 @@ final class FileStatisticsCollector {
 
   private void addCell(Entry cell) {
     cellCount++;
+    minTimestampMicros = Math.min(minTimestampMicros, cell.getTimestamp());
+    maxTimestampMicros = Math.max(maxTimestampMicros, cell.getTimestamp());
     int familyId = cell.getFamilyId();
     if (familyId != lastFamilyId) {
       familyIds.add(familyId);

@@ -6,22 +6,14 @@ import io.froe.protocol.DataFile;
 import io.froe.protocol.RangeCompacted;
 import io.froe.protocol.RangeState;
 import io.froe.protocol.RangeWork;
-import io.froe.protocol.SequenceNumber;
-import io.froe.storage.cell.EntryStream;
-import io.froe.storage.cell.Sequence;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.file.FileAttempt;
 import io.froe.storage.range.file.FileReference;
-import io.froe.storage.range.maintenance.CompactionPolicy.Candidate;
-import io.froe.storage.range.maintenance.CompactionPolicy.Selection;
 import io.froe.storage.range.state.RangeCore;
 import io.froe.storage.range.state.RangeStateMachine;
 import io.froe.storage.range.state.RangeView;
-import io.froe.storage.range.state.SavedTokens;
+import io.froe.storage.range.state.Retention;
 import io.froe.storage.range.state.WriteBuffer;
-import io.froe.storage.row.RowResolver;
-import io.froe.storage.row.TableSchema;
-import io.froe.storage.token.TokenTable;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -64,10 +56,7 @@ public final class RangeCompactor {
     return core.getState() == RangeState.SERVING
         && view != null
         && !view.hasRecoveredRun()
-        && core.isTableAvailable()
-        && (needsFlushFirst(view)
-            || selectFiles(view, getCompactionTime(view, context.getClock().getPassedMicros()))
-                != null);
+        && (needsFlushFirst(view) || findPendingSelection(view) != null);
   }
 
   /** Returns the size of the files that the next compaction would read. */
@@ -76,11 +65,10 @@ public final class RangeCompactor {
     if (view == null || core.getState() != RangeState.SERVING) {
       return 0;
     }
-    Selection selection =
-        selectFiles(view, getCompactionTime(view, context.getClock().getPassedMicros()));
-    return selection == null
+    Selection selection = findPendingSelection(view);
+    return selection == null || selection.reason() == Selection.Reason.EXPIRED_FILES
         ? 0
-        : view.getCommittedFiles().subList(selection.startIndex(), selection.endIndex()).stream()
+        : selection.getInputs(view.getCommittedFiles()).stream()
             .mapToLong(FileReference::getEstimatedBytes)
             .sum();
   }
@@ -117,20 +105,18 @@ public final class RangeCompactor {
     return nowNanos - observedNanos >= policy.getIdleDelayNanos();
   }
 
-  private @Nullable Selection selectFiles(RangeView view, long timeMicros) {
-    return policy.selectFiles(
-        toCandidates(view.getCommittedFiles()), core.getSchema(), timeMicros, isIdle(view));
+  private @Nullable Selection findPendingSelection(RangeView view) {
+    Retention retention =
+        core.findRetention(getCompactionTime(view, context.getClock().getPassedMicros()));
+    return retention == null ? null : selectFiles(view, retention);
   }
 
-  private static List<Candidate> toCandidates(List<FileReference> files) {
-    return files.stream()
-        .map(
-            file ->
-                new Candidate(
-                    file.getEstimatedBytes(),
-                    file.hasBounds(),
-                    file.getDescriptor().getStatistics()))
-        .toList();
+  private @Nullable Selection selectFiles(RangeView view, Retention retention) {
+    return policy.selectFiles(
+        FileSummary.summarizeFiles(view.getCommittedFiles()),
+        retention.schema(),
+        retention.timeMicros(),
+        isIdle(view));
   }
 
   /**
@@ -148,82 +134,35 @@ public final class RangeCompactor {
 
   private void compactSelectedFiles(boolean isFull) throws IOException {
     long clockMicros = context.getClock().getPassedMicros();
-    // In this order, a GC rule is never applied at a time after the suspension that ends it.
-    if (!core.isTableAvailable()) {
-      if (isFull) {
-        throw new IOException("the table of " + core + " is being changed; repeat the compaction");
-      }
-      return;
-    }
     try (RangeView view = core.tryAcquireView()) {
       if (view == null || view.hasRecoveredRun() || view.getCommittedFiles().isEmpty()) {
         return;
       }
       List<FileReference> files = view.getCommittedFiles();
-      long timeMicros = getCompactionTime(view, clockMicros);
-      Selection selection = isFull ? new Selection(0, files.size()) : selectFiles(view, timeMicros);
+      Retention retention = core.findRetention(getCompactionTime(view, clockMicros));
+      if (retention == null) {
+        if (isFull) {
+          throw new IOException(
+              "the table of " + core + " is being changed; repeat the compaction");
+        }
+        return;
+      }
+      Selection selection =
+          isFull
+              ? new Selection(0, files.size(), Selection.Reason.GARBAGE)
+              : selectFiles(view, retention);
       if (selection != null) {
-        List<FileReference> inputs = files.subList(selection.startIndex(), selection.endIndex());
-        long rateLimit = isFull ? 0 : policy.getRateLimit(toCandidates(inputs), files.size());
+        CompactionJob job = new CompactionJob(core, retention, files, selection);
+        long rateLimit =
+            isFull ? 0 : policy.getRateLimit(FileSummary.summarizeFiles(files), selection);
         try (FileAttempt attempt = context.getCatalog().allocateFile()) {
           commitCompaction(
-              inputs,
+              selection.getInputs(files),
               core.runWork(
-                  RangeWork.Kind.COMPACTION,
-                  "",
-                  () ->
-                      mergeFiles(
-                          inputs, inputs.size() == files.size(), timeMicros, rateLimit, attempt)));
+                  RangeWork.Kind.COMPACTION, "", () -> job.writeOutput(attempt, rateLimit)));
         }
       }
     }
-  }
-
-  private List<DataFile> mergeFiles(
-      List<FileReference> inputs,
-      boolean isFull,
-      long timeMicros,
-      long rateLimit,
-      FileAttempt attempt)
-      throws IOException {
-    context.getEnvironment().reachProbe(isFull ? "compaction.full" : "compaction.partial");
-    SequenceNumber lastSequence =
-        inputs.stream()
-            .map(file -> file.getDescriptor().getLastSequence())
-            .max(RangeFlusher.SEQUENCE_ORDER)
-            .orElseThrow();
-    TokenTable tokens = SavedTokens.readTokens(core, inputs);
-    TableSchema schema = core.getSchema();
-    // The files hold every edit of earlier epochs, so the GC rule changes of those are in force.
-    Sequence readPoint =
-        Sequence.afterEdit(
-            core.getEpoch(),
-            lastSequence.getEpoch() == core.getEpoch() ? lastSequence.getCounter() : 0);
-    RowResolver resolver =
-        new RowResolver(
-            inputs.stream().map(FileReference::getSource).toList(), schema, readPoint, timeMicros);
-    try (EntryStream entries =
-        isFull
-            ? resolver.openFullCompaction(
-                context.getMemoryPool().getPlan().getCompactionBufferBytes())
-            : resolver.openPartialCompaction(
-                context.getMemoryPool().getPlan().getCompactionBufferBytes())) {
-      List<DataFile> outputs =
-          new DataFileWriter(core, schema, isFull, "compaction", () -> rateLimit)
-              .writeFile(attempt, entries, tokens, lastSequence);
-      return isFull
-          ? outputs.stream().map(file -> addRemovalRatio(file, inputs)).toList()
-          : outputs;
-    }
-  }
-
-  private static DataFile addRemovalRatio(DataFile output, List<FileReference> inputs) {
-    DataFile.Builder builder = output.toBuilder();
-    builder
-        .getStatisticsBuilder()
-        .setRemovalRatio(
-            CompactionPolicy.getRemovalRatio(toCandidates(inputs), output.getLength()));
-    return builder.build();
   }
 
   private void commitCompaction(List<FileReference> inputs, List<DataFile> outputs)

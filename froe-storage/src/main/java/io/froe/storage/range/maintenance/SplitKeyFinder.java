@@ -22,10 +22,24 @@ public final class SplitKeyFinder {
    */
   public static @Nullable ByteString findKeyBySize(RangeCore core, long unflushedBytes)
       throws IOException {
+    return findMedianKey(core.getBounds(), weighKeys(core, unflushedBytes));
+  }
+
+  /** Estimates the size of a part of the range as {@link #findKeyBySize} does. */
+  public static long sumBytesWithin(RangeCore core, long unflushedBytes, KeyBounds part)
+      throws IOException {
+    return weighKeys(core, unflushedBytes).stream()
+        .filter(sample -> part.containsKey(sample.key(), 0, sample.key().length))
+        .mapToLong(WeightedKey::weight)
+        .sum();
+  }
+
+  private static List<WeightedKey> weighKeys(RangeCore core, long unflushedBytes)
+      throws IOException {
     List<WeightedKey> keys = new ArrayList<>();
     try (RangeView view = core.tryAcquireView()) {
       if (view == null) {
-        return null;
+        return keys;
       }
       for (FileReference file : view.getCommittedFiles()) {
         keys.addAll(file.sampleKeys());
@@ -33,7 +47,7 @@ public final class SplitKeyFinder {
     }
     List<byte[]> recentKeys = core.getKeySampler().getKeys();
     recentKeys.forEach(key -> keys.add(new WeightedKey(key, unflushedBytes / recentKeys.size())));
-    return findMedianKey(core.getBounds(), keys);
+    return keys;
   }
 
   public static @Nullable ByteString findKeyByLoad(RangeCore core) {

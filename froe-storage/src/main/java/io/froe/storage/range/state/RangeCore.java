@@ -9,6 +9,7 @@ import io.froe.storage.edit.MutationTranslator;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.context.WorkTracker;
 import io.froe.storage.range.file.KeyBounds;
+import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.RowResolver;
 import io.froe.storage.row.TableSchema;
 import java.io.IOException;
@@ -180,15 +181,30 @@ public final class RangeCore {
 
   /**
    * Returns a resolver for the state after edit {@code counter}. The caller obtained {@code
-   * counter} after {@code view}, so that the view's files hold no later edit.
+   * counter} after {@code view}, so that the view's files hold no later edit. It serves only the
+   * time range of {@code hints}.
    */
-  public RowResolver createResolver(RangeView view, long counter) throws RangeUnavailableException {
+  public RowResolver createResolver(RangeView view, long counter, ReadHints hints)
+      throws RangeUnavailableException {
     checkTime();
-    // In this order, a GC rule is never applied at a time after the suspension that ends it.
-    long nowMicros = context.getClock().getMicros();
-    checkTableAvailable();
+    Retention retention = findRetention(context.getClock().getMicros());
+    if (retention == null) {
+      throw new RangeUnavailableException(this, WriteOutcome.NOT_OWNED);
+    }
     return new RowResolver(
-        view.getSources(), getSchema(), Sequence.afterEdit(epoch, counter), nowMicros);
+        view.selectSources(hints, retention.schema()),
+        retention.schema(),
+        Sequence.afterEdit(epoch, counter),
+        retention.timeMicros());
+  }
+
+  /**
+   * Returns the GC rules that may be applied at {@code timeMicros}, or null if the table is not
+   * available. The clock is read first, then the suspension, and then the schema, so a rule is
+   * never applied at a time after the suspension that ends it.
+   */
+  public @Nullable Retention findRetention(long timeMicros) {
+    return isTableAvailable() ? new Retention(getSchema(), timeMicros) : null;
   }
 
   /**

@@ -3,6 +3,10 @@ package io.froe.storage.range.state;
 import com.google.common.collect.ImmutableList;
 import io.froe.storage.cell.CellSource;
 import io.froe.storage.range.file.FileReference;
+import io.froe.storage.range.file.TimeRangePruner;
+import io.froe.storage.row.ReadHints;
+import io.froe.storage.row.TableSchema;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -82,8 +86,15 @@ public final class RangeView implements AutoCloseable {
     return committedFiles;
   }
 
-  ImmutableList<CellSource> getSources() {
-    return sources;
+  /** Returns the sources that can affect a read with {@code hints}. */
+  ImmutableList<CellSource> selectSources(ReadHints hints, TableSchema schema) {
+    if (hints.startMicros() <= 0 && hints.endMicros() == Long.MAX_VALUE) {
+      return sources;
+    }
+    List<CellSource> selected =
+        new ArrayList<>(sources.subList(0, sources.size() - committedFiles.size()));
+    new TimeRangePruner(hints, schema).addSources(committedFiles, selected);
+    return ImmutableList.copyOf(selected);
   }
 
   /** Adds a reference, unless the last one is already closed. */

@@ -13,6 +13,7 @@ import io.froe.storage.range.state.RowTransaction;
 import io.froe.storage.range.state.TransactionStart;
 import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.row.ReadBudget;
+import io.froe.storage.row.ReadHints;
 import io.froe.storage.token.WriteToken;
 import java.io.IOException;
 import java.time.Duration;
@@ -101,7 +102,8 @@ public final class ConditionalWriter {
           core.getContext().getEnvironment().reachProbe("range.row-reserved");
         }
         operation.readRow(
-            core.createResolver(transaction.getView(), transaction.getCounter()), budget);
+            core.createResolver(transaction.getView(), transaction.getCounter(), ReadHints.ALL),
+            budget);
         budget.checkNotAbandoned();
         decision = operation.decide(transaction.getServerTimestamp());
       } catch (RangeUnavailableException | IOException | RuntimeException e) {

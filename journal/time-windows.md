@@ -1,0 +1,34 @@
+# Compaction of data that expires
+
+## Problem
+
+With a max-age, size tiers and full compactions wrote 4.2 bytes for each flushed byte and peaked at 1.55 times the live size. Samples that never change were rewritten each time a third of the range had expired.
+
+## Candidates
+
+`CompactionAmplificationTest`, six retention periods. Each cell is bytes written per flushed byte, peak file bytes per live byte, and mean files.
+
+| policy | 30 flushes per period | 100 | 200 | 500 |
+|---|---|---|---|---|
+| size tiers, with whole-file drops (`time-windows=0`) | 3.19, 1.67, 5.0 | 4.25, 1.50, 5.7 | 3.73, 1.49, 7.7 | 5.29, 1.62, 7.3 |
+| 4 windows | 1.99, 1.28, 8.2 | 2.01, 1.16, 13.8 | 3.00, 1.25, 10.3 | 3.00, 1.25, 14.1 |
+| **7 windows** | **1.99, 1.17, 9.0** | **2.00, 1.15, 14.7** | **2.02, 1.07, 20.1** | **2.91, 1.13, 14.9** |
+| 14 windows | 2.00, 1.11, 12.0 | 2.01, 1.08, 17.0 | 2.01, 1.07, 21.3 | 2.93, 1.07, 19.2 |
+| 7 windows, always tiers of 8 in the open one (`max-files=8`) | 1.99, 1.17, 9.0 | 2.54, 1.15, 10.9 | 2.86, 1.14, 11.5 | 3.63, 1.14, 12.2 |
+
+## Choice
+
+Of these, seven windows has the fewest files that meets both targets, 2.2 and 1.2, up to 200 flushes. One rewrite of N flushes needs about sqrt(2N) files on average, so at 500 flushes it would take 32; a second rewrite is cheaper than that. Size tiers stay as a setting: they win for scans without a timestamp filter, which seek in every file.
+
+Windows follow flush times, not cell timestamps. Flush times ascend with the files, so late samples and wrong device clocks cannot fragment them, and a bulk load falls into one window. The width comes from the measured lifetime of the median byte, so it also fits tables that use a timestamp as an expiry time.
+
+## Wrong guesses
+
+- *Only a compaction of all files may drop cells* ([compaction-policy.md](compaction-policy.md)). Any prefix of the history may. It cannot use the current time for an intersection rule, because a delete in a newer file may have saved the cell; it removes by age only what would be removed as the newest version.
+- *An expired file can always be dropped.* If it overwrote a cell of an older file, an owner whose clock is a few seconds behind would show the old value. No older file may have such a timestamp.
+- *Adjacent files are a contiguous part of the history.* Not after a spilled replay or a merge of ranges, where one file can even appear twice. Files record their first sequence, and every selection grows to true boundaries.
+- *Removed bytes measure overwrites.* They also count expiry and better compression of merged files, and either would cause full compactions forever. The ratio now counts unexpired cells. Windows are never merged with each other, so each merge also samples 32 cells of the range.
+
+## Not built
+
+A full compaction writes one file, and the windows form again over one retention period. Writing one file for each window would avoid that, but needs several open writers within the memory plan, and files that overlap in sequence. A table that drops rows or deletes cells every week therefore gains little.
