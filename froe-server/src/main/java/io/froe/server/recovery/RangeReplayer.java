@@ -70,6 +70,7 @@ public final class RangeReplayer implements Replayer {
   private long busySinceNanos;
   private int waitingRangeCount;
   private int openedRangeCount;
+  private boolean isAssigning;
 
   public RangeReplayer(
       RangeContext context,
@@ -140,6 +141,8 @@ public final class RangeReplayer implements Replayer {
       startLoads();
       fetchQueue.forEach(this::subscribeReplay);
       fetchQueue.clear();
+      isAssigning = false;
+      logIfAllOpened();
     }
     fetchers.startFetches();
   }
@@ -199,10 +202,10 @@ public final class RangeReplayer implements Replayer {
   }
 
   private void assignRange(RangeReplay replay, Range range) {
-    if (waitingRangeCount++ == 0) {
+    if (waitingRangeCount++ + openedRangeCount == 0) {
       busySinceNanos = environment.getMonotonicNanos();
-      openedRangeCount = 0;
     }
+    isAssigning = true;
     replay.setRange(range);
   }
 
@@ -342,11 +345,17 @@ public final class RangeReplayer implements Replayer {
     replay.isFinished = true;
     replay.run.awaitRelease().thenRunAsync(() -> removeReplay(replay), sortExecutor);
     openedRangeCount++;
-    if (--waitingRangeCount == 0) {
+    waitingRangeCount--;
+    logIfAllOpened();
+  }
+
+  private void logIfAllOpened() {
+    if (waitingRangeCount == 0 && openedRangeCount > 0 && !isAssigning) {
       logger.info(
           "Opened rangeCount={} {} ms after their assignment",
           openedRangeCount,
           (environment.getMonotonicNanos() - busySinceNanos) / 1_000_000);
+      openedRangeCount = 0;
     }
   }
 }

@@ -3,13 +3,16 @@ package io.froe.storage.logsplit;
 /**
  * Hands out parts of a few large arrays, which are freed together.
  *
- * <p>Slabs grow quickly to a size at which the collector never copies them. Not thread-safe.
+ * <p>Beyond the first few megabytes, slabs have a size at which the collector never copies them.
+ * Such a slab can start a collection, which the little that a standby replays must not. Not
+ * thread-safe.
  */
 final class SlabAllocator {
   /** With the array header, a whole number of G1 regions on heaps below 16 GB. */
   private static final int MAX_SLAB_LENGTH = (8 << 20) - 64;
 
-  private static final int GROWTH_FACTOR = 8;
+  private static final int MAX_SMALL_SLAB_LENGTH = 384 << 10;
+  private static final int SMALL_SLAB_BYTES = 4 << 20;
   private static final int MIN_SLABS_PER_BUDGET = 64;
 
   private final int maxSlabLength;
@@ -30,10 +33,14 @@ final class SlabAllocator {
     if (length <= slab.length - usedLength) {
       return 0;
     }
+    long nextLength =
+        allocatedBytes < SMALL_SLAB_BYTES
+            ? Math.min(MAX_SMALL_SLAB_LENGTH, 4 * allocatedBytes)
+            : maxSlabLength;
     // A large slice gets a slab of its own, so that it does not waste the rest of the current one.
     return length > maxSlabLength / 4
         ? length
-        : (int) Math.max(length, Math.min(maxSlabLength, GROWTH_FACTOR * allocatedBytes));
+        : (int) Math.max(length, Math.min(maxSlabLength, nextLength));
   }
 
   Slice allocateSlice(int length) {
