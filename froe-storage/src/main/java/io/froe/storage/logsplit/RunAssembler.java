@@ -60,6 +60,7 @@ public final class RunAssembler {
 
   private int detachedSegmentCount;
   private long accountedBytes;
+  private long sourceBytes;
   private long maxServerTimestamp;
   private boolean isFinishing;
   private boolean isDiscarded;
@@ -126,6 +127,11 @@ public final class RunAssembler {
   public synchronized void addSummary(TokenTable sourceTokens, long sourceServerTimestamp) {
     tokens.mergeFrom(sourceTokens);
     maxServerTimestamp = Math.max(maxServerTimestamp, sourceServerTimestamp);
+  }
+
+  /** Adds memory that a sorted source keeps until the run is flushed. */
+  public synchronized void addSourceBytes(long byteCount) {
+    sourceBytes += byteCount;
   }
 
   /** Returns whether every edit of {@code epoch} up to {@code counter} is flushed or added. */
@@ -204,7 +210,7 @@ public final class RunAssembler {
               range.getPendingLogsList(),
               tokens,
               maxServerTimestamp,
-              accountedBytes,
+              accountedBytes + sourceBytes,
               () -> {
                 finalSpills.forEach(spill -> spill.releaseAction().run());
                 release.complete(null);

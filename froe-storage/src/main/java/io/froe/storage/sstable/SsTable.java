@@ -33,6 +33,7 @@ public final class SsTable implements CellSource, AutoCloseable {
   private final BlockReader reader;
   private final String path;
   private volatile @Nullable Overview overview;
+  private volatile List<BloomFilter> retainedFilters = List.of();
 
   /** Opens the table's file at the first read. May block. */
   @FunctionalInterface
@@ -102,9 +103,7 @@ public final class SsTable implements CellSource, AutoCloseable {
     EntryBlock root = getRootIndex(readMode);
     int index = root.findRowLowerBound(row);
     return index < root.getEntryCount()
-        && reader
-            .getFilter(root.getFilterHandle(index), readMode)
-            .mayContain(Entries.hashRow(row, 0, row.length));
+        && getFilter(root, index, readMode).mayContain(Entries.hashRow(row, 0, row.length));
   }
 
   @Override
@@ -125,13 +124,23 @@ public final class SsTable implements CellSource, AutoCloseable {
     getOverview(ReadMode.BLOCKING);
   }
 
-  /** Reads all index partitions and filters into the block cache. Blocks. */
-  public void loadIndexes() throws IOException {
+  /**
+   * Reads all index partitions into the block cache, and keeps the filters outside it: a read of
+   * dozens of small tables would spend most of its time on cache lookups. Blocks.
+   *
+   * @return the size of the filters
+   */
+  public long loadIndexes() throws IOException {
     EntryBlock root = getRootIndex(ReadMode.BLOCKING);
+    List<BloomFilter> filters = new ArrayList<>();
+    long filterBytes = 0;
     for (int i = 0; i < root.getEntryCount(); i++) {
-      reader.getFilter(root.getFilterHandle(i), ReadMode.BLOCKING);
+      filters.add(reader.readBlock(root.getFilterHandle(i), BloomFilter::new));
+      filterBytes += filters.get(i).getMemoryBytes();
       reader.getEntries(root.getChildHandle(i), ReadMode.BLOCKING);
     }
+    retainedFilters = filters;
+    return filterBytes;
   }
 
   /** Reads the bytes that were given to {@link SsTableWriter#finish}. Blocks. */
@@ -190,6 +199,13 @@ public final class SsTable implements CellSource, AutoCloseable {
   IOException createIndexException(Entry target) {
     return new IOException(
         "corrupt sstable=" + path + ": its index and its blocks disagree at key=" + target);
+  }
+
+  private BloomFilter getFilter(EntryBlock root, int index, ReadMode readMode) throws IOException {
+    List<BloomFilter> filters = retainedFilters;
+    return filters.isEmpty()
+        ? reader.getFilter(root.getFilterHandle(index), readMode)
+        : filters.get(index);
   }
 
   private Overview getOverview(ReadMode readMode) throws IOException {

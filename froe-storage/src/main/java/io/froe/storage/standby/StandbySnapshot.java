@@ -95,7 +95,7 @@ public final class StandbySnapshot {
                 UnsafeByteOperations.unsafeWrap(tables.get(i).readMetadata()));
         assembler.addSummary(tokens, runs.get(i).maxServerTimestamp());
         // The waiting reads would otherwise all load the same blocks.
-        tables.get(i).loadIndexes();
+        assembler.addSourceBytes(tables.get(i).loadIndexes());
       }
     };
   }
