@@ -48,7 +48,7 @@ final class GradualDeleter {
   }
 
   /** Deletes the files that an earlier process left in a volume. */
-  static void removeLeftovers(Path volume) {
+  static void deleteRemainingFiles(Path volume) {
     Path directory = volume.resolve(DIRECTORY_NAME);
     if (!Files.isDirectory(directory)) {
       return;

@@ -39,7 +39,7 @@ public final class GuardedDatasetFactory extends FsDatasetSpi.Factory<FsDatasetS
             dataset, lengths, configuration.getBoolean(TRUSTS_UNVERIFIED_REPLICAS, false));
     SyncDelayMonitor delayMonitor = new SyncDelayMonitor(Ticker.systemTicker());
     for (StorageLocation location : DataNode.getStorageLocations(configuration)) {
-      GradualDeleter.removeLeftovers(Path.of(location.getUri()));
+      GradualDeleter.deleteRemainingFiles(Path.of(location.getUri()));
       delayMonitor.startProbing(Path.of(location.getUri()));
     }
     GradualDeleter deleter =

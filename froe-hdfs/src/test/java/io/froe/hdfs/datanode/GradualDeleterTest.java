@@ -49,7 +49,7 @@ class GradualDeleterTest {
 
   @Test
   void removesLinksOfEarlierProcess() throws IOException {
-    GradualDeleter.removeLeftovers(volume);
+    GradualDeleter.deleteRemainingFiles(volume);
 
     assertThat(blockFile).hasSize(FILE_BYTES);
     assertThat(volume.resolve("froe-deleted")).isEmptyDirectory();

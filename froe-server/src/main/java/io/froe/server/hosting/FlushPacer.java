@@ -19,7 +19,7 @@ final class FlushPacer {
   private static final double MIN_FLUSH_RATIO = 1.2;
 
   /** Each further thread starts when the flushes are behind by this many more of their kind. */
-  private static final int ARREARS_PER_THREAD = 3;
+  private static final int OVERDUE_FLUSHES_PER_THREAD = 3;
 
   /**
    * A range that is past the limit.
@@ -71,7 +71,8 @@ final class FlushPacer {
   /** Returns whether a flush may start beside {@code activeCount} others, and if so debits it. */
   boolean admitFlush(long unflushedBytes, int activeCount) {
     long nowNanos = environment.getMonotonicNanos();
-    boolean hasCredit = creditBytes > (double) ARREARS_PER_THREAD * activeCount * unflushedBytes;
+    boolean hasCredit =
+        creditBytes > (double) OVERDUE_FLUSHES_PER_THREAD * activeCount * unflushedBytes;
     boolean isForced = activeCount == 0 && (isLogIdle || nowNanos - lastStartNanos >= maxGapNanos);
     if (!hasCredit && !isLate && !isForced) {
       return false;

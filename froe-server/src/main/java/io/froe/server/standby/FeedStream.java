@@ -73,11 +73,11 @@ final class FeedStream {
   void finishRound(LogPosition position, long endOffset) {
     List<StandbyRange> rangeStates = ranges.stream().map(FedRange::describeRange).toList();
     long nowNanos = environment.getMonotonicNanos();
-    boolean hasNews =
+    boolean hasChanges =
         nextUpdateIndex == 0
             || !rangeStates.equals(lastRangeStates)
             || (endOffset != lastOffset && !ranges.isEmpty());
-    if (!hasNews && nowNanos - lastUpdateNanos < KEEPALIVE_INTERVAL.toNanos()) {
+    if (!hasChanges && nowNanos - lastUpdateNanos < KEEPALIVE_INTERVAL.toNanos()) {
       return;
     }
     lastRangeStates = rangeStates;
