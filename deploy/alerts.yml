@@ -64,7 +64,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "A log cannot be sealed or read; see `froe admin recoveries`"}
       - alert: FroeLastReplica
-        expr: avg(froe_problem{cause="last_replica"}) > 0.5
+        expr: max(froe_coordinator_replica_deficit_largest) >= 2
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "A file has one replica or none: stop no DataNode; see `froe admin check`"}

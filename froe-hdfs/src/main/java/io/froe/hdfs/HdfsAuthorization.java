@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.http.FilterInitializer;
 import org.apache.hadoop.security.AuthenticationFilterInitializer;
 import org.apache.hadoop.security.HadoopKerberosName;
 import org.apache.hadoop.security.UserGroupInformation;
@@ -70,9 +71,14 @@ public final class HdfsAuthorization {
           configuration.get(HADOOP_SECURITY_SERVICE_AUTHORIZATION_DEFAULT_ACL));
     }
     // Unlike the other daemons, a DataNode installs no authentication filter by itself.
+    addFilterInitializer(configuration, AuthenticationFilterInitializer.class);
+  }
+
+  static void addFilterInitializer(
+      Configuration configuration, Class<? extends FilterInitializer> initializer) {
     Set<String> initializers =
         new LinkedHashSet<>(configuration.getTrimmedStringCollection(INITIALIZERS_KEY));
-    initializers.add(AuthenticationFilterInitializer.class.getName());
+    initializers.add(initializer.getName());
     configuration.set(INITIALIZERS_KEY, String.join(",", initializers));
   }
 }

@@ -1,8 +1,11 @@
 package io.froe.hdfs;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import io.froe.runtime.Setting;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -55,5 +58,20 @@ public final class HdfsDaemonSettings {
           "Time over which a DataNode spreads the freeing of large deleted files, so that it does"
               + " not delay log syncs. 0: at once.");
 
+  public static final Setting<List<URI>> STATUS_PAGES =
+      new Setting<>(
+          "node.status-pages",
+          "",
+          "Comma-separated URLs of the coordinators' pages, to which an HDFS daemon's page leads.",
+          HdfsDaemonSettings::parsePages);
+
   private HdfsDaemonSettings() {}
+
+  static List<URI> parsePages(String text) {
+    List<String> pages = Splitter.on(',').trimResults().omitEmptyStrings().splitToList(text);
+    checkArgument(
+        pages.stream().allMatch(page -> page.matches("https?://[^/]+:[0-9]+/?")),
+        "expected http://HOST:PORT/ or https://HOST:PORT/");
+    return pages.stream().map(URI::create).toList();
+  }
 }

@@ -100,7 +100,7 @@ public final class HdfsDaemons {
     // A format registers some of the metrics sources that the NameNode then registers again.
     DefaultMetricsSystem.setMiniClusterMode(!directories.isFormatted());
     DefaultMetricsSystem.initialize("NameNode");
-    logInToKerberos("namenode", settings.get(RuntimeSettings.NODE_HOST));
+    configureAccess("namenode", settings.get(RuntimeSettings.NODE_HOST));
     if (nameNodes.size() > 1) {
       configureHighAvailability(index);
       awaitPeers("JournalNodes", journalNodes, journalNodes.size() / 2 + 1);
@@ -205,7 +205,7 @@ public final class HdfsDaemons {
     DefaultMetricsSystem.initialize("DataNode");
     // A DataNode that finds no NameNode sleeps for 5 s before its next attempt.
     awaitPeers("NameNodes", nameNodes, 1);
-    logInToKerberos("datanode", configuration.get("dfs.datanode.hostname"));
+    configureAccess("datanode", configuration.get("dfs.datanode.hostname"));
     List<Path> blockDirectories =
         DataNode.getStorageLocations(configuration).stream()
             .map(location -> Path.of(location.getUri()))
@@ -247,7 +247,7 @@ public final class HdfsDaemons {
     }
     new MetadataSyncer(List.of(Path.of(configuration.get("dfs.journalnode.edits.dir"))))
         .startSyncing();
-    logInToKerberos("journalnode", settings.get(RuntimeSettings.NODE_HOST));
+    configureAccess("journalnode", settings.get(RuntimeSettings.NODE_HOST));
     JournalNode journalNode = new JournalNode();
     journalNode.setConf(configuration);
     journalNode.start();
@@ -256,8 +256,11 @@ public final class HdfsDaemons {
     }
   }
 
-  /** Precedes the start of the daemon, whose own login would miss the pass-through settings. */
-  private void logInToKerberos(String role, String hostName) throws IOException {
+  /**
+   * Logs in to Kerberos before the start of the daemon, whose own login would miss the pass-through
+   * settings.
+   */
+  private void configureAccess(String role, String hostName) throws IOException {
     UserGroupInformation.setConfiguration(configuration);
     SecurityUtil.login(
         configuration,
@@ -266,6 +269,7 @@ public final class HdfsDaemons {
         hostName);
     HdfsAuthorization.restrictAccess(
         settings, configuration, "dfs." + role + ".keytab.file", this::setDefault);
+    WebPageFilter.installFilter(settings, configuration);
   }
 
   private static void awaitPeers(String description, List<HostAndPort> peers, int requiredCount)

@@ -6,6 +6,7 @@ import com.google.common.base.Joiner;
 import com.google.common.collect.ImmutableSet;
 import io.froe.daemon.config.Role;
 import io.froe.daemon.config.SettingsCatalog;
+import io.froe.daemon.monitor.Monitor;
 import io.froe.hdfs.HdfsDaemonSettings;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
@@ -75,6 +76,9 @@ public final class Topology {
     if (List.of(Role.NAMENODE, Role.JOURNALNODE, Role.COORDINATOR).contains(node.role())) {
       values.put(HdfsDaemonSettings.JOURNAL_ENDPOINTS.key(), joinEndpoints(Role.JOURNALNODE));
     }
+    if (List.of(Role.NAMENODE, Role.JOURNALNODE, Role.DATANODE).contains(node.role())) {
+      values.put(HdfsDaemonSettings.STATUS_PAGES.key(), joinStatusPages());
+    }
     return Settings.createFrom(values)
         .withValues(getSharedSettings().getExplicitValues())
         .withValues(selectOverrides(node.role() + ":"))
@@ -112,6 +116,13 @@ public final class Topology {
     return nodes.stream()
         .filter(node -> node.role() == role)
         .map(Node::getEndpoint)
+        .collect(Collectors.joining(","));
+  }
+
+  private String joinStatusPages() {
+    return nodes.stream()
+        .filter(node -> node.role() == Role.COORDINATOR)
+        .map(node -> Monitor.formatPageAddress(getNodeSettings(node), node.getEndpoint()))
         .collect(Collectors.joining(","));
   }
 

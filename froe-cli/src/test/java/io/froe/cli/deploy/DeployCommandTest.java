@@ -37,6 +37,22 @@ class DeployCommandTest {
   }
 
   @Test
+  void scrapesEveryNodeAndSendsTokenOnlyWithTls() throws IOException {
+    runDeploy(FOUR_HOSTS, "--insecure", "--set=security.ca-file=/etc/froe/ca.pem");
+
+    String[] jobs =
+        Files.readString(directory.resolve("site/prometheus.yml")).split("job_name: ", -1);
+    assertThat(jobs)
+        .hasSize(7)
+        .filteredOn(job -> job.contains("authorization"))
+        .hasSize(2)
+        .allMatch(job -> job.matches("(?s)froe-(server|coordinator)\n +scheme: https.*"));
+    assertThat(jobs)
+        .anySatisfy(
+            job -> assertThat(job).contains("/prom", "\"a1:8094\"", "instance: \"namenode-0\""));
+  }
+
+  @Test
   void usesExistingHdfsAndZooKeeper() throws IOException {
     runDeploy(
         "a1 a server server coordinator",

@@ -45,6 +45,11 @@ class VerdictIT {
       prometheus.awaitData(
           "max(froe_verdict) == 1 and min(froe_server_backlog_bytes) == 0 unless on () ALERTS");
       checkQueriesAndNames(prometheus);
+      prometheus.awaitData("fs_namesystem_files_total{totalsynctimes=''}");
+      for (String name : List.of("namenode-0", "datanode-0")) {
+        assertThat(fetchUrl("http://" + cluster.getNode(name).getHttpEndpoint()).uri())
+            .hasAuthority(cluster.getNode("coordinator-0").getHttpEndpoint());
+      }
 
       cluster.killNode("datanode-0");
 

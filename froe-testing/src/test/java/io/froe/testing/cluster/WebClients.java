@@ -17,7 +17,10 @@ import java.util.List;
 /** Reads the HTTP ports of nodes, directly or with the Chromium of {@code .ci/install-clients}. */
 final class WebClients {
   private static final HttpClient CLIENT =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .followRedirects(HttpClient.Redirect.NORMAL)
+          .build();
 
   private WebClients() {}
 
