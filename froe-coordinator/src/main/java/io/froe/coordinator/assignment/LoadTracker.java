@@ -163,7 +163,10 @@ public final class LoadTracker implements CatalogListener, SessionListener {
   }
 
   private void markUnavailable(long rangeId) {
-    unavailableNanosByRangeId.putIfAbsent(rangeId, environment.getMonotonicNanos());
+    // Another listener may ask for the load of a range during its removal.
+    if (catalog.findRange(rangeId) != null) {
+      unavailableNanosByRangeId.putIfAbsent(rangeId, environment.getMonotonicNanos());
+    }
   }
 
   private void clearReport(long rangeId) {

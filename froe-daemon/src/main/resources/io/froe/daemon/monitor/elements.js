@@ -65,7 +65,7 @@ export function formatCount(value) {
 
 export function formatSize(value) {
   const exponent = Math.min(4, Math.floor(Math.log2(Math.max(1, Number(value))) / 10));
-  return `${(value / 1024 ** exponent).toFixed(exponent > 0 ? 1 : 0)} ${["B", "KB", "MB", "GB", "TB"][exponent]}`;
+  return `${(value / 1024 ** exponent).toFixed(exponent > 0 ? 1 : 0)}\u00a0${["B", "KB", "MB", "GB", "TB"][exponent]}`;
 }
 
 export function formatSeconds(micros) {

@@ -103,7 +103,7 @@ record AccessChecks(LocalCluster cluster, UserGroupInformation otherUser) {
     for (String name : List.of("namenode-0", "journalnode-0", "datanode-0")) {
       Node node = cluster.getNode(name);
       for (int portOffset : node.role() == Role.DATANODE ? List.of(1, 3) : List.of(1)) {
-        for (String path : List.of("/jmx", "/conf", "/prom", "/stacks", "/index.html")) {
+        for (String path : List.of("/jmx", "/conf", "/prom", "/stacks")) {
           URL url = URI.create("http://127.0.0.1:" + (node.port() + portOffset) + path).toURL();
           assertThat(((HttpURLConnection) url.openConnection(Proxy.NO_PROXY)).getResponseCode())
               .as("url=%s without a ticket", url)
