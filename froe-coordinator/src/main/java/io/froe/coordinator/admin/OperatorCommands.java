@@ -87,7 +87,7 @@ public final class OperatorCommands {
 
   CompletableFuture<Void> fenceServer(FenceServerRequest request) {
     CatalogServer server = resolveServer(request.getServer());
-    recoveries.fenceServer(server, "an operator fenced it");
+    recoveries.fenceServer(server, "an operator fenced it", /* hasExternalCause= */ true);
     return waitUntil(server::isDead, SERVER_TIMEOUT, "the log of " + server + " is not sealed");
   }
 

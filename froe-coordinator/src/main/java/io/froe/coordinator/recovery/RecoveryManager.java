@@ -110,7 +110,7 @@ public final class RecoveryManager implements CatalogListener {
   }
 
   /** Starts the recovery of {@code server}, unless it has started. */
-  public void fenceServer(CatalogServer server, String reason) {
+  public void fenceServer(CatalogServer server, String reason, boolean hasExternalCause) {
     if (!server.isLive()) {
       return;
     }
@@ -119,7 +119,7 @@ public final class RecoveryManager implements CatalogListener {
             .setServerFencing(
                 ServerFencing.newBuilder()
                     .setIncarnation(server.getIncarnation())
-                    .setReason(reason)
+                    .setReason(reason).setHasExternalCause(hasExternalCause)
                     .setFailedAtMicros(timelines.takeFailureMicros(server))
                     .setTimeMicros(environment.getWallMicros())));
     log.runWhenDurable(

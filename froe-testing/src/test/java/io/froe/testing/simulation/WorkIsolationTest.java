@@ -1,5 +1,6 @@
 package io.froe.testing.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -171,6 +172,34 @@ class WorkIsolationTest {
     simulation.runFor(Duration.ofSeconds(6));
 
     assertThat(server.getHaltReason()).contains("the server is fenced");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"range.replay-step", "flush.write-started"})
+  void healsAfterFiveOwnersLostTheirNetwork(String probe) throws IOException {
+    disconnectAtProbe(probe, 5);
+    cluster.getProcess(table.findOwner("row")).crash();
+    for (int second = 0; second < 300 && deathCount < 5; second++) {
+      runWithSupervisor(Duration.ofSeconds(1));
+    }
+    runWithSupervisor(Duration.ofSeconds(20));
+
+    assertThat(deathCount).isEqualTo(5);
+    table.verifyRows();
+    assertThat(simulation.getProbeCount("isolation.work-isolated")).isZero();
+  }
+
+  private void disconnectAtProbe(String faultProbe, int maxDeathCount) {
+    simulation.addProbeListener((process, probe) -> {
+      if (probe.equals(faultProbe) && deathCount < maxDeathCount) {
+        process.sleep(Duration.ofMillis(100));
+        String name = process.getHost();
+        deathCount++;
+        cluster.setNodeIsolated(name, true);
+        simulation.schedule(Duration.ofSeconds(8), () -> cluster.setNodeIsolated(name, false));
+        process.sleep(Duration.ofSeconds(10));
+      }
+    });
   }
 
   private Cancellable injectDefect(String defectProbe, Death death, int maxDeathCount) {
