@@ -5,7 +5,7 @@ import io.froe.coordinator.split.SplitTaskQueue;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
-import io.froe.storage.wal.LogSealer;
+import io.froe.storage.wal.seal.LogSealer;
 import io.froe.transport.Transport;
 import java.util.concurrent.Executor;
 

@@ -17,7 +17,7 @@ import io.froe.runtime.lock.LockService;
 import io.froe.runtime.memory.MemoryPlan;
 import io.froe.server.TableServer;
 import io.froe.storage.filestore.HdfsFileStore;
-import io.froe.storage.wal.SealWarmUp;
+import io.froe.storage.wal.seal.SealWarmUp;
 import io.froe.transport.GrpcTransport;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;

@@ -39,7 +39,7 @@ import io.froe.storage.range.file.FileAttempt;
 import io.froe.storage.range.file.RangeCatalog;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.sstable.BlockCache;
-import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.write.LogWriter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

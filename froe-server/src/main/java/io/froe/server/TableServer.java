@@ -33,7 +33,7 @@ import io.froe.server.standby.StandbyHosting;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.sstable.BlockCache;
 import io.froe.storage.standby.StandbyStore;
-import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.write.LogWriter;
 import io.froe.transport.ProtocolVersion;
 import io.froe.transport.Transport;
 import io.grpc.ServerServiceDefinition;

@@ -16,7 +16,7 @@ import io.froe.storage.cell.EntryEncoder;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.filestore.HdfsFileStore;
 import io.froe.storage.wal.LogFileNames;
-import io.froe.storage.wal.LogReader;
+import io.froe.storage.wal.read.LogReader;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.Writer;

@@ -19,7 +19,7 @@ import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.StorePaths;
-import io.froe.storage.wal.PrefixCopy;
+import io.froe.storage.wal.copy.PrefixCopy;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -7,7 +7,7 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReplicaCount;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.storage.wal.LogFileNames;
-import io.froe.storage.wal.PrefixCopy;
+import io.froe.storage.wal.copy.PrefixCopy;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -248,7 +248,12 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
       reportVerdict(verdict);
       if (verdict.action() == Verdict.Action.FENCE) {
         recoveries.fenceServer(
-            catalog.getServer(verdict.incarnation()), verdict.finding().evidence(), switch (verdict.finding().cause()) { case HOST_SILENT, PARTITIONED, PACKET_LOSS, LOG_STALLED, SLOW_SYNCS -> true; default -> false; });
+            catalog.getServer(verdict.incarnation()),
+            verdict.finding().evidence(),
+            switch (verdict.finding().cause()) {
+              case HOST_SILENT, PARTITIONED, PACKET_LOSS, LOG_STALLED, SLOW_SYNCS -> true;
+              default -> false;
+            });
       }
     }
     publishStatuses();

@@ -112,7 +112,9 @@ public final class WorkIsolator implements CatalogListener {
         TimeUnit.NANOSECONDS.toMillis(environment.getMonotonicNanos() - received.receivedNanos);
     List<WorkAttempt> attempts = received.report.getRunningList();
     boolean isCauseKnown = attempts.stream().anyMatch(attempt -> !attempt.getError().isEmpty());
-    if (!isCauseKnown && server.getFencing().getHasExternalCause()) { return; }
+    if (!isCauseKnown && server.getFencing().getHasExternalCause()) {
+      return;
+    }
     ListMultimap<Long, WorkAttempt> suspectsByEpoch =
         MultimapBuilder.hashKeys().arrayListValues().build();
     for (WorkAttempt attempt : attempts) {

@@ -20,9 +20,9 @@ import io.froe.protocol.ServerState;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.StorePaths;
-import io.froe.storage.wal.LogSealer;
 import io.froe.storage.wal.LogSettings;
-import io.froe.storage.wal.SealListener;
+import io.froe.storage.wal.seal.LogSealer;
+import io.froe.storage.wal.seal.SealListener;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -119,7 +119,8 @@ public final class RecoveryManager implements CatalogListener {
             .setServerFencing(
                 ServerFencing.newBuilder()
                     .setIncarnation(server.getIncarnation())
-                    .setReason(reason).setHasExternalCause(hasExternalCause)
+                    .setReason(reason)
+                    .setHasExternalCause(hasExternalCause)
                     .setFailedAtMicros(timelines.takeFailureMicros(server))
                     .setTimeMicros(environment.getWallMicros())));
     log.runWhenDurable(

@@ -4,7 +4,7 @@ import io.froe.coordinator.catalog.Catalog;
 import io.froe.protocol.Barrier;
 import io.froe.protocol.CatalogRecord;
 import io.froe.runtime.Failures;
-import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.write.LogWriter;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayDeque;

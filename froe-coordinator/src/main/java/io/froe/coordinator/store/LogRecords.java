@@ -7,7 +7,7 @@ import io.froe.protocol.CatalogRecord;
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.TermStarted;
 import io.froe.runtime.filestore.FileStore;
-import io.froe.storage.wal.LogReader;
+import io.froe.storage.wal.read.LogReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

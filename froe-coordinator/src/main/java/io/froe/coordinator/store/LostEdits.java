@@ -10,7 +10,7 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.wal.LogFileNames;
-import io.froe.storage.wal.LogReader;
+import io.froe.storage.wal.read.LogReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;

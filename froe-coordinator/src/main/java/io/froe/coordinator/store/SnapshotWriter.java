@@ -6,7 +6,7 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.storage.wal.LogFileNames;
-import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.write.LogWriter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Executor;

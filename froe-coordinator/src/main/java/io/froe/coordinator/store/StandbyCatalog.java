@@ -6,7 +6,7 @@ import io.froe.protocol.TermStarted;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.storage.wal.LogFileNames;
-import io.froe.storage.wal.LogReader;
+import io.froe.storage.wal.read.LogReader;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;

@@ -14,7 +14,7 @@ import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.server.hosting.CoordinatorLocator;
-import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.write.LogWriter;
 import io.froe.transport.Transport;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.StreamObserver;

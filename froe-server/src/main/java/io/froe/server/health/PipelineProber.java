@@ -7,7 +7,7 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.runtime.filestore.TemporaryFiles;
 import io.froe.runtime.filestore.WritableFile;
-import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.write.LogWriter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -5,7 +5,7 @@ import io.froe.protocol.LogTrimmed;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.storage.wal.LogSettings;
-import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.write.LogWriter;
 import java.util.concurrent.Executor;
 
 /**

@@ -2,7 +2,7 @@ package io.froe.server.standby;
 
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.storage.edit.EditReader;
-import io.froe.storage.wal.AcknowledgedSync;
+import io.froe.storage.wal.write.AcknowledgedSync;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -37,7 +37,7 @@ import io.froe.storage.range.state.RecoveredRun;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.sstable.BlockCache;
 import io.froe.storage.token.TokenTable;
-import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.write.LogWriter;
 import io.froe.transport.Transport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;

@@ -31,7 +31,7 @@ import io.froe.storage.row.RowCursor;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.sstable.BlockCache;
 import io.froe.storage.standby.StandbyStore;
-import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.write.LogWriter;
 import io.froe.transport.Transport;
 import io.grpc.Channel;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;

@@ -8,7 +8,7 @@ import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileOperation;
 import io.froe.simulation.NetworkFault;
 import io.froe.simulation.SimulatedProcess;
-import io.froe.storage.wal.PrefixCopy;
+import io.froe.storage.wal.copy.PrefixCopy;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

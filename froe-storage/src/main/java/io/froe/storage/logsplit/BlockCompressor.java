@@ -5,7 +5,7 @@ import com.github.luben.zstd.ZstdException;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.compression.ContentLengths;
 import io.froe.storage.compression.Zstandard;
-import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.RecordConsumer;
 import java.io.IOException;
 
@@ -16,7 +16,9 @@ import java.io.IOException;
 public final class BlockCompressor {
   private static final int ZSTD_LEVEL = 1;
   private static final int MAX_BLOCK_LENGTH =
-      LogWriter.MAX_RECORD_LENGTH + PieceBlock.HEADER_LENGTH + PieceBlock.MAX_RECORD_PREFIX_LENGTH;
+      LogSettings.MAX_RECORD_LENGTH
+          + PieceBlock.HEADER_LENGTH
+          + PieceBlock.MAX_RECORD_PREFIX_LENGTH;
 
   private final RecordConsumer consumer;
   private byte[] output = {};

@@ -1,7 +1,7 @@
 package io.froe.storage.logsplit;
 
 import io.froe.storage.cell.Bytes;
-import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.LogSettings;
 import java.io.IOException;
 import java.util.zip.CRC32C;
 
@@ -39,7 +39,7 @@ final class PieceBlock {
       return length;
     }
     long recordLength = Bytes.getVarint(buffer, offset + HEADER_LENGTH);
-    if (recordLength < 0 || recordLength > LogWriter.MAX_RECORD_LENGTH) {
+    if (recordLength < 0 || recordLength > LogSettings.MAX_RECORD_LENGTH) {
       throw new IOException("piece block has an invalid recordLength=" + recordLength);
     }
     return Bytes.skipVarint(buffer, offset + HEADER_LENGTH) - offset + (int) recordLength;

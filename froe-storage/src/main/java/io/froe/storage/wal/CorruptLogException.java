@@ -6,11 +6,11 @@ import java.io.IOException;
 public final class CorruptLogException extends IOException {
   private static final long serialVersionUID = 1;
 
-  CorruptLogException(String message) {
+  public CorruptLogException(String message) {
     super(message);
   }
 
-  CorruptLogException(String path, long offset, String problem) {
+  public CorruptLogException(String path, long offset, String problem) {
     this("logFile=" + path + " is corrupt at offset=" + offset + ": " + problem);
   }
 }

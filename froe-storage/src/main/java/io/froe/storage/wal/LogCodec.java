@@ -23,18 +23,18 @@ public enum LogCodec {
     this.storedId = (byte) storedId;
   }
 
-  byte getStoredId() {
+  public byte getStoredId() {
     return storedId;
   }
 
-  static @Nullable LogCodec findByStoredId(byte storedId) {
+  public static @Nullable LogCodec findByStoredId(byte storedId) {
     return Arrays.stream(values())
         .filter(codec -> codec.storedId == storedId)
         .findFirst()
         .orElse(null);
   }
 
-  byte[] compressBytes(byte[] source) {
+  public byte[] compressBytes(byte[] source) {
     return switch (this) {
       case NONE -> source;
       case LZ4 -> LZ4_FACTORY.fastCompressor().compress(source);
@@ -48,7 +48,7 @@ public enum LogCodec {
   }
 
   /** Returns an upper bound on the result of {@link #decompressBytes}. */
-  long getContentBound(byte[] source, int sourceLength) {
+  public long getContentBound(byte[] source, int sourceLength) {
     return switch (this) {
       case NONE -> sourceLength;
       case LZ4 -> ContentLengths.getLz4Bound(sourceLength);
@@ -57,7 +57,7 @@ public enum LogCodec {
   }
 
   /** Returns the number of bytes written to {@code output}, or -1 for malformed input. */
-  long decompressBytes(byte[] source, int sourceLength, byte[] output, int maxOutputLength) {
+  public long decompressBytes(byte[] source, int sourceLength, byte[] output, int maxOutputLength) {
     try {
       return switch (this) {
         case NONE -> {

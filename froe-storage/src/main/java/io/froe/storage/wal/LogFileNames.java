@@ -32,7 +32,7 @@ public final class LogFileNames {
   }
 
   /** Returns the path of one attempt to copy a part of the file at {@code path}. */
-  static String getCopyPath(String path, long attemptId) {
+  public static String getCopyPath(String path, long attemptId) {
     return path + ".copy-" + Long.toHexString(attemptId);
   }
 }

@@ -5,6 +5,9 @@ import java.time.Duration;
 
 /** Settings of the log writer and the log sealer. */
 public final class LogSettings {
+  /** The limit on a request is 256 MB; the rest is room for the record's own fields. */
+  public static final int MAX_RECORD_LENGTH = 260 << 20;
+
   public static final Setting<Long> FILE_SIZE =
       Setting.defineSize(
           "log.file-size", "200MB", "Uncompressed size at which a log moves to its next file.");

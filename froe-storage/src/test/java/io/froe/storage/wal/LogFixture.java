@@ -11,6 +11,9 @@ import io.froe.simulation.SimulatedHdfs;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.Simulation;
 import io.froe.simulation.StorageNode;
+import io.froe.storage.wal.read.LogReader;
+import io.froe.storage.wal.seal.LogSealer;
+import io.froe.storage.wal.write.LogWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -21,57 +24,57 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
 /** One simulated writer, its sealers, and the record of what was appended and acknowledged. */
-final class LogFixture implements AutoCloseable {
-  static final String DIRECTORY = "/log";
-  static final String SEALED_DIRECTORY = "/log-sealed";
+public final class LogFixture implements AutoCloseable {
+  public static final String DIRECTORY = "/log";
+  public static final String SEALED_DIRECTORY = "/log-sealed";
 
-  final Simulation simulation;
-  final SimulatedHdfs hdfs;
-  final FileStore directStore;
-  final SimulatedProcess writerProcess;
-  final List<ByteBuffer> appendedRecords = new ArrayList<>();
-  final List<Exception> fenceReports = new ArrayList<>();
-  Settings settings = Settings.DEFAULTS.withValue(LogSettings.BATCH_SIZE, "2KB");
-  LogWriter writer;
-  int acknowledgedCount;
+  public final Simulation simulation;
+  public final SimulatedHdfs hdfs;
+  public final FileStore directStore;
+  public final SimulatedProcess writerProcess;
+  public final List<ByteBuffer> appendedRecords = new ArrayList<>();
+  public final List<Exception> fenceReports = new ArrayList<>();
+  public Settings settings = Settings.DEFAULTS.withValue(LogSettings.BATCH_SIZE, "2KB");
+  public LogWriter writer;
+  public int acknowledgedCount;
 
-  LogFixture(long seed) {
+  public LogFixture(long seed) {
     this(seed, 6);
   }
 
-  LogFixture(long seed, int nodeCount) {
+  public LogFixture(long seed, int nodeCount) {
     simulation = new Simulation(seed);
     hdfs = new SimulatedHdfs(simulation, nodeCount, 3);
     directStore = hdfs.connectDirectly();
     writerProcess = simulation.createProcess("writer");
   }
 
-  static String getPath(long fileNumber) {
+  public static String getPath(long fileNumber) {
     return LogFileNames.getPath(DIRECTORY, fileNumber);
   }
 
-  static String getSealedPath(long fileNumber) {
+  public static String getSealedPath(long fileNumber) {
     return LogFileNames.getPath(SEALED_DIRECTORY, fileNumber);
   }
 
   /** Returns bytes whose first half is random and whose second half is constant. */
-  static byte[] createRecord(SplittableRandom random, int length) {
+  public static byte[] createRecord(SplittableRandom random, int length) {
     byte[] randomHalf = new byte[length / 2];
     random.nextBytes(randomHalf);
     return Arrays.copyOf(randomHalf, length);
   }
 
-  static RecordConsumer collectInto(List<ByteBuffer> records) {
+  public static RecordConsumer collectInto(List<ByteBuffer> records) {
     return (bytes, offset, length) ->
         records.add(ByteBuffer.wrap(Arrays.copyOfRange(bytes, offset, offset + length)));
   }
 
-  void setValue(Setting<?> setting, String value) {
+  public void setValue(Setting<?> setting, String value) {
     settings = settings.withValue(setting, value);
   }
 
   /** Creates the writer, and lets it open its standby file. */
-  void startWriter() throws IOException {
+  public void startWriter() throws IOException {
     directStore.createDirectories(DIRECTORY);
     writer =
         LogWriter.create(
@@ -79,14 +82,14 @@ final class LogFixture implements AutoCloseable {
     simulation.runFor(Duration.ofMillis(100));
   }
 
-  long appendRecord(int length) {
+  public long appendRecord(int length) {
     byte[] record = createRecord(simulation.getRandom(), length);
     appendedRecords.add(ByteBuffer.wrap(record));
     return writer.append(record, 0, length);
   }
 
   /** Appends records, and returns the future of their acknowledgment. */
-  CompletableFuture<Void> submitRecords(int count, int length) {
+  public CompletableFuture<Void> submitRecords(int count, int length) {
     long position = 0;
     for (int index = 0; index < count; index++) {
       position = appendRecord(length);
@@ -97,23 +100,23 @@ final class LogFixture implements AutoCloseable {
         .thenRun(() -> acknowledgedCount = Math.max(acknowledgedCount, appendedCount));
   }
 
-  void writeRecords(int count, int length) throws IOException {
+  public void writeRecords(int count, int length) throws IOException {
     simulation.await(submitRecords(count, length));
   }
 
   /** Returns the time until one more record is acknowledged. */
-  Duration measureWrite() throws IOException {
+  public Duration measureWrite() throws IOException {
     long startNanos = simulation.getNowNanos();
     writeRecords(1, 100);
     return Duration.ofNanos(simulation.getNowNanos() - startNanos);
   }
 
-  List<StorageNode> getCurrentFileNodes() throws IOException {
+  public List<StorageNode> getCurrentFileNodes() throws IOException {
     return hdfs.getReplicaNodes(getPath(writer.getCurrentFileNumber()));
   }
 
   /** Seals in a new process, and checks that exactly the result's extents were announced. */
-  CompletableFuture<SealedLog> startSeal(long firstFileNumber) {
+  public CompletableFuture<SealedLog> startSeal(long firstFileNumber) {
     SimulatedProcess process = simulation.createProcess("sealer");
     LogSealer sealer = new LogSealer(process, hdfs.connect(process), settings);
     List<LogExtent> announced = new ArrayList<>();
@@ -126,23 +129,23 @@ final class LogFixture implements AutoCloseable {
             });
   }
 
-  SealedLog sealLog() throws IOException {
+  public SealedLog sealLog() throws IOException {
     return simulation.await(startSeal(1));
   }
 
-  SealedLog crashAndSeal() throws IOException {
+  public SealedLog crashAndSeal() throws IOException {
     writerProcess.crash();
     return sealLog();
   }
 
-  List<ByteBuffer> readRecords(SealedLog log) throws IOException {
+  public List<ByteBuffer> readRecords(SealedLog log) throws IOException {
     List<ByteBuffer> records = new ArrayList<>();
     LogReader.readAll(directStore, log, collectInto(records));
     return records;
   }
 
   /** Checks that {@code log} is a prefix of the appends, with every acknowledged one. */
-  void assertRecovered(SealedLog log) throws IOException {
+  public void assertRecovered(SealedLog log) throws IOException {
     List<ByteBuffer> records = readRecords(log);
     assertThat(records.size()).isBetween(acknowledgedCount, appendedRecords.size());
     assertThat(records).isEqualTo(appendedRecords.subList(0, records.size()));

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.froe.protocol.LogExtent;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.simulation.Fuzzer;
+import io.froe.storage.wal.format.Chunks;
+import io.froe.storage.wal.read.LogReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

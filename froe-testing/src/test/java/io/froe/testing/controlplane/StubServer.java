@@ -23,7 +23,7 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.runtime.lock.LockService;
 import io.froe.server.hosting.CoordinatorLocator;
-import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.write.LogWriter;
 import io.froe.transport.ProtocolVersion;
 import io.froe.transport.Transport;
 import java.io.IOException;

@@ -10,7 +10,7 @@ import io.froe.protocol.SealedLog;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.runtime.process.Polling;
 import io.froe.runtime.process.Ports;
-import io.froe.storage.wal.LogSealer;
+import io.froe.storage.wal.seal.LogSealer;
 import io.froe.testing.filestore.HdfsFixture.CountingLog;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,6 +1,5 @@
 package io.froe.testing.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Work that kills its server at a probe. A supervisor restarts the servers. */
 class WorkIsolationTest {
@@ -190,16 +190,17 @@ class WorkIsolationTest {
   }
 
   private void disconnectAtProbe(String faultProbe, int maxDeathCount) {
-    simulation.addProbeListener((process, probe) -> {
-      if (probe.equals(faultProbe) && deathCount < maxDeathCount) {
-        process.sleep(Duration.ofMillis(100));
-        String name = process.getHost();
-        deathCount++;
-        cluster.setNodeIsolated(name, true);
-        simulation.schedule(Duration.ofSeconds(8), () -> cluster.setNodeIsolated(name, false));
-        process.sleep(Duration.ofSeconds(10));
-      }
-    });
+    simulation.addProbeListener(
+        (process, probe) -> {
+          if (probe.equals(faultProbe) && deathCount < maxDeathCount) {
+            process.sleep(Duration.ofMillis(100));
+            String name = process.getHost();
+            deathCount++;
+            cluster.setNodeIsolated(name, true);
+            simulation.schedule(Duration.ofSeconds(8), () -> cluster.setNodeIsolated(name, false));
+            process.sleep(Duration.ofSeconds(10));
+          }
+        });
   }
 
   private Cancellable injectDefect(String defectProbe, Death death, int maxDeathCount) {

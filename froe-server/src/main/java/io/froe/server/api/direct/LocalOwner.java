@@ -36,7 +36,7 @@ import io.froe.storage.range.state.RangeUnavailableException;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.WriteToken;
-import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.write.LogWriter;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.time.Duration;

@@ -13,7 +13,7 @@ import io.froe.storage.range.file.OpenFiles;
 import io.froe.storage.range.file.RangeCatalog;
 import io.froe.storage.sstable.BlockCache;
 import io.froe.storage.wal.LogSettings;
-import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.write.LogWriter;
 import java.util.Collection;
 import java.util.Set;
 import java.util.concurrent.Executor;

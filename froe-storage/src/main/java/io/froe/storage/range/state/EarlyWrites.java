@@ -1,7 +1,7 @@
 package io.froe.storage.range.state;
 
 import io.froe.storage.range.context.RangeContext;
-import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.write.LogWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.froe.storage.edit.EditEncoder;
 import io.froe.storage.memtable.Memtable;
 import io.froe.storage.memtable.RunningTotals;
 import io.froe.storage.row.TableSchema;
-import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.write.LogWriter;
 
 /** A memtable, and what is known about its edits. One thread at a time changes it; any reads it. */
 @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer at a time.

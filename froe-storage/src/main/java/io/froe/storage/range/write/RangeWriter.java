@@ -13,7 +13,7 @@ import io.froe.storage.range.state.RangeUnavailableException;
 import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.WriteToken;
-import io.froe.storage.wal.LogWriter;
+import io.froe.storage.wal.write.LogWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -1,0 +1,224 @@
+package io.froe.storage.wal.write;
+
+import com.google.common.collect.Comparators;
+import io.froe.runtime.Backoff;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.storage.wal.LogFileNames;
+import io.froe.storage.wal.LogSettings;
+import io.froe.storage.wal.copy.PrefixCopier;
+import io.froe.storage.wal.copy.PrefixCopy;
+import io.froe.storage.wal.format.BatchHeader;
+import io.froe.storage.wal.format.Chunks;
+import io.froe.storage.wal.format.LogFile;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Creates a log's files, and closes or copies those that the writer has left.
+ *
+ * <p>Invariants: file numbers have no gaps, because a number is left behind only once its file is
+ * known to exist; a returned file had a synced header before any rename of the directory, so a
+ * sealer finds its replicas. Thread-safe, but one creation runs at a time.
+ */
+final class LogFileSupplier {
+  private static final Logger logger = LoggerFactory.getLogger(LogFileSupplier.class);
+
+  /** Bounds the threads that are blocked in syncs of abandoned files. */
+  private static final int MAX_ABANDONED_SYNC_COUNT = 8;
+
+  private static final int CLOSE_THREAD_COUNT = 4;
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration MAX_HEADER_SYNC_TIMEOUT = Duration.ofMinutes(2);
+
+  private final Environment environment;
+  private final FileStore fileStore;
+  private final Settings settings;
+  private final String directory;
+  private final SyncRecorder syncRecorder;
+  private final long maxFileLength;
+  private final Duration headerSyncTimeout;
+  private final Executor syncExecutor;
+  private final Executor closeExecutor;
+  private final PrefixCopier prefixCopier;
+  private final AtomicInteger abandonedSyncCount = new AtomicInteger();
+
+  private long nextFileNumber = LogFileNames.FIRST_FILE_NUMBER;
+  private volatile boolean isStopped;
+
+  LogFileSupplier(
+      Environment environment, FileStore fileStore, Settings settings, String directory) {
+    this.environment = environment;
+    this.fileStore = fileStore;
+    this.settings = settings;
+    this.directory = directory;
+    syncRecorder = new SyncRecorder(environment);
+    // A file below the size limit has room for a link and for the longest batch.
+    maxFileLength =
+        Chunks.roundUpToChunk(settings.get(LogSettings.FILE_SIZE))
+            + 3 * Chunks.LENGTH
+            + Chunks.getStoredLength(BatchHeader.MAX_UNCOMPRESSED_LENGTH);
+    headerSyncTimeout = settings.get(LogSettings.SLOW_SYNC_TIMEOUT).multipliedBy(2);
+    syncExecutor = environment.createExecutor("log-header", MAX_ABANDONED_SYNC_COUNT + 1);
+    closeExecutor = environment.createExecutor("log-close", CLOSE_THREAD_COUNT);
+    prefixCopier = new PrefixCopier(environment, fileStore);
+  }
+
+  SyncRecorder getSyncRecorder() {
+    return syncRecorder;
+  }
+
+  long getMaxFileLength() {
+    return maxFileLength;
+  }
+
+  boolean canAbandonSync() {
+    return abandonedSyncCount.get() < MAX_ABANDONED_SYNC_COUNT;
+  }
+
+  void stopRetries() {
+    isStopped = true;
+  }
+
+  /**
+   * Creates the next file, retrying through any outage. Blocks.
+   *
+   * @throws FileNotFoundException if the directory is gone, or after {@link #stopRetries}
+   */
+  LogFile createFile(Set<String> avoidedNodes) throws FileNotFoundException {
+    Duration syncTimeout = headerSyncTimeout;
+    for (int failureCount = 0; !isStopped; failureCount++) {
+      String path = LogFileNames.getPath(directory, nextFileNumber);
+      try {
+        environment.reachProbe("wal.create-file");
+        LogFile file =
+            new LogFile(
+                path,
+                nextFileNumber,
+                syncRecorder.observeFile(
+                    fileStore.createLogFile(path, maxFileLength, avoidedNodes)));
+        nextFileNumber++;
+        if (syncHeader(file, syncTimeout)) {
+          confirmDirectory(file);
+          return file;
+        }
+        avoidedNodes = file.getOutput().getPipelineNodes();
+        syncTimeout = Comparators.min(syncTimeout.multipliedBy(2), MAX_HEADER_SYNC_TIMEOUT);
+      } catch (FileNotFoundException e) {
+        throw e;
+      } catch (FileAlreadyExistsException e) {
+        environment.reachProbe("wal.skip-file-of-unknown-create");
+        nextFileNumber++;
+      } catch (IOException e) {
+        logger.warn("Cannot create logFile={}; retrying: {}", path, e.toString());
+      }
+      sleepBeforeRetry(failureCount);
+    }
+    throw new FileNotFoundException("the writer of logDirectory=" + directory + " has stopped");
+  }
+
+  /** A file that was created before a rename can get its replicas after the sealer has looked. */
+  private void confirmDirectory(LogFile file) throws FileNotFoundException {
+    for (int failureCount = 0; !isStopped; failureCount++) {
+      try {
+        if (fileStore.confirmExists(directory)) {
+          return;
+        }
+        break;
+      } catch (IOException e) {
+        logger.warn("Cannot confirm logDirectory={}; retrying: {}", directory, e.toString());
+        sleepBeforeRetry(failureCount);
+      }
+    }
+    retireFile(file, /* isIntact= */ true);
+    throw new FileNotFoundException(
+        "the writer of logDirectory=" + directory + " is fenced or closed");
+  }
+
+  private void sleepBeforeRetry(int failureCount) {
+    environment.sleep(
+        Backoff.computeDelay(environment, MIN_RETRY_DELAY, MAX_RETRY_DELAY, failureCount));
+  }
+
+  /** Returns whether an unused file still syncs on three replicas, or else retires it. Blocks. */
+  boolean checkFile(LogFile file) {
+    return syncHeader(file, headerSyncTimeout);
+  }
+
+  /** Closes {@code file}, on which nothing is outstanding, in the background. */
+  void retireFile(LogFile file, boolean isIntact) {
+    retireFile(file, CompletableFuture.completedFuture(isIntact));
+  }
+
+  /** HDFS restores the replicas of closed files only, so a file that does not close is copied. */
+  private void retireFile(LogFile file, CompletableFuture<Boolean> isIntact) {
+    CompletableFuture<Boolean> isClosed =
+        isIntact.thenApplyAsync(intact -> closeFile(file, intact), closeExecutor);
+    prefixCopier.scheduleCopy(
+        new PrefixCopy(file.getPath(), file.getAcknowledgedLength()),
+        () -> isStopped || isClosed.getNow(false));
+  }
+
+  /** Closes {@code file} in the background, once its outstanding {@code sync} has ended. */
+  void retireFileAfterSync(LogFile file, CompletableFuture<?> sync) {
+    abandonedSyncCount.incrementAndGet();
+    retireFile(
+        file,
+        sync.handle(
+            (unused, failure) -> {
+              abandonedSyncCount.decrementAndGet();
+              return failure == null;
+            }));
+  }
+
+  /** Writes the header if it is missing, and syncs. A file that fails or is slow is retired. */
+  private boolean syncHeader(LogFile file, Duration timeout) {
+    CompletableFuture<@Nullable Void> sync =
+        Environment.submitTask(
+            syncExecutor,
+            () -> {
+              if (file.getWrittenPrefix().length() == 0) {
+                file.writeFileHeader(settings);
+              }
+              file.syncBatches();
+              return null;
+            });
+    try {
+      environment.await(CompletableFuture.anyOf(sync, environment.createDelay(timeout)));
+      if (sync.isDone() || !canAbandonSync()) {
+        environment.await(sync);
+        return true;
+      }
+      logger.warn("Abandoning logFile={}: its header sync exceeds {}", file.getPath(), timeout);
+    } catch (IOException e) {
+      logger.warn("Abandoning logFile={}: {}", file.getPath(), e.toString());
+    }
+    environment.reachProbe("wal.abandon-unused-file");
+    retireFileAfterSync(file, sync);
+    return false;
+  }
+
+  private static boolean closeFile(LogFile file, boolean isIntact) {
+    if (isIntact) {
+      try {
+        file.getOutput().close();
+        return true;
+      } catch (IOException e) {
+        logger.warn("Cannot close logFile={}: {}", file.getPath(), e.toString());
+      }
+    }
+    file.getOutput().abort();
+    return false;
+  }
+}

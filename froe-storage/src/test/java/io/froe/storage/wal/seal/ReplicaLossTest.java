@@ -1,0 +1,213 @@
+package io.froe.storage.wal.seal;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.froe.protocol.LogExtent;
+import io.froe.protocol.SealedLog;
+import io.froe.runtime.filestore.ReplicaReport;
+import io.froe.simulation.Breakpoint;
+import io.froe.simulation.FileOperation;
+import io.froe.simulation.SimulatedProcess;
+import io.froe.simulation.StorageNode;
+import io.froe.storage.wal.LogFixture;
+import io.froe.storage.wal.LogSettings;
+import io.froe.storage.wal.copy.PrefixCopier;
+import io.froe.storage.wal.format.Chunks;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** I11 for one log: any one disk of three holds every acknowledged record. Times are virtual. */
+class ReplicaLossTest {
+  private final LogFixture log = new LogFixture(2);
+
+  @AfterEach
+  void closeSimulation() {
+    log.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void restoresThreeReplicasFromTheOnlyIntactOne(int intactIndex) throws IOException {
+    List<StorageNode> nodes = writeRecords();
+    log.writerProcess.crash();
+    nodes.remove(intactIndex);
+    nodes.forEach(StorageNode::destroyDisk);
+    SealedLog sealed = log.sealLog();
+    log.assertRecovered(sealed);
+
+    SimulatedProcess process = log.simulation.createProcess("coordinator");
+    PrefixCopier copier = new PrefixCopier(process, log.hdfs.connect(process));
+    sealed.getExtentsList().forEach(extent -> copier.scheduleCopy(extent.getPath(), () -> false));
+    log.simulation.runFor(PrefixCopier.START_DELAY.plusSeconds(1));
+
+    log.assertRecovered(sealed);
+    for (LogExtent extent : sealed.getExtentsList()) {
+      assertThat(log.hdfs.countIntactReplicas(extent.getPath(), Set.of())).isEqualTo(3);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void keepsTheReplicaOfANodeThatMissedTheSeal(int absentIndex) throws IOException {
+    List<StorageNode> nodes = writeRecords();
+    log.simulation.runFor(ofSeconds(11));
+    log.writerProcess.crash();
+    StorageNode absentNode = nodes.remove(absentIndex);
+    absentNode.kill();
+    SealedLog sealed = log.sealLog();
+
+    nodes.forEach(StorageNode::destroyDisk);
+    absentNode.restart();
+
+    log.assertRecovered(sealed);
+  }
+
+  @Test
+  void sealsFromCopiesAfterEveryReplicaOfTheAbandonedFilesIsLost() throws IOException {
+    writeRecords();
+    // This replaces the disks of the current file and of the standby file, one at a time.
+    for (StorageNode node : log.hdfs.getNodes()) {
+      node.destroyDisk();
+      node.restart();
+      log.simulation.runFor(ofSeconds(90));
+    }
+
+    log.assertRecovered(log.crashAndSeal());
+    assertThat(log.simulation.getProbeCount("wal.seal-reads-prefix-copy")).isPositive();
+  }
+
+  @Test
+  void neverUsesAFileWhoseHeaderIsSyncedAfterTheRename() throws IOException {
+    Breakpoint headerSync = log.hdfs.addBreakpoint(FileOperation.SYNC, LogFixture.getPath(2));
+    log.setValue(LogSettings.SLOW_SYNC_TIMEOUT, "5s");
+    log.setValue(LogSettings.DIRECTORY_CHECK_INTERVAL, "15s");
+    writeRecords();
+    SealedLog sealed = log.sealLog();
+
+    headerSync.resume();
+    CompletableFuture<Void> write = log.submitRecords(1, 100);
+    log.simulation.runFor(ofSeconds(5));
+
+    assertThat(write).isNotCompleted();
+    log.assertRecovered(sealed);
+  }
+
+  @Test
+  void waitsForASecondReplicaAfterAReboot() throws IOException {
+    List<StorageNode> nodes = writeRecords();
+    log.writerProcess.crash();
+    nodes.forEach(StorageNode::cutPower);
+    nodes.get(0).restart();
+    CompletableFuture<SealedLog> seal = log.startSeal(1);
+    log.simulation.runFor(ofSeconds(100));
+    assertThat(seal).isNotDone();
+
+    nodes.get(1).restart();
+    log.simulation.runUntil(seal::isDone, ofSeconds(15));
+    log.assertRecovered(log.simulation.await(seal));
+  }
+
+  @Test
+  void prefersAnIntactReplicaToATruncatedOneOnATrustedNode() throws IOException {
+    List<StorageNode> nodes = writeRecords();
+    log.writerProcess.crash();
+    log.hdfs.truncateReplica(LogFixture.getPath(1), 0, Chunks.LENGTH);
+    nodes.forEach(StorageNode::cutPower);
+    nodes.get(0).setTrustsUnverifiedReplicas(true);
+    nodes.get(0).restart();
+    CompletableFuture<SealedLog> seal = log.startSeal(1);
+    log.simulation.runFor(ofSeconds(2));
+    nodes.get(1).restart();
+
+    log.assertRecovered(log.simulation.await(seal));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsAroundCorruptionInTheOnlyReplicaThatIsKnownToBeComplete(boolean isSilent)
+      throws IOException {
+    List<StorageNode> nodes = writeRecords();
+    nodes.get(2).setDiskStalled(true);
+    log.submitRecords(1, 100);
+    log.simulation.runFor(ofMillis(10));
+    log.writerProcess.crash();
+    log.hdfs.corruptReplica(LogFixture.getPath(1), 0, 100, isSilent);
+    nodes.get(1).destroyDisk();
+    nodes.get(2).cutPower();
+    nodes.get(2).setDiskStalled(false);
+    nodes.get(2).restart();
+
+    log.assertRecovered(log.sealLog());
+    assertThat(log.simulation.getProbeCount("wal.seal-combines-replicas")).isPositive();
+  }
+
+  @Test
+  void waitsOnceForAMissingNodeThatSeveralFilesShare() throws IOException {
+    try (LogFixture threeNodes = new LogFixture(2, 3)) {
+      threeNodes.startWriter();
+      threeNodes.writeRecords(50, 100);
+      threeNodes.writerProcess.crash();
+      threeNodes.hdfs.getNodes().forEach(StorageNode::cutPower);
+      threeNodes.hdfs.getNodes().get(0).destroyDisk();
+      threeNodes.hdfs.getNodes().forEach(StorageNode::restart);
+
+      CompletableFuture<SealedLog> seal = threeNodes.startSeal(1);
+      threeNodes.simulation.runFor(ofSeconds(5));
+      assertThat(seal).isNotDone();
+      threeNodes.simulation.runUntil(seal::isDone, ofSeconds(4));
+      threeNodes.assertRecovered(threeNodes.simulation.await(seal));
+    }
+  }
+
+  @Test
+  void recoversTheLeaseOnRestartedStockDataNodesDespiteASecondSealer() throws IOException {
+    log.hdfs.setStockDataNodes(true);
+    List<StorageNode> nodes = writeRecords();
+    log.writerProcess.crash();
+    nodes.forEach(StorageNode::kill);
+    nodes.forEach(StorageNode::restart);
+    log.hdfs.setLeaseRecoveryDelay(ofSeconds(3));
+    CompletableFuture<SealedLog> first = log.startSeal(1);
+    log.simulation.runFor(ofMillis(1500));
+    CompletableFuture<SealedLog> second = log.startSeal(1);
+
+    log.assertRecovered(log.simulation.await(first));
+    log.assertRecovered(log.simulation.await(second));
+    assertThat(log.simulation.getProbeCount("hdfs.recovery-preempted")).isPositive();
+  }
+
+  @Test
+  void boundsTheLengthOnlyByANoteOrAnIntactReplica() {
+    ReplicaReport truncated = new ReplicaReport(true, 512, OptionalLong.of(2048));
+    ReplicaReport oldImage = new ReplicaReport(true, 1024, OptionalLong.empty());
+    ReplicaReport rebooted = new ReplicaReport(true, 1536, OptionalLong.empty());
+    ReplicaReport stock = new ReplicaReport(false, 1536, OptionalLong.empty());
+
+    assertThat(SealedLength.findUpperBound(List.of(truncated, oldImage), true)).hasValue(2048);
+    assertThat(SealedLength.findUpperBound(List.of(truncated, truncated, truncated), true))
+        .hasValue(2048);
+    assertThat(SealedLength.findUpperBound(List.of(oldImage, stock), true)).isEmpty();
+    assertThat(SealedLength.findUpperBound(List.of(oldImage, rebooted), false)).isEmpty();
+    assertThat(SealedLength.findUpperBound(List.of(oldImage, rebooted), true)).hasValue(1536);
+    assertThat(SealedLength.findUpperBound(List.of(truncated, oldImage, rebooted), false))
+        .hasValue(1536);
+  }
+
+  /** Returns the nodes of the file that holds the records. */
+  private List<StorageNode> writeRecords() throws IOException {
+    log.startWriter();
+    log.writeRecords(50, 100);
+    log.writeRecords(50, 100);
+    return new ArrayList<>(log.getCurrentFileNodes());
+  }
+}

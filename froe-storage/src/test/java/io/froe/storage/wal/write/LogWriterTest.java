@@ -1,0 +1,374 @@
+package io.froe.storage.wal.write;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.froe.protocol.SealedLog;
+import io.froe.simulation.Breakpoint;
+import io.froe.simulation.FileFault;
+import io.froe.simulation.FileOperation;
+import io.froe.simulation.StorageNode;
+import io.froe.storage.wal.LogCodec;
+import io.froe.storage.wal.LogFixture;
+import io.froe.storage.wal.LogSettings;
+import io.froe.storage.wal.copy.PrefixCopier;
+import io.froe.storage.wal.copy.PrefixCopy;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All times here are virtual. */
+class LogWriterTest {
+  private final LogFixture log = new LogFixture(1);
+
+  @AfterEach
+  void closeSimulation() {
+    log.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(LogCodec.class)
+  void recoversRecordsOfEveryLength(LogCodec codec) throws IOException {
+    log.setValue(LogSettings.CODEC, codec.name());
+    log.setValue(LogSettings.FILE_SIZE, "100KB");
+    log.setValue(LogSettings.MAX_SYNC_SIZE, "8KB");
+    log.startWriter();
+    for (int length = 0; length < 1100; length++) {
+      log.appendRecord(length);
+    }
+    log.writeRecords(2, 300_000);
+
+    log.assertRecovered(log.crashAndSeal());
+  }
+
+  @Test
+  void sharesOneSyncAmongWaitersAndCompletesThemInOrder() throws IOException {
+    log.startWriter();
+    long oldSyncCount = log.hdfs.getOperationCount(FileOperation.SYNC);
+    List<Long> completedPositions = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      long position = log.appendRecord(100);
+      log.writer.awaitDurable(position).thenRun(() -> completedPositions.add(position));
+    }
+    assertThat(log.writer.getBufferedBytes()).isEqualTo(100 * 104);
+    log.simulation.runFor(ofSeconds(1));
+
+    assertThat(completedPositions).hasSize(100).isSorted();
+    assertThat(log.hdfs.getOperationCount(FileOperation.SYNC) - oldSyncCount).isEqualTo(2);
+    assertThat(log.writer.getBufferedBytes()).isZero();
+  }
+
+  @Test
+  void keepsTheMinimumIntervalBetweenSyncs() throws IOException {
+    log.setValue(LogSettings.MIN_SYNC_INTERVAL, "50ms");
+    log.startWriter();
+
+    assertThat(log.measureWrite()).isLessThan(ofMillis(10));
+    assertThat(log.measureWrite()).isBetween(ofMillis(40), ofMillis(60));
+  }
+
+  @Test
+  void sealsFromTheFileNumberOfAnyPosition() throws IOException {
+    log.setValue(LogSettings.FILE_SIZE, "10KB");
+    log.startWriter();
+    List<Long> fileNumbers = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      log.writeRecords(1, 2000);
+      fileNumbers.add(log.writer.getFileNumber(log.writer.getDurablePosition()));
+      log.simulation.runFor(ofMillis(50));
+    }
+    long firstFileNumber = fileNumbers.get(25);
+    log.directStore.delete(LogFixture.getPath(1));
+    log.writerProcess.crash();
+    SealedLog sealed = log.simulation.await(log.startSeal(firstFileNumber));
+
+    assertThat(firstFileNumber).isGreaterThan(3);
+    assertThat(log.readRecords(sealed))
+        .isEqualTo(log.appendedRecords.subList(fileNumbers.indexOf(firstFileNumber), 40));
+  }
+
+  @Test
+  void closesTheOldFileAfterARequestedRoll() throws IOException {
+    log.startWriter();
+    log.writeRecords(1, 100);
+    log.simulation.await(log.writer.roll());
+    log.simulation.await(log.writer.roll());
+    log.simulation.runFor(ofSeconds(1));
+
+    assertThat(log.writer.getCurrentFileNumber()).isEqualTo(3);
+    assertThat(log.directStore.isFileClosed(LogFixture.getPath(1))).isTrue();
+    log.assertRecovered(log.crashAndSeal());
+  }
+
+  @Test
+  void copiesARecordBeforeAppendReturns() throws IOException {
+    log.startWriter();
+    Breakpoint stalledSync = log.hdfs.addBreakpoint(FileOperation.SYNC, LogFixture.getPath(1));
+    log.submitRecords(1, 100);
+    for (int length : new int[] {100, 5000}) {
+      byte[] buffer = LogFixture.createRecord(log.simulation.getRandom(), length);
+      log.appendedRecords.add(ByteBuffer.wrap(buffer.clone()));
+      log.writer.append(buffer, 0, length);
+      Arrays.fill(buffer, (byte) -1);
+    }
+    log.writeRecords(1, 100);
+    stalledSync.resume();
+
+    log.assertRecovered(log.crashAndSeal());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FAIL_BEFORE", "FAIL_AFTER", "FAIL_THEN_APPLY"})
+  void repeatsAFailedSyncOnceInTheNextFile(FileFault fault) throws IOException {
+    log.startWriter();
+    log.writeRecords(3, 100);
+    log.hdfs.injectFault(FileOperation.SYNC, LogFixture.getPath(1), fault);
+    log.hdfs.injectFault(FileOperation.SYNC, LogFixture.getPath(2), fault);
+    log.writeRecords(30, 100);
+    log.simulation.runFor(PrefixCopier.START_DELAY.plusSeconds(4));
+
+    assertThat(log.writer.getCurrentFileNumber()).isEqualTo(3);
+    assertThat(log.directStore.listClosedFiles(LogFixture.DIRECTORY))
+        .contains("0000000001.log.prefix-1536", "0000000002.log.prefix-0");
+    log.assertRecovered(log.crashAndSeal());
+  }
+
+  @Test
+  void ignoresTheLateSuccessOfAnAbandonedSync() throws IOException {
+    log.startWriter();
+    log.writeRecords(1, 100);
+    Breakpoint oldSync = log.hdfs.addBreakpoint(FileOperation.SYNC, LogFixture.getPath(1));
+    Breakpoint newSync = log.hdfs.addBreakpoint(FileOperation.SYNC, LogFixture.getPath(2));
+    CompletableFuture<Void> write = log.submitRecords(1, 100);
+    log.simulation.runUntil(newSync::isReached, ofSeconds(1));
+    oldSync.resume();
+    log.simulation.runFor(ofMillis(100));
+    assertThat(write).isNotDone();
+
+    newSync.resume();
+    log.simulation.await(write);
+    log.assertRecovered(log.crashAndSeal());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stallsUnderOneSecondForEachFailedDataNode(boolean isPaused) throws IOException {
+    for (int nodeIndex = 0; nodeIndex < 6; nodeIndex++) {
+      try (LogFixture other = new LogFixture(nodeIndex)) {
+        other.setValue(LogSettings.FILE_SIZE, "20KB");
+        other.startWriter();
+        other.writeRecords(1, 100);
+        StorageNode node = other.hdfs.getNodes().get(nodeIndex);
+        Runnable fault = isPaused ? node::pause : node::kill;
+        fault.run();
+        for (int index = 0; index < 200; index++) {
+          assertThat(other.measureWrite()).isLessThan(ofSeconds(1));
+        }
+        other.assertRecovered(other.crashAndSeal());
+      }
+    }
+  }
+
+  @Test
+  void stallsUnderOneSecondForEachOfManyPausesInARow() throws IOException {
+    log.startWriter();
+    for (int pauseCount = 0; pauseCount < 12; pauseCount++) {
+      log.writeRecords(1, 100);
+      StorageNode node = log.getCurrentFileNodes().get(pauseCount % 3);
+      node.pause();
+      assertThat(log.measureWrite()).isLessThan(ofSeconds(1));
+      log.simulation.runFor(ofSeconds(1));
+      node.restart();
+      log.simulation.runFor(ofSeconds(1));
+    }
+    log.assertRecovered(log.crashAndSeal());
+  }
+
+  @Test
+  void switchesPromptlyEachTimeARollReturnsToASlowDisk() throws IOException {
+    log.setValue(LogSettings.FILE_SIZE, "2KB");
+    log.startWriter();
+    log.writeRecords(1, 100);
+    log.getCurrentFileNodes().get(0).setDiskDelay(ofMillis(550));
+    for (int index = 0; index < 300; index++) {
+      assertThat(log.measureWrite()).isLessThan(ofMillis(500));
+      log.simulation.runFor(ofMillis(200));
+    }
+    assertThat(log.simulation.getProbeCount("wal.switch-after-slow-sync")).isGreaterThan(5);
+  }
+
+  @Test
+  void returnsToTheBaseTimeoutSoonAfterEveryDataNodeWasSlow() throws IOException {
+    log.startWriter();
+    log.hdfs.getNodes().forEach(node -> node.setDiskDelay(ofSeconds(2)));
+    for (int index = 0; index < 10; index++) {
+      log.writeRecords(1, 100);
+    }
+    log.hdfs.getNodes().forEach(node -> node.setDiskDelay(Duration.ZERO));
+    log.simulation.runFor(ofSeconds(4));
+
+    log.getCurrentFileNodes().get(0).pause();
+
+    assertThat(log.measureWrite()).isLessThan(ofSeconds(1));
+  }
+
+  @Test
+  void stopsSwitchingWhenEveryDataNodeIsSlow() throws IOException {
+    log.startWriter();
+    log.hdfs.getNodes().forEach(node -> node.setDiskDelay(ofMillis(900)));
+    for (int index = 0; index < 30; index++) {
+      log.writeRecords(1, 100);
+    }
+
+    assertThat(log.simulation.getProbeCount("wal.switch-after-slow-sync")).isBetween(1L, 12L);
+    log.assertRecovered(log.crashAndSeal());
+  }
+
+  @Test
+  void leavesAnIdleFileThatHasLostAReplica() throws IOException {
+    log.startWriter();
+    log.writeRecords(1, 100);
+    log.getCurrentFileNodes().get(0).destroyDisk();
+    log.simulation.runFor(ofSeconds(20));
+
+    assertThat(log.hdfs.getReplicaNodes(new PrefixCopy(LogFixture.getPath(1), 1536).getPath()))
+        .hasSize(3);
+  }
+
+  @Test
+  void replacesAStandbyFileThatLosesItsReplicasOneByOne() throws IOException {
+    log.startWriter();
+    log.writeRecords(1, 100);
+    for (StorageNode node : log.hdfs.getReplicaNodes(LogFixture.getPath(2))) {
+      node.destroyDisk();
+      node.restart();
+      log.simulation.runFor(ofSeconds(20));
+    }
+    log.writerProcess.crash();
+    CompletableFuture<SealedLog> seal = log.startSeal(1);
+    log.simulation.runUntil(seal::isDone, ofSeconds(5));
+
+    log.assertRecovered(log.simulation.await(seal));
+  }
+
+  @Test
+  void acknowledgesNothingWithTwoDataNodes() throws IOException {
+    log.startWriter();
+    log.hdfs.getNodes().subList(0, 4).forEach(StorageNode::kill);
+    CompletableFuture<Void> write = log.submitRecords(1, 100);
+    CompletableFuture<Void> lease = log.writer.awaitReadLease();
+    log.simulation.runFor(ofSeconds(30));
+    assertThat(write).isNotDone();
+    assertThat(lease).isNotDone();
+    assertThat(log.writer.getStallDuration()).isEqualTo(ofSeconds(30));
+
+    log.hdfs.getNodes().get(0).restart();
+    log.simulation.await(write);
+    log.hdfs.getNodes().forEach(StorageNode::restart);
+    log.assertRecovered(log.crashAndSeal());
+  }
+
+  @Test
+  void outlastsAShortNameNodeOutageAndStopsInALongOne() throws IOException {
+    log.setValue(LogSettings.FILE_SIZE, "1KB");
+    log.startWriter();
+    log.hdfs.setNameNodeAvailable(false);
+    for (int second = 0; second < 17; second++) {
+      assertThat(log.measureWrite()).isLessThan(ofSeconds(1));
+      log.simulation.runFor(ofSeconds(1));
+    }
+    log.simulation.runFor(ofSeconds(3));
+    CompletableFuture<Void> write = log.submitRecords(1, 100);
+    log.simulation.runFor(ofSeconds(10));
+    assertThat(write).isNotDone();
+    assertThat(log.writer.hasReadLease()).isFalse();
+
+    log.hdfs.setNameNodeAvailable(true);
+    log.simulation.await(write);
+    log.assertRecovered(log.crashAndSeal());
+  }
+
+  @Test
+  void countsTheReadLeaseFromTheStartOfItsSync() throws IOException {
+    log.startWriter();
+    assertThat(log.writer.hasReadLease()).isFalse();
+    log.hdfs.getNodes().forEach(node -> node.setDiskDelay(ofMillis(150)));
+    log.simulation.await(log.writer.awaitReadLease());
+    log.writerProcess.pause();
+    log.simulation.runFor(ofMillis(50));
+
+    assertThat(log.writer.hasReadLease()).isFalse();
+  }
+
+  @Test
+  void renewsAReadLeaseThatIsInUse() throws IOException {
+    log.startWriter();
+    log.simulation.await(log.writer.awaitReadLease());
+    for (int index = 0; index < 100; index++) {
+      log.simulation.runFor(ofMillis(20));
+      assertThat(log.writer.hasReadLease()).isTrue();
+    }
+  }
+
+  @Test
+  void needsASyncThatStartsAfterTheReadWithoutALease() throws IOException {
+    log.setValue(LogSettings.READ_LEASE, "0");
+    log.startWriter();
+    CompletableFuture<Void> earlierWrite = log.submitRecords(1, 100);
+    CompletableFuture<Void> lease = log.writer.awaitReadLease();
+    log.simulation.await(earlierWrite);
+    assertThat(lease).isNotDone();
+
+    log.simulation.await(lease);
+    assertThat(log.writer.hasReadLease()).isFalse();
+  }
+
+  @Test
+  void reportsAFenceOnceAndFailsLaterWaits() throws IOException {
+    log.startWriter();
+    log.directStore.rename(LogFixture.DIRECTORY, LogFixture.SEALED_DIRECTORY);
+    log.simulation.runFor(ofSeconds(1));
+
+    assertThat(log.fenceReports).singleElement().isInstanceOf(LogFencedException.class);
+    assertThatThrownBy(() -> log.writeRecords(1, 100)).isInstanceOf(LogFencedException.class);
+    assertThat(log.writer.awaitReadLease()).isCompletedExceptionally();
+  }
+
+  @Test
+  void failsWaitersAndClosesItsFilesOnClose() throws IOException {
+    log.startWriter();
+    CompletableFuture<Void> write = log.submitRecords(1, 100);
+    log.writer.close();
+    log.simulation.runFor(ofSeconds(1));
+
+    assertThat(write).isCompletedExceptionally();
+    assertThat(log.directStore.isFileClosed(LogFixture.getPath(1))).isTrue();
+    assertThat(log.directStore.isFileClosed(LogFixture.getPath(2))).isTrue();
+    assertThat(log.fenceReports).isEmpty();
+  }
+
+  @Test
+  void refusesToStartInAMissingDirectory() {
+    assertThatThrownBy(
+            () ->
+                LogWriter.create(
+                    log.writerProcess,
+                    log.hdfs.connect(log.writerProcess),
+                    log.settings,
+                    "/missing",
+                    log.fenceReports::add))
+        .isInstanceOf(FileNotFoundException.class);
+  }
+}
