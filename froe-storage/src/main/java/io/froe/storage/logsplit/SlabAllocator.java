@@ -8,8 +8,10 @@ package io.froe.storage.logsplit;
  * thread-safe.
  */
 final class SlabAllocator {
-  /** With the array header, a whole number of G1 regions on heaps below 16 GB. */
-  private static final int MAX_SLAB_LENGTH = (8 << 20) - 64;
+  private static final int MAX_SLAB_BYTES = 8 << 20;
+
+  /** With its header a large slab is a power of two, and so fills whole G1 regions. */
+  private static final int ARRAY_HEADER_BYTES = 64;
 
   private static final int MAX_SMALL_SLAB_LENGTH = 384 << 10;
   private static final int SMALL_SLAB_BYTES = 4 << 20;
@@ -25,7 +27,12 @@ final class SlabAllocator {
 
   /** Creates an allocator whose slabs are small in relation to {@code memoryBudget}. */
   SlabAllocator(long memoryBudget) {
-    maxSlabLength = (int) Math.min(MAX_SLAB_LENGTH, memoryBudget / MIN_SLABS_PER_BUDGET);
+    long limit = Math.min(MAX_SLAB_BYTES, memoryBudget / MIN_SLABS_PER_BUDGET);
+    maxSlabLength =
+        (int)
+            (limit <= MAX_SMALL_SLAB_LENGTH
+                ? limit
+                : Long.highestOneBit(limit) - ARRAY_HEADER_BYTES);
   }
 
   /** Returns the length of the slab that {@code allocateSlice(length)} would create, or 0. */
