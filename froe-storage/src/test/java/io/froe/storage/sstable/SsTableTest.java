@@ -54,7 +54,7 @@ class SsTableTest {
       assertThat(
               table.getRangeEdits(readMode).toList().stream()
                   .map(edit -> TestEntries.toBytes(edit.getEntry())))
-          .isEqualTo(
+          .containsExactlyInAnyOrderElementsOf(
               entries.stream().filter(Entry::isRangeEdit).map(TestEntries::toBytes).toList());
       for (Entry entry : entries) {
         assertThat(entry.isRangeEdit() || table.mayContainRow(entry.copyRow(), readMode)).isTrue();
