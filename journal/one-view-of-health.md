@@ -40,14 +40,20 @@ nobody. The view needs seconds, because it must be sure.
 - **Probation after one pause** left a restarted server without ranges of a new table. One failure of a process now says nothing about its host.
 - **A restarted NameNode could win a wiped ZooKeeper's election** from the active one, because only later joins looked for an active peer.
 
+## Late routes
+
+One client on VMs saw the new routes 0.6 s late. The cause was not traced; its only source of routes may
+have been in a collection or the dying server. Clients now hold a second long poll. The gain was not measured.
+
 ## Margins
 
 | Rule | Limit | Seen |
 |---|---|---|
 | Host silence, in a 0.5 s outage | 5 lost probes | 3 |
 | Process silence, without a fault, at a load average of 90 on 32 cores | 2.7 s | 1.2 s, while one host's disk was stalled |
+| Overload: 4 minutes of skewed writes in a closed loop, five servers on six cores | 6 bad rounds | Under 3: no `SUSPECT` |
 | A 1.5 s pause | 2.7 s; 6 bad rounds | No verdict, not even `SUSPECT` |
 | Bad rounds on eight VMs at 60% of the peak, with a crash and a silent host | 5 for a DataNode | One reached `SUSPECT` (3), during a recovery |
 
-The verdict on a silent host came 1.07 and 1.19 s after the fault. Four lost probes would save 0.2 s, and leave
+The verdict on a silent host came 1.07, 1.17 and 1.19 s after the fault. Four lost probes would save 0.2 s, and leave
 0.1 s of margin over a 0.5 s outage. An hour at 90% of the peak has not been run.
