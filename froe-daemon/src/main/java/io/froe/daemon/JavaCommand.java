@@ -61,6 +61,9 @@ public final class JavaCommand {
               "-XX:JavaPriority9_To_OSPriority=0",
               "-XX:JavaPriority10_To_OSPriority=0"));
     }
+    if (role == Role.SERVER && settings.get(DaemonSettings.SERVER_PRE_TOUCH)) {
+      command.add("-XX:+AlwaysPreTouch");
+    }
     command.add("-XX:+ExitOnOutOfMemoryError");
     if (Runtime.version().feature() < FIRST_JDK_WITH_REGION_PINNING) {
       // The native codecs hold off collections. By default an allocation that is delayed three

@@ -101,6 +101,7 @@ public final class DeployCommand implements Callable<Integer> {
     if (isInsecure) {
       overrides.put(SecuritySettings.INSECURE.key(), "true");
     }
+    overrides.putIfAbsent(DaemonSettings.SERVER_PRE_TOUCH.key(), "true");
     Topology topology = new Topology(nodes, overrides, Node::host);
     Map<Node, Settings> settingsByNode = new LinkedHashMap<>();
     for (Node node : nodes) {

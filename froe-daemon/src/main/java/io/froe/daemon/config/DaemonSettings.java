@@ -40,6 +40,18 @@ public final class DaemonSettings {
           "",
           "Space-separated JVM options. They follow, and so override, the built-in ones.",
           text -> Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().splitToList(text));
+
+  /**
+   * On virtual machines it removed nearly all collector pauses above 100 ms. It is off by default,
+   * because the servers of a local cluster would take all their memory at once. See {@code
+   * journal/standby-replay.md}.
+   */
+  public static final Setting<Boolean> SERVER_PRE_TOUCH =
+      Setting.defineBoolean(
+          "server.pre-touch",
+          false,
+          "Touch the whole heap at the start, so that no later pause waits for page faults. `deploy` turns it on.");
+
   public static final Setting<String> NODE_CPUS =
       Setting.defineString(
           "node.cpus",
