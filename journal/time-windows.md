@@ -29,6 +29,14 @@ Windows follow flush times, not cell timestamps. Flush times ascend with the fil
 - *Adjacent files are a contiguous part of the history.* Not after a spilled replay or a merge of ranges, where one file can even appear twice. Files record their first sequence, and every selection grows to true boundaries.
 - *Removed bytes measure overwrites.* They also count expiry and better compression of merged files, and either would cause full compactions forever. The ratio now counts unexpired cells. Windows are never merged with each other, so each merge also samples 32 cells of the range.
 
+## Evidence
+
+`ExpiryModelTest` compares a range with the reference model under late samples, deletes, sums, rule changes, crashes, splits and merges; 300 seeds passed once. Of two planted faults it found a read that skipped newer files under a version limit. Its 20 default seeds missed a prefix compaction at the current time, which now has a test of its own.
+
+On a cluster of two servers with a 30 s max-age and a flush every 0.4 s, 297 reads of random time ranges returned the expected number of cells over four periods and a split. `SampleRowKeys`, called every 11 s, reported 1.04 to 1.21 times the bytes of the live values.
+
+An unrelated finding: with `compaction.max-files=8`, equal to `compaction.min-files`, size tiers write 44 bytes for each flushed byte. With the defaults it is 4.1 after 600 flushes and 6.3 after 4,200.
+
 ## Not built
 
 A full compaction writes one file, and the windows form again over one retention period. Writing one file for each window would avoid that, but needs several open writers within the memory plan, and files that overlap in sequence. A table that drops rows or deletes cells every week therefore gains little.

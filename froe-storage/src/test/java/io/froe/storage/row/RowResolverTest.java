@@ -199,6 +199,31 @@ class RowResolverTest {
   }
 
   @Test
+  void keepsOldVersionThatADeleteAfterTheCompactedPrefixMadeTheNewest() throws IOException {
+    GcRule.Intersection.Builder rules = family.getGcRuleBuilder().getIntersectionBuilder();
+    rules.addRulesBuilder().setMaxNumVersions(1);
+    rules.addRulesBuilder().getMaxAgeBuilder().setNanos(10_000);
+    putCell("", 1, EMPTY);
+    putCell("", 2, EMPTY);
+    TableSchema schema = new TableSchema(TableDescriptor.newBuilder().addFamilies(family).build());
+    Memtable result = new Memtable();
+    EntryStream entries =
+        new RowResolver(List.of(memtable), schema, Sequence.afterEdit(1, counter), 1000)
+            .openPrefixCompaction(Integer.MAX_VALUE);
+    for (Entry entry = entries.next(); entry != null; entry = entries.next()) {
+      result.add(entry.getBuffer(), entry.getOffset());
+    }
+    EntryEncoder delete = createEncoder();
+    delete.addDeleteTimeRange(1, EMPTY, 0, 0, 2, 3, /* appliedAtMicros= */ 5);
+    result.add(delete.getBuffer(), 0);
+
+    Row row =
+        new RowResolver(List.of(result), schema, Sequence.MAX, 1000)
+            .readRow(ROW, ReadHints.ALL, new ReadBudget(ReadMode.BLOCKING));
+    assertThat(row.cells()).extracting(Cell::timestampMicros).containsExactly(1L);
+  }
+
+  @Test
   void refusesFullCompactionThatWouldLoseEntries() {
     putCell("", 1, EMPTY);
     assertThatThrownBy(
