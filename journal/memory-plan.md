@@ -39,6 +39,19 @@ The index does not say whether a block has one entry. The first four bytes of it
 - Two bytes on the wire become up to 144 of objects, and an unknown field 400. A pass over the wire format counts them before the parser runs. It also counts the row key once for each mutation: a request of 1 MB can store 400 MB.
 - Closing a call frees nothing in gRPC, and `ServerCall` has no reset. Cancelling the call's context with a timeout resets the stream. Casting `Context.current()` for that failed, since gRPC attaches a surrogate; a stream tracer supplies a cancellable parent.
 
+## Fragmentation
+
+Budgets that fit were not enough. Under `froe stress` at 1 GB, a server ran out of memory with 581 MB live after a full collection: G1 on Java 17 does not move an array of half a region or more, and no gap was large enough.
+
+| step | result |
+|---|---|
+| Such blocks are no longer cached, and a memtable counts whole regions. A value of 530 KB had taken twice what it counted | Not sufficient: all three servers exited in the next run, with 692 to 826 MB live |
+| Requests and large rows cost the pool 4/3, so that together they take at most 45% of the planned heap, not 60%. A reader no longer refers to a finished page | See the results in `docs/testing.md` |
+
+The complete fix is to hold a large value in chunks from the parser to the SSTable, which was not built.
+
+Direct memory stayed at 710 MB after a run. Netty's leak detection found nothing, and we blamed buffers in its thread caches, each of which keeps a chunk. With a trim each second, a shorter run ended at 350 MB.
+
 ## Bugs found on the way
 
 | bug | found by |

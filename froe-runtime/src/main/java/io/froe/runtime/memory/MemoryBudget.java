@@ -57,7 +57,7 @@ public final class MemoryBudget {
     }
     changeUsedBytes(-byteCount);
     if (newBytes <= share.maxBytes() && share.headroomBytes() == 0) {
-      pool.recordDemand(byteCount);
+      pool.recordDemand(toPoolBytes(byteCount));
     }
     return false;
   }
@@ -97,7 +97,12 @@ public final class MemoryBudget {
   }
 
   private long computeReachableBytes(long currentBytes, long freeBytes) {
-    return Math.max(currentBytes, share.guaranteedBytes()) + freeBytes - share.headroomBytes();
+    return Math.max(currentBytes, share.guaranteedBytes())
+        + (long) Math.floor((freeBytes - share.headroomBytes()) / share.weight());
+  }
+
+  long toPoolBytes(long byteCount) {
+    return (long) (share.weight() * byteCount);
   }
 
   long getBorrowedBytes() {
@@ -114,8 +119,8 @@ public final class MemoryBudget {
   private long changeUsedBytes(long byteCount) {
     long newBytes = usedBytes.addAndGet(byteCount);
     long borrowedBytes =
-        Math.max(newBytes, share.guaranteedBytes())
-            - Math.max(newBytes - byteCount, share.guaranteedBytes());
+        toPoolBytes(Math.max(newBytes, share.guaranteedBytes()))
+            - toPoolBytes(Math.max(newBytes - byteCount, share.guaranteedBytes()));
     if (borrowedBytes != 0) {
       pool.borrowBytes(borrowedBytes);
     }

@@ -23,11 +23,17 @@ public final class MemoryPlan {
   /** Work that can go to disk instead leaves this much for the writes of healthy ranges. */
   private static final double SPILL_HEADROOM_FRACTION = 0.08;
 
+  /** Large arrays need contiguous space, and leave gaps between them. */
+  private static final double LARGE_ARRAY_WEIGHT = 4.0 / 3;
+
   private static final long MIN_HEAP_BYTES = 128 << 20;
   private static final int ARRAY_HEADER_BYTES = 16;
 
-  /** The sizes of one budget. It stops borrowing when the pool has only {@code headroomBytes}. */
-  record Share(long guaranteedBytes, long maxBytes, long headroomBytes) {}
+  /**
+   * The sizes of one budget. It stops borrowing when the pool has only {@code headroomBytes}, and
+   * each borrowed byte costs the pool {@code weight}.
+   */
+  record Share(long guaranteedBytes, long maxBytes, long headroomBytes, double weight) {}
 
   /**
    * The limits of gRPC's buffers.
@@ -78,7 +84,7 @@ public final class MemoryPlan {
       case EARLY_WRITES -> createElasticShare(0, settings.get(MemorySettings.EARLY_WRITE_FRACTION));
       case LOG_BUFFER -> createFixedShare(settings.get(MemorySettings.LOG_BUFFER_FRACTION));
       case BATCHES -> createElasticShare(0.015, 0.35);
-      case REQUESTS -> createElasticShare(0.002, 0.35);
+      case REQUESTS -> createLargeArrayShare(0.002);
       case FORWARDED_REQUESTS -> createFixedShare(settings.get(MemorySettings.FORWARD_FRACTION));
       case HELD_REQUESTS -> createFixedShare(settings.get(MemorySettings.HOLD_FRACTION));
       case WAITING_WRITES ->
@@ -87,7 +93,7 @@ public final class MemoryPlan {
           createElasticShare(0.002, settings.get(MemorySettings.BACK_PRESSURE_FRACTION));
       case UNSENT_PAGES -> createElasticShare(0, settings.get(MemorySettings.SCAN_FRACTION));
       case PREFETCHED_PAGES -> createElasticShare(0, 0.04);
-      case LARGE_ROWS -> createElasticShare(0.008, 0.35);
+      case LARGE_ROWS -> createLargeArrayShare(0.008);
       case THREAD_BUFFERS -> createFixedShare(0.03);
     };
   }
@@ -97,12 +103,17 @@ public final class MemoryPlan {
   }
 
   private Share createElasticShare(double guaranteedFraction, double maxFraction) {
-    return new Share(toBytes(Math.min(guaranteedFraction, maxFraction)), toBytes(maxFraction), 0);
+    return new Share(
+        toBytes(Math.min(guaranteedFraction, maxFraction)), toBytes(maxFraction), 0, 1);
   }
 
   private Share createSpillingShare(double guaranteedFraction, double maxFraction) {
     Share share = createElasticShare(guaranteedFraction, maxFraction);
-    return new Share(share.guaranteedBytes, share.maxBytes, toBytes(SPILL_HEADROOM_FRACTION));
+    return new Share(share.guaranteedBytes, share.maxBytes, toBytes(SPILL_HEADROOM_FRACTION), 1);
+  }
+
+  private Share createLargeArrayShare(double guaranteedFraction) {
+    return new Share(toBytes(guaranteedFraction), toBytes(0.35), 0, LARGE_ARRAY_WEIGHT);
   }
 
   private long toBytes(double fraction) {
@@ -131,7 +142,8 @@ public final class MemoryPlan {
         (use, share) ->
             checkArgument(
                 share.maxBytes <= plannedBytes, "the memory fraction of budget=%s exceeds 1", use));
-    long requiredBytes = getGuaranteedBytes() + getMaxBytes(MemoryUse.LARGE_ROWS);
+    long requiredBytes =
+        getGuaranteedBytes() + (long) (LARGE_ARRAY_WEIGHT * getMaxBytes(MemoryUse.LARGE_ROWS));
     checkArgument(
         requiredBytes <= getPoolBytes(),
         "the guaranteed budgets and one large row need %sMB, but server.memory=%sMB leaves %sMB;"

@@ -125,7 +125,7 @@ public final class MemoryPool {
     synchronized (this) {
       long excessBytes = Math.min(0, plan.getMaxCacheBytes() - plan.getPoolBytes());
       for (MemoryBudget budget : budgetsByUse.values()) {
-        excessBytes += budget.getOccupiedBytes();
+        excessBytes += budget.toPoolBytes(budget.getOccupiedBytes());
       }
       long capacityBytes = Math.max(0, plan.getMaxCacheBytes() - Math.max(0, excessBytes));
       if (capacityBytes != cacheBytes) {

@@ -62,6 +62,8 @@ final class ReadMemoryTest {
   @Test
   void refusesRowAboveTheBudgetButServesItsCells() throws IOException {
     writeCells("b", 7, VALUE_BYTES);
+    // As after the flush that a real server starts to make room.
+    getBudget(0, MemoryUse.MEMTABLES).releaseBytes(7L * VALUE_BYTES);
 
     assertThatThrownBy(() -> cluster.simulation.await(startScan("")))
         .hasMessageContainingAll("FAILED_PRECONDITION", "rowKeyHex=62", "maxReadBytes=");

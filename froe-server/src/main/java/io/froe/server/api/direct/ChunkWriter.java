@@ -164,6 +164,11 @@ final class ChunkWriter implements CellSink {
     }
   }
 
+  /** Ends the use of this writer, which can outlive the reservation for its page. */
+  void releaseParts() {
+    parts.clear();
+  }
+
   /** Frees a buffer that is mostly unused, as after {@link #abortRow}. */
   void trimBuffer() {
     if (buffer.length > 4 * getTotalBytes()) {

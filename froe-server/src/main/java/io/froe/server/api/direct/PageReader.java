@@ -275,6 +275,7 @@ final class PageReader {
             .setRows(RowList.newBuilder().addAllParts(writer.finishParts()))
             .setRowCount(writer.getRowCount())
             .setResumeKey(resumeKey);
+    writer.releaseParts();
     if (!resumeKey.isEmpty() && isLastRowRemoved && lastKey != null) {
       page.setLastScannedRowKey(lastKey);
     }
