@@ -1,0 +1,84 @@
+package io.froe.testing.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import io.froe.cli.Main;
+import io.froe.cli.cluster.ClusterSpec;
+import io.froe.cli.cluster.LocalCluster;
+import io.froe.testing.cluster.TestClusters;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks the commands, the code and the output in {@code docs/tutorial.md}. */
+final class TutorialIT {
+  private static final Path PAGE = ClientTools.REPOSITORY.resolve("docs/tutorial.md");
+  private static final Path PROGRAM =
+      ClientTools.REPOSITORY.resolve("examples/dashboard/Dashboard.java");
+
+  @TempDir private Path directory;
+
+  @Test
+  void codeBlocksAreExcerptsOfTheProgram() throws IOException {
+    String source = Files.readString(PROGRAM);
+    for (String block : findInPage("(?s)```java\n(.*?)```")) {
+      assertThat(source).containsIgnoringWhitespaces(block);
+    }
+  }
+
+  @Test
+  @Tag("full")
+  void programPrintsTheDocumentedOutputBeforeAndAfterARecovery() throws IOException {
+    List<String> expectedLines =
+        Iterables.getOnlyElement(findInPage("(?s)```text\n(.*?)```")).lines().toList();
+    ClusterSpec.Builder spec = ClusterSpec.createBuilder(directory.resolve("cluster"));
+    TestClusters.SMALL_MACHINE_SETTINGS.forEach(spec::putSetting);
+    try (LocalCluster cluster = LocalCluster.startCluster(spec.build())) {
+      String endpoint = cluster.getServerEndpoints().get(0);
+      List<String> program =
+          ClientTools.createJavaCommand(
+              System.getProperty("java.class.path"), PROGRAM.toString(), endpoint);
+
+      runDocumentedCommands("table", endpoint);
+      assertThat(runProcess(program, endpoint)).isEqualTo(expectedLines);
+
+      runDocumentedCommands("admin", endpoint);
+      assertThat(runProcess(program, endpoint)).isEqualTo(expectedLines);
+    }
+  }
+
+  private void runDocumentedCommands(String commandName, String endpoint) throws IOException {
+    for (String arguments : findInPage("(?m)^bin/froe (" + commandName + " .*)$")) {
+      runProcess(
+          ClientTools.createTestCommand(Main.class, Splitter.on(' ').splitToList(arguments)),
+          endpoint);
+    }
+  }
+
+  private List<String> runProcess(List<String> command, String endpoint) throws IOException {
+    try (ChildProcess process =
+        new ChildProcess(directory, "tutorial", command, Map.of("FROE_ENDPOINT", endpoint))) {
+      return process.waitForSuccess();
+    }
+  }
+
+  /** Returns the first group of each match of {@code regex}, which must have one. */
+  private static List<String> findInPage(String regex) throws IOException {
+    List<String> matches =
+        Pattern.compile(regex)
+            .matcher(Files.readString(PAGE))
+            .results()
+            .map(match -> match.group(1))
+            .toList();
+    assertThat(matches).as("matches of regex=%s", regex).isNotEmpty();
+    return matches;
+  }
+}
