@@ -70,7 +70,7 @@ final class BalanceBenchmark {
                     : drawDevice());
     BalanceResult.Skew skew = measureSkew();
     BalanceResult.Pauses pauses =
-        new PauseProbe(cluster, ledger, format, deviceCount).measurePauses();
+        new RangeOperationBenchmark(cluster, ledger, format, deviceCount).measurePauses();
     BalanceResult.Restart restart = measureRestart(load);
     load.stop();
     BalanceResult.Spread spread = measureSpread(rangeCount);

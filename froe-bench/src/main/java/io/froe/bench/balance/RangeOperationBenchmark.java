@@ -16,10 +16,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /** Moves and splits random ranges, and times writes to each of them meanwhile. */
-record PauseProbe(LocalCluster cluster, WriteLedger ledger, RowFormat format, int deviceCount) {
+record RangeOperationBenchmark(LocalCluster cluster, WriteLedger ledger, RowFormat format, int deviceCount) {
   private static final int OPERATION_COUNT = 10;
-  private static final int PROBES_PER_SECOND = 200;
-  private static final Duration SETTLE_TIME = Duration.ofMillis(300);
+  private static final int WRITES_PER_SECOND = 200;
+  private static final Duration TIME_AFTER_OPERATION = Duration.ofMillis(300);
 
   BalanceResult.Pauses measurePauses() {
     return new BalanceResult.Pauses(
@@ -42,15 +42,15 @@ record PauseProbe(LocalCluster cluster, WriteLedger ledger, RowFormat format, in
     for (int index = 0; index < OPERATION_COUNT; index++) {
       int device = ThreadLocalRandom.current().nextInt(deviceCount);
       long startNanos = System.nanoTime();
-      LoadRunner probes =
+      LoadRunner writes =
           LoadRunner.start(
-              LoadRunner.Plan.createOpenLoop(1, PROBES_PER_SECOND, 1),
+              LoadRunner.Plan.createOpenLoop(1, WRITES_PER_SECOND, 1),
               unused -> ledger.writeRows(new int[] {device}));
       operation.accept(ByteString.copyFrom(format.createKey(device, 0)));
-      Uninterruptibles.sleepUninterruptibly(SETTLE_TIME);
-      probes.stop();
+      Uninterruptibles.sleepUninterruptibly(TIME_AFTER_OPERATION);
+      writes.stop();
       pauseMillis.add(
-          probes.getLatencies().summarizeInterval(startNanos, System.nanoTime()).maxMillis());
+          writes.getLatencies().summarizeInterval(startNanos, System.nanoTime()).maxMillis());
     }
     return pauseMillis.stream().sorted().toList();
   }

@@ -1,5 +1,8 @@
 package io.froe.bench.distributed;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.froe.bench.load.Prober;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -18,10 +21,11 @@ import java.util.stream.IntStream;
  * <p>Confined to one thread, except for the completion times of a probe.
  */
 final class RecoveryWatcher {
-  private static final long WRITE_INTERVAL_MILLIS = 100;
+  private static final Duration WRITE_INTERVAL = Duration.ofMillis(100);
+  private static final Duration READ_RETRY_DELAY = Duration.ofMillis(20);
 
   /** The servers of a rack are not all detected at once, and held requests need time to finish. */
-  private static final long QUIET_MILLIS = 5000;
+  private static final long REPORT_DELAY_MILLIS = 5000;
 
   /**
    * One fault, as this slice saw it. Each time is in Unix seconds; all but the first are those of
@@ -38,22 +42,11 @@ final class RecoveryWatcher {
       long healthyMaxMillis,
       String healthyMaxServer) {}
 
-  /** The requests to one epoch of a range. A time of 0 has not come yet. */
-  private static final class Probe {
-    final int rangeIndex;
-    final long startMillis;
-    final AtomicLong writtenMillis = new AtomicLong();
-    final AtomicLong readMillis = new AtomicLong();
-    final AtomicBoolean isReading = new AtomicBoolean();
-    long nextWriteMillis;
-
-    Probe(int rangeIndex, long startMillis) {
-      this.rangeIndex = rangeIndex;
-      this.startMillis = startMillis;
-    }
-
+  /** The Unix times at which one epoch of a range was first probed, written and read. */
+  private record ProbeTimes(
+      long startMillis, CompletableFuture<Long> writtenMillis, CompletableFuture<Long> readMillis) {
     boolean isHealed() {
-      return writtenMillis.get() > 0 && readMillis.get() > 0;
+      return writtenMillis.isDone() && readMillis.isDone();
     }
   }
 
@@ -63,7 +56,7 @@ final class RecoveryWatcher {
   private final long[] earlierMaxNanos;
   private final Map<Integer, Long> unassignedMillisByRange = new TreeMap<>();
   private final AtomicBoolean hasRoutingChange = new AtomicBoolean();
-  private final Map<Integer, Probe> probesByRange = new TreeMap<>();
+  private final Map<Integer, ProbeTimes> probesByRange = new TreeMap<>();
   private long firstChangeMillis;
 
   RecoveryWatcher(TableSlice slice, SliceLoad load) {
@@ -90,20 +83,18 @@ final class RecoveryWatcher {
     }
   }
 
-  /** Sends the probes that are due, and returns a recovery once it has ended. */
+  /** Starts to probe reassigned ranges, and returns a recovery once it has ended. */
   Optional<Recovery> pollRecovery() {
     long nowMillis = System.currentTimeMillis();
     if (hasRoutingChange.getAndSet(false)) {
       compareRoutes(nowMillis);
     }
-    sendWrites(nowMillis);
-    probesByRange.values().forEach(this::sendRead);
     if (probesByRange.isEmpty() || countUnhealedRanges() > 0) {
       return Optional.empty();
     }
     double healedAt =
-        findLastTime(probe -> Math.max(probe.writtenMillis.get(), probe.readMillis.get()));
-    return nowMillis - 1e3 * healedAt < QUIET_MILLIS
+        findLastTime(probe -> Math.max(probe.writtenMillis.join(), probe.readMillis.join()));
+    return nowMillis - 1e3 * healedAt < REPORT_DELAY_MILLIS
         ? Optional.empty()
         : Optional.of(finishRecovery(healedAt));
   }
@@ -123,44 +114,26 @@ final class RecoveryWatcher {
           && !slice.hasServer(lastOwners[index])) {
         firstChangeMillis =
             probesByRange.isEmpty() ? changeMillis : Math.min(firstChangeMillis, changeMillis);
-        probesByRange.put(index, new Probe(index, nowMillis));
+        probesByRange.put(index, startProbes(index, nowMillis));
       }
       lastOwners[index] = owner;
     }
   }
 
-  /** Does not wait for earlier writes, which may be held until the replay ends. */
-  private void sendWrites(long nowMillis) {
-    Probe[] dueProbes =
-        probesByRange.values().stream()
-            .filter(probe -> probe.writtenMillis.get() == 0)
-            .filter(probe -> nowMillis >= probe.nextWriteMillis)
-            .toArray(Probe[]::new);
-    if (dueProbes.length > 0) {
-      int[] devices = new int[dueProbes.length];
-      for (int index = 0; index < devices.length; index++) {
-        dueProbes[index].nextWriteMillis = nowMillis + WRITE_INTERVAL_MILLIS;
-        devices[index] = slice.getProbeDevice(dueProbes[index].rangeIndex);
-      }
-      slice.writeRows(
-          devices,
-          index -> dueProbes[index].writtenMillis.compareAndSet(0, System.currentTimeMillis()));
-    }
-  }
-
-  private void sendRead(Probe probe) {
-    if (!probe.isReading.getAndSet(true)) {
-      slice
-          .readProbeRow(probe.rangeIndex)
-          .thenAccept(
-              rowCount -> {
-                if (rowCount > 0) {
-                  probe.readMillis.set(System.currentTimeMillis());
-                } else {
-                  probe.isReading.set(false);
-                }
-              });
-    }
+  private ProbeTimes startProbes(int rangeIndex, long nowMillis) {
+    int[] devices = {slice.getProbeDevice(rangeIndex)};
+    CompletableFuture<Void> write =
+        Prober.REAL_TIME.probePeriodically(
+            elapsedTime -> WRITE_INTERVAL,
+            () -> slice.writeRows(devices, index -> {}).thenApply(rowCount -> rowCount > 0));
+    CompletableFuture<Void> read =
+        Prober.REAL_TIME.probeSequentially(
+            READ_RETRY_DELAY,
+            () -> slice.readProbeRow(rangeIndex).thenApply(rowCount -> rowCount > 0));
+    return new ProbeTimes(
+        nowMillis,
+        write.thenApply(unused -> System.currentTimeMillis()),
+        read.thenApply(unused -> System.currentTimeMillis()));
   }
 
   private Recovery finishRecovery(double healedAt) {
@@ -178,7 +151,7 @@ final class RecoveryWatcher {
             probesByRange.size(),
             firstChangeMillis / 1e3,
             findLastTime(probe -> probe.startMillis),
-            findLastTime(probe -> probe.writtenMillis.get()),
+            findLastTime(probe -> probe.writtenMillis.join()),
             healedAt,
             maxNanos / 1_000_000,
             slowestServer);
@@ -186,7 +159,7 @@ final class RecoveryWatcher {
     return recovery;
   }
 
-  private double findLastTime(ToLongFunction<Probe> getMillis) {
+  private double findLastTime(ToLongFunction<ProbeTimes> getMillis) {
     return probesByRange.values().stream().mapToLong(getMillis).max().orElseThrow() / 1e3;
   }
 }

@@ -3,6 +3,7 @@ package io.froe.bench.recovery;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static io.froe.bench.load.Progress.getSecondsBetween;
 
+import io.froe.runtime.process.Signals;
 import com.google.common.base.Joiner;
 import io.froe.bench.cluster.BenchCluster;
 import io.froe.bench.cluster.ClusterOptions;
@@ -92,9 +93,9 @@ final class FaultInjector {
     }
     List<Integer> owners = cluster.getDriver().getRangeOwners();
     List<Long> victim = List.of(cluster.getServerProcessId(0));
-    sendSignal("STOP", victim);
+    Signals.pauseProcesses(victim);
     sleepUninterruptibly(options.getPause());
-    sendSignal("CONT", victim);
+    Signals.resumeProcesses(victim);
     sleepUninterruptibly(PAUSE_OBSERVATION);
     if (cluster.findRecovery(0).isPresent()
         || !cluster.getDriver().getRangeOwners().equals(owners)) {
@@ -127,9 +128,9 @@ final class FaultInjector {
     faultMicros = getWallMicros();
     faultNanos = System.nanoTime();
     if (options.fault == Fault.SILENT) {
-      sendSignal("STOP", processIds);
+      Signals.pauseProcesses(processIds);
     } else {
-      processIds.forEach(FaultInjector::killProcess);
+      processIds.forEach(Signals::killProcess);
     }
     // Signals are asynchronous: without this delay a victim could answer a probe.
     sleepUninterruptibly(POLL_INTERVAL);
@@ -233,7 +234,7 @@ final class FaultInjector {
   }
 
   private void injectSecondFault(RecoveryStatus status) {
-    killProcess(secondProcessId);
+    Signals.killProcess(secondProcessId);
     secondProcessId = 0;
     String description =
         "SIGKILL of %s, after %d of %d split tasks"
@@ -264,15 +265,6 @@ final class FaultInjector {
   private static boolean isInMidSplit(RecoveryStatus status) {
     return 3 * status.getFinishedTaskCount() > status.getTaskCount()
         && status.getFinishedTaskCount() < status.getTaskCount();
-  }
-
-  private static void sendSignal(String signal, List<Long> processIds) throws IOException {
-    Commands.runCommand(
-        List.of("sh", "-c", "kill -" + signal + " " + Joiner.on(' ').join(processIds)));
-  }
-
-  private static void killProcess(long processId) {
-    ProcessHandle.of(processId).ifPresent(ProcessHandle::destroyForcibly);
   }
 
   private static String describePhase(RecoveryEvent.Phase phase) {

@@ -2,6 +2,8 @@ package io.froe.bench.recovery;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.froe.bench.load.Prober.Probe;
+import io.froe.bench.load.Prober;
 import io.froe.bench.driver.TableDriver;
 import io.froe.bench.load.WriteLedger;
 import java.util.BitSet;
@@ -72,48 +74,22 @@ record HealProbe(CompletableFuture<Long> writeNanos, CompletableFuture<Long> rea
     CompletableFuture<?>[] successes = new CompletableFuture<?>[devices.length];
     for (int index = 0; index < devices.length; index++) {
       int device = devices[index];
-      CompletableFuture<Void> success = new CompletableFuture<>();
-      successes[index] = success;
-      Supplier<CompletableFuture<Integer>> probe = () -> sendRequest.apply(device);
-      sendUntilSuccess(isBounded ? skipWhilePending(probe) : probe, minIntervalMillis, 0, success);
+      Probe probe = () -> sendRequest.apply(device).thenApply(rowCount -> rowCount > 0);
+      successes[index] =
+          Prober.REAL_TIME.probePeriodically(
+              elapsedTime ->
+                  Duration.ofMillis(
+                      Math.max(minIntervalMillis, elapsedTime.toMillis() / INTERVALS_PER_OUTAGE)),
+              isBounded ? skipWhilePending(probe) : probe);
     }
     return CompletableFuture.allOf(successes).thenApply(result -> System.nanoTime());
   }
 
   /** Returns the unanswered request, if there is one, instead of sending another. */
-  private static Supplier<CompletableFuture<Integer>> skipWhilePending(
-      Supplier<CompletableFuture<Integer>> sendRequest) {
-    AtomicReference<CompletableFuture<Integer>> lastRequest =
-        new AtomicReference<>(CompletableFuture.completedFuture(0));
+  private static Probe skipWhilePending(Probe probe) {
+    AtomicReference<CompletableFuture<Boolean>> lastRequest =
+        new AtomicReference<>(CompletableFuture.completedFuture(false));
     // One task at a time calls it, so the update is never repeated.
-    return () -> lastRequest.updateAndGet(last -> last.isDone() ? sendRequest.get() : last);
-  }
-
-  /**
-   * Sends a new request at each interval, without waiting for the earlier ones. A write that may
-   * have reached the failed server waits for the replay, even if its range accepts new writes.
-   */
-  private static void sendUntilSuccess(
-      Supplier<CompletableFuture<Integer>> sendRequest,
-      long minIntervalMillis,
-      long elapsedMillis,
-      CompletableFuture<Void> success) {
-    if (success.isDone()) {
-      return;
-    }
-    sendRequest
-        .get()
-        .thenAccept(
-            rowCount -> {
-              if (rowCount > 0) {
-                success.complete(null);
-              }
-            });
-    long delayMillis = Math.max(minIntervalMillis, elapsedMillis / INTERVALS_PER_OUTAGE);
-    CompletableFuture.delayedExecutor(delayMillis, MILLISECONDS)
-        .execute(
-            () ->
-                sendUntilSuccess(
-                    sendRequest, minIntervalMillis, elapsedMillis + delayMillis, success));
+    return () -> lastRequest.updateAndGet(last -> last.isDone() ? probe.sendRequest() : last);
   }
 }

@@ -2,6 +2,7 @@ package io.froe.cli.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.froe.runtime.process.Signals;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
@@ -219,12 +220,12 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Sends SIGSTOP. */
   public void pauseNode(String name) throws IOException {
-    getProcess(name).sendSignal("STOP");
+    Signals.pauseProcesses(List.of(getProcess(name).getRunningPid()));
   }
 
   /** Sends SIGCONT. */
   public void resumeNode(String name) throws IOException {
-    getProcess(name).sendSignal("CONT");
+    Signals.resumeProcesses(List.of(getProcess(name).getRunningPid()));
   }
 
   /** Returns the directory whose content a reboot of the DataNodes' machines would invalidate. */

@@ -2,6 +2,7 @@ package io.froe.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.froe.runtime.process.Signals;
 import com.google.common.primitives.Longs;
 import io.froe.daemon.JavaCommand;
 import io.froe.daemon.config.ConfigFiles;
@@ -126,9 +127,9 @@ final class NodeProcess {
 
   /** Sends SIGKILL, and returns the id of the process, if there is one. */
   Optional<Long> sendKill() {
-    Optional<ProcessHandle> process = findProcess();
-    process.ifPresent(ProcessHandle::destroyForcibly);
-    return process.map(ProcessHandle::pid);
+    Optional<Long> pid = findProcess().map(ProcessHandle::pid);
+    pid.ifPresent(Signals::killProcess);
+    return pid;
   }
 
   /** Waits until process {@code pid} has released its ports and files. */
@@ -139,13 +140,8 @@ final class NodeProcess {
         () -> !isAlive(pid) && !isRunning());
   }
 
-  void sendSignal(String signal) throws IOException {
-    long pid =
-        findProcess().orElseThrow(() -> new IOException(node.name() + " is not running")).pid();
-    Process shell = buildShell("kill -$1 $2", signal, Long.toString(pid)).start();
-    if (shell.onExit().join().exitValue() != 0) {
-      throw new IOException("cannot send SIG" + signal + " to " + node.name() + ", pid=" + pid);
-    }
+  long getRunningPid() throws IOException {
+    return findProcess().orElseThrow(() -> new IOException(node.name() + " is not running")).pid();
   }
 
   /** Throws an exception with the end of the node's log unless the process is running. */

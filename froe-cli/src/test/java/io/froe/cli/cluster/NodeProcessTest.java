@@ -2,6 +2,8 @@ package io.froe.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import io.froe.runtime.process.Signals;
 import io.froe.daemon.JavaCommand;
 import io.froe.daemon.config.ConfigFiles;
 import io.froe.daemon.config.Role;
@@ -25,7 +27,7 @@ class NodeProcessTest {
     public static void main(String[] arguments) throws Exception {
       NodeProcess process = createProcess(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
       process.launchProcess(/* isDetached= */ false);
-      process.sendSignal("STOP");
+      Signals.pauseProcesses(List.of(process.getRunningPid()));
       System.out.println("paused");
       System.in.read();
     }

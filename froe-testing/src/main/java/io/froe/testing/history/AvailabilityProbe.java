@@ -1,5 +1,6 @@
 package io.froe.testing.history;
 
+import io.froe.bench.load.Prober;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import io.froe.client.FroeClient;
@@ -24,6 +25,7 @@ final class AvailabilityProbe {
   private static final long MIN_OUTAGE_NANOS = Duration.ofMillis(50).toNanos();
 
   private final Environment environment;
+  private final Prober prober;
   private final WorkloadOptions options;
   private final Recorder recorder;
   private final History history;
@@ -46,6 +48,7 @@ final class AvailabilityProbe {
       List<? extends TableAccess> servers,
       int slotIndex) {
     this.environment = environment;
+    prober = new Prober(environment::schedule);
     this.options = options;
     this.recorder = recorder;
     this.history = history;
@@ -64,7 +67,7 @@ final class AvailabilityProbe {
       roundStartNanos = recorder.getNowNanos();
     }
     addCurrentOwner();
-    sendWrite();
+    prober.probeSequentially(RETRY_DELAY, this::sendWrite).thenRun(this::readAfterWrite);
   }
 
   /** Returns whether a round that started at or after {@code timeNanos} has succeeded. */
@@ -88,14 +91,11 @@ final class AvailabilityProbe {
     }
   }
 
-  private void sendWrite() {
+  private CompletableFuture<Boolean> sendWrite() {
     Recorder.Write write = recorder.beginWrite(slot, OperationKind.PUT);
-    continueAfter(
-        write == null
-            ? CompletableFuture.completedFuture(false)
-            : recorder.sendWrite(access, write),
-        this::readAfterWrite,
-        this::sendWrite);
+    return write == null
+        ? CompletableFuture.completedFuture(false)
+        : recorder.sendWrite(access, write);
   }
 
   /** A stale read is likeliest on the old owner, just after the new owner's first write. */
@@ -105,28 +105,11 @@ final class AvailabilityProbe {
         var unused = recorder.sendRead(server, recorder.getRowKey(slot));
       }
     }
-    sendRead();
+    prober.probeSequentially(RETRY_DELAY, () -> recorder.sendRead(access, recorder.getRowKey(slot))).thenRun(this::finishRound);
   }
 
   private synchronized boolean isRoundSlow() {
     return recorder.getNowNanos() - roundStartNanos >= MIN_OUTAGE_NANOS;
-  }
-
-  private void sendRead() {
-    continueAfter(
-        recorder.sendRead(access, recorder.getRowKey(slot)), this::finishRound, this::sendRead);
-  }
-
-  private void continueAfter(CompletableFuture<Boolean> request, Runnable next, Runnable retry) {
-    var unused =
-        request.thenAccept(
-            isSuccessful -> {
-              if (isSuccessful) {
-                next.run();
-              } else {
-                environment.schedule(RETRY_DELAY, retry);
-              }
-            });
   }
 
   private synchronized void finishRound() {

@@ -3,6 +3,7 @@ package io.froe.testing.upgrade;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.froe.runtime.process.Signals;
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.common.base.Splitter;
@@ -98,9 +99,9 @@ final class DataSetGenerator {
           "server=%s has no edit that needs a recovery",
           name);
     }
-    String killedPid = findNode("server-1").get("pid").getAsString();
-    runProcess(List.of("kill", "-STOP", findNode("server-0").get("pid").getAsString()));
-    runProcess(List.of("kill", "-KILL", killedPid));
+    long killedPid = findNode("server-1").get("pid").getAsLong();
+    Signals.pauseProcesses(List.of(findNode("server-0").get("pid").getAsLong()));
+    Signals.killProcess(killedPid);
     Polling.waitUntil(
         "the log of server-1 is sealed",
         Duration.ofMinutes(2),
