@@ -1,9 +1,9 @@
 package io.froe.hdfs;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.Comparators;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.runtime.Backoff;
 import io.froe.runtime.process.DaemonThreads;
 import io.froe.runtime.process.Ports;
 import java.io.IOException;
@@ -31,11 +31,12 @@ record JournalRejoiner(NameNode nameNode, List<HostAndPort> journalNodes) {
   }
 
   private void rejoinRepeatedly() {
-    Duration delay = MIN_DELAY;
+    int rollCount = 0;
     while (true) {
-      Uninterruptibles.sleepUninterruptibly(delay);
+      Uninterruptibles.sleepUninterruptibly(
+          Backoff.computeMaxDelay(MIN_DELAY, MAX_DELAY, rollCount));
       // A JournalNode that listens but cannot rejoin must not cause a stream of tiny segments.
-      delay = rollIfNeeded() ? Comparators.min(delay.multipliedBy(2), MAX_DELAY) : MIN_DELAY;
+      rollCount = rollIfNeeded() ? rollCount + 1 : 0;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.froe.runtime;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 
 /** Exponential backoff with jitter. */
@@ -8,11 +9,16 @@ public final class Backoff {
 
   private Backoff() {}
 
-  /** Returns between half and all of {@code min(minimum * 2^failureCount, maximum)}. */
+  /** Returns between half and all of {@link #computeMaxDelay}. */
   public static Duration computeDelay(
       Environment environment, Duration minimum, Duration maximum, int failureCount) {
-    long nanos =
-        Math.min(minimum.toNanos() << Math.min(failureCount, MAX_DOUBLINGS), maximum.toNanos());
+    long nanos = computeMaxDelay(minimum, maximum, failureCount).toNanos();
     return Duration.ofNanos(nanos / 2 + Math.floorMod(environment.nextRandomLong(), nanos / 2 + 1));
+  }
+
+  /** Returns {@code min(minimum * 2^failureCount, maximum)}, without jitter. */
+  public static Duration computeMaxDelay(Duration minimum, Duration maximum, int failureCount) {
+    return Comparators.min(
+        minimum.multipliedBy(1L << Math.min(failureCount, MAX_DOUBLINGS)), maximum);
   }
 }

@@ -34,7 +34,7 @@ final class Scheduler {
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Set<Task> blockedTasks = new LinkedHashSet<>();
-  private final Baton driverBaton = new Baton();
+  private final RunPermit driverPermit = new RunPermit();
   private BooleanSupplier driverCondition = () -> true;
   private long driverDeadlineNanos;
   private long nowNanos;
@@ -50,7 +50,7 @@ final class Scheduler {
   private volatile Thread controllingThread = Thread.currentThread();
 
   /** The permission of one thread to run. Its volatile field orders all simulated state. */
-  private static final class Baton {
+  private static final class RunPermit {
     private Thread thread = Thread.currentThread();
     private volatile boolean isGranted;
   }
@@ -59,7 +59,7 @@ final class Scheduler {
   static final class Task {
     private final SimulatedProcess process;
     private final Runnable body;
-    private @Nullable Baton baton;
+    private @Nullable RunPermit permit;
     private boolean isFrozen;
     @Nullable Breakpoint pendingBreakpoint;
 
@@ -161,16 +161,16 @@ final class Scheduler {
 
   /** Blocks {@code task}, which is the current one, until its resumption is dispatched. */
   void blockTask(Task task) {
-    Baton baton = task.baton == null ? new Baton() : task.baton;
-    task.baton = baton;
+    RunPermit permit = task.permit == null ? new RunPermit() : task.permit;
+    task.permit = permit;
     blockedTasks.add(task);
     Task next = dispatchCallbacks();
     if (next != task) {
       transferControl(next);
-      while (!baton.isGranted) {
+      while (!permit.isGranted) {
         LockSupport.park(this);
       }
-      baton.isGranted = false;
+      permit.isGranted = false;
     }
     blockedTasks.remove(task);
     enterTask(task);
@@ -193,9 +193,9 @@ final class Scheduler {
     driverDeadlineNanos = computeTime(timeoutNanos);
     if (failure == null && !condition.getAsBoolean()) {
       isDriverWaiting = true;
-      driverBaton.thread = Thread.currentThread();
+      driverPermit.thread = Thread.currentThread();
       CARRIER_POOL.execute(() -> runCarrier(null));
-      awaitDriverBaton();
+      awaitDriverPermit();
       isDriverWaiting = false;
     }
     Throwable thrown = failure;
@@ -242,7 +242,7 @@ final class Scheduler {
   private void runCarrier(@Nullable Task firstTask) {
     controllingThread = Thread.currentThread();
     Task task = firstTask == null ? dispatchCallbacks() : firstTask;
-    while (task != null && task.baton == null) {
+    while (task != null && task.permit == null) {
       enterTask(task);
       runGuarded(task.body);
       task = dispatchCallbacks();
@@ -320,22 +320,22 @@ final class Scheduler {
   }
 
   private void transferControl(@Nullable Task task) {
-    Baton baton = task == null ? driverBaton : task.baton;
-    if (baton == null) {
+    RunPermit permit = task == null ? driverPermit : task.permit;
+    if (permit == null) {
       CARRIER_POOL.execute(() -> runCarrier(task));
       return;
     }
-    Thread thread = baton.thread;
+    Thread thread = permit.thread;
     controllingThread = thread;
-    baton.isGranted = true;
+    permit.isGranted = true;
     LockSupport.unpark(thread);
   }
 
-  private void awaitDriverBaton() {
+  private void awaitDriverPermit() {
     long lastEventCount = -1;
     int idleIntervalCount = 0;
     long nextCheckNanos = System.nanoTime() + WATCHDOG_INTERVAL_NANOS;
-    while (!driverBaton.isGranted) {
+    while (!driverPermit.isGranted) {
       LockSupport.parkNanos(this, WATCHDOG_INTERVAL_NANOS);
       if (System.nanoTime() - nextCheckNanos < 0) {
         continue;
@@ -345,7 +345,7 @@ final class Scheduler {
       idleIntervalCount = eventCount == lastEventCount ? idleIntervalCount + 1 : 0;
       lastEventCount = eventCount;
       int weight = thread.getState() == Thread.State.RUNNABLE ? 6 : 1;
-      if (idleIntervalCount >= weight * MAX_IDLE_WATCHDOG_INTERVALS && !driverBaton.isGranted) {
+      if (idleIntervalCount >= weight * MAX_IDLE_WATCHDOG_INTERVALS && !driverPermit.isGranted) {
         isDeadlocked = true;
         AssertionError error =
             new AssertionError(
@@ -357,6 +357,6 @@ final class Scheduler {
         throw error;
       }
     }
-    driverBaton.isGranted = false;
+    driverPermit.isGranted = false;
   }
 }

@@ -279,7 +279,7 @@ public final class SimulatedHdfs {
     placeReplicas(
         file,
         avoidedNodes,
-        node -> node.isResponsive() || (node.isPaused() && isMistakenForAlive(node)));
+        node -> node.isResponsive() || (node.isPaused() && isPauseUndetected(node)));
   }
 
   /**
@@ -336,7 +336,7 @@ public final class SimulatedHdfs {
   }
 
   /** The client pings the nodes that it chooses. Among random faults, one may pause after that. */
-  private boolean isMistakenForAlive(StorageNode node) {
+  private boolean isPauseUndetected(StorageNode node) {
     long ageNanos = node.getFailureAgeNanos();
     return ageNanos < HEARTBEAT_NANOS
         || (ageNanos < WRITE_AVOIDANCE_NANOS

@@ -16,7 +16,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /** Moves and splits random ranges, and times writes to each of them meanwhile. */
-record RangeOperationBenchmark(LocalCluster cluster, WriteLedger ledger, RowFormat format, int deviceCount) {
+record RangeOperationBenchmark(
+    LocalCluster cluster, WriteLedger ledger, RowFormat format, int deviceCount) {
   private static final int OPERATION_COUNT = 10;
   private static final int WRITES_PER_SECOND = 200;
   private static final Duration TIME_AFTER_OPERATION = Duration.ofMillis(300);

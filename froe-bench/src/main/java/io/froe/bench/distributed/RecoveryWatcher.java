@@ -1,15 +1,14 @@
 package io.froe.bench.distributed;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.froe.bench.load.Prober;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 

@@ -1,16 +1,14 @@
 package io.froe.bench.recovery;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import io.froe.bench.load.Prober.Probe;
-import io.froe.bench.load.Prober;
 import io.froe.bench.driver.TableDriver;
+import io.froe.bench.load.Prober;
+import io.froe.bench.load.Prober.Probe;
 import io.froe.bench.load.WriteLedger;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 
 /**
  * Finds when every affected range has acknowledged a write, and when every one has returned a row

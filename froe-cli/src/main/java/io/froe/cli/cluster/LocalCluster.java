@@ -2,7 +2,6 @@ package io.froe.cli.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.froe.runtime.process.Signals;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
@@ -16,6 +15,7 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.process.Polling;
 import io.froe.runtime.process.PortRange;
 import io.froe.runtime.process.Ports;
+import io.froe.runtime.process.Signals;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,12 +2,12 @@ package io.froe.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.froe.runtime.process.Signals;
 import com.google.common.primitives.Longs;
 import io.froe.daemon.JavaCommand;
 import io.froe.daemon.config.ConfigFiles;
 import io.froe.runtime.process.Polling;
 import io.froe.runtime.process.Ports;
+import io.froe.runtime.process.Signals;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -45,7 +45,7 @@ public final class ImportCommand implements Callable<Integer> {
                 + " not be readable; see `froe family update`%n",
             result.collectedCellCount());
       }
-      BatchWriter writer = new BatchWriter(connection);
+      ImportWriter writer = new ImportWriter(connection);
       inputFile.readRows("Importing", writer::addRow);
       writer.finishWrites();
       output.printReport(result.summary());

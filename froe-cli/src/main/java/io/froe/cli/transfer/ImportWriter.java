@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * Writes rows in batches. One batch is in flight while the next is filled, and rows with the same
  * key in a batch become one entry, so the lines of a file apply in their order.
  */
-final class BatchWriter {
+final class ImportWriter {
   private static final int MAX_MUTATION_COUNT = 20_000;
   private static final int MAX_BATCH_BYTES = 8 << 20;
 
@@ -33,7 +33,7 @@ final class BatchWriter {
       CompletableFuture.completedFuture(List.of());
   private List<Long> sentLineNumbers = List.of();
 
-  BatchWriter(TableConnection connection) {
+  ImportWriter(TableConnection connection) {
     this.connection = connection;
   }
 

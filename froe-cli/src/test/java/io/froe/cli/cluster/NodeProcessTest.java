@@ -2,17 +2,17 @@ package io.froe.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import io.froe.runtime.process.Signals;
 import io.froe.daemon.JavaCommand;
 import io.froe.daemon.config.ConfigFiles;
 import io.froe.daemon.config.Role;
 import io.froe.runtime.process.Polling;
 import io.froe.runtime.process.PortRange;
+import io.froe.runtime.process.Signals;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

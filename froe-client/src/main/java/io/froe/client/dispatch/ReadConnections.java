@@ -56,7 +56,7 @@ final class ReadConnections {
     try {
       read.start(mayShareStream && request.getSerializedSize() <= MAX_STREAMED_REQUEST_BYTES);
     } catch (RuntimeException e) {
-      read.settle(null, e);
+      read.completeRead(null, e);
     }
     return read;
   }
@@ -151,7 +151,7 @@ final class ReadConnections {
               // The bytes of a large row would delay the responses behind them.
               startPageCall(connections.length);
             } else {
-              settle(failure == null ? message.getResponse() : null, failure);
+              completeRead(failure == null ? message.getResponse() : null, failure);
             }
           });
     }
@@ -169,10 +169,11 @@ final class ReadConnections {
               request,
               assembler::addMessage);
       pageCall = call;
-      call.whenComplete(this::settle).whenComplete((unused, failure) -> assembler.discardParts());
+      call.whenComplete(this::completeRead)
+          .whenComplete((unused, failure) -> assembler.discardParts());
     }
 
-    void settle(@Nullable RangeResponse response, @Nullable Throwable failure) {
+    void completeRead(@Nullable RangeResponse response, @Nullable Throwable failure) {
       // Released first, because the caller's callback may send the next read.
       connection.load.addAndGet(-load);
       if (failure == null) {

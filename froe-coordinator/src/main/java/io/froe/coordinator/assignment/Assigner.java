@@ -61,7 +61,7 @@ public final class Assigner {
     delayStartNanos = null;
     List<CatalogServer> servers = new ArrayList<>(pool.getCandidates());
     servers.sort(FEWEST_RANGES_FIRST);
-    assignInTurn(
+    assignRoundRobin(
         catalog.getUnassignedRangeIds().stream()
             .filter(rangeId -> !isReserved.test(rangeId))
             .map(catalog::getRange)
@@ -77,7 +77,7 @@ public final class Assigner {
   }
 
   /** Spreads a new table evenly, with adjacent ranges on different servers. */
-  private void assignInTurn(List<RangeDescriptor> ranges, List<CatalogServer> servers) {
+  private void assignRoundRobin(List<RangeDescriptor> ranges, List<CatalogServer> servers) {
     for (int serverIndex = 0;
         serverIndex < Math.min(servers.size(), ranges.size());
         serverIndex++) {

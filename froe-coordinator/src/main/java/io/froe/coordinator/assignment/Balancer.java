@@ -107,7 +107,7 @@ public final class Balancer {
     pool.checkClocks();
     boolean isFencing = false;
     for (CatalogServer server : catalog.getServers()) {
-      isFencing |= server.getState() == ServerState.FENCING && !isStuck(server);
+      isFencing |= server.getState() == ServerState.FENCING && !isSealOverdue(server);
       if (server.isLive()) {
         drainServer(server);
       }
@@ -121,7 +121,7 @@ public final class Balancer {
   }
 
   /** A log that cannot be sealed must not stop balancing for good. */
-  private boolean isStuck(CatalogServer server) {
+  private boolean isSealOverdue(CatalogServer server) {
     return environment.getWallMicros() - server.getFencing().getTimeMicros()
         > Duration.ofMinutes(1).toNanos() / 1000;
   }

@@ -197,12 +197,12 @@ public final class RangeResizer {
         leftId -> {
           loads.getLoad(leftId).origin = origin;
           loads.getLoad(leftId + 1).origin = origin;
-          return request.isByLoad ? findLightestServer() : range.getOwner();
+          return request.isByLoad ? findLeastLoadedServer() : range.getOwner();
         });
   }
 
   /** Returns 0 if no server is healthy. */
-  private long findLightestServer() {
+  private long findLeastLoadedServer() {
     List<CatalogServer> servers = pool.getHealthyServers();
     if (servers.isEmpty()) {
       return 0;

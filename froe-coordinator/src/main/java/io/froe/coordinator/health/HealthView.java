@@ -159,7 +159,7 @@ final class HealthView {
     silenceRules.findSilentServers(locks, isElected, now).forEach(this::fenceServer);
     boolean isRoundOver = now - roundStartNanos >= ROUND_DURATION.toNanos();
     if (isRoundOver) {
-      judgeRound(now);
+      evaluateRound(now);
       links = new LinkAnalysis();
       pipelines = new PipelineAnalysis();
       reportingServers.clear();
@@ -217,7 +217,7 @@ final class HealthView {
         .orElse(0);
   }
 
-  private void judgeRound(long now) {
+  private void evaluateRound(long now) {
     LoadRatios loads = new LoadRatios(servers);
     Map<NodeId, Finding> findings = links.findFaultyServers(loads, this::isEvicted);
     PipelineAnalysis.Result syncs =
@@ -243,7 +243,7 @@ final class HealthView {
 
     findings.keySet().forEach(this::getHistory);
     for (NodeId node : List.copyOf(historiesByNode.keySet())) {
-      judgeNode(
+      evaluateNode(
           node,
           findings.get(node),
           node.isServer() ? reportingServers.contains(node) : syncs.isConclusive(node),
@@ -258,7 +258,7 @@ final class HealthView {
         this::isEvicted);
   }
 
-  private void judgeNode(NodeId node, @Nullable Finding finding, boolean isMeasured, long now) {
+  private void evaluateNode(NodeId node, @Nullable Finding finding, boolean isMeasured, long now) {
     NodeHistory history = getHistory(node);
     boolean wasSuspect = history.getBadRoundCount() >= NodeHistory.SUSPECT_ROUND_COUNT;
     history.addRound(finding, isMeasured);

@@ -17,6 +17,7 @@ import io.froe.protocol.SequenceNumber;
 import io.froe.protocol.ServerDead;
 import io.froe.protocol.ServerFencing;
 import io.froe.protocol.ServerState;
+import io.froe.runtime.Backoff;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.StorePaths;
@@ -104,7 +105,7 @@ public final class RecoveryManager implements CatalogListener {
         environment.reachProbe("recovery.seal-resumed");
         // No standby has reported to this coordinator yet.
         splitQueue.predictDemand(server.getIncarnation(), Map.of());
-        startSeal(server, MIN_RETRY_DELAY);
+        startSeal(server, /* failureCount= */ 0);
       }
     }
   }
@@ -128,7 +129,7 @@ public final class RecoveryManager implements CatalogListener {
           environment.reachProbe("recovery.fencing-durable");
           preparer.prepareReplays(server, /* sealedLog= */ null);
           preparer.demandOlderLogs(server);
-          startSeal(server, MIN_RETRY_DELAY);
+          startSeal(server, /* failureCount= */ 0);
           splitQueue.removeWorker(server.getIncarnation());
         });
   }
@@ -167,7 +168,7 @@ public final class RecoveryManager implements CatalogListener {
   }
 
   /** The server's commits are rejected by now, so its trim point and flushed counters are final. */
-  private void startSeal(CatalogServer server, Duration retryDelay) {
+  private void startSeal(CatalogServer server, int failureCount) {
     if (server.isDead()) {
       return;
     }
@@ -216,18 +217,19 @@ public final class RecoveryManager implements CatalogListener {
             leaseExpiry.thenRun(
                 () -> loop.execute(() -> declareDead(server, sealedLog, sealedAtMicros)));
           } catch (IOException e) {
-            loop.execute(() -> retrySeal(server, retryDelay, e));
+            loop.execute(() -> retrySeal(server, failureCount, e));
           }
         });
   }
 
-  private void retrySeal(CatalogServer server, Duration delay, IOException failure) {
+  private void retrySeal(CatalogServer server, int failureCount, IOException failure) {
     environment.reachProbe("recovery.seal-failed");
     logger.warn(
         "Cannot seal the log of {}; its ranges stay closed: {}", server, failure.toString());
     timelines.setSealError(server, String.valueOf(failure.getMessage()));
-    Duration nextDelay = delay.compareTo(MAX_RETRY_DELAY) < 0 ? delay.multipliedBy(2) : delay;
-    loop.schedule(delay, () -> startSeal(server, nextDelay));
+    loop.schedule(
+        Backoff.computeDelay(environment, MIN_RETRY_DELAY, MAX_RETRY_DELAY, failureCount),
+        () -> startSeal(server, failureCount + 1));
   }
 
   private void declareDead(CatalogServer server, SealedLog sealedLog, long sealedAtMicros) {

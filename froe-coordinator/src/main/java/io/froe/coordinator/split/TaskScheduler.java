@@ -20,6 +20,7 @@ import io.froe.protocol.ServerAddress;
 import io.froe.protocol.TaskOutput;
 import io.froe.protocol.WatchOutputsRequest;
 import io.froe.protocol.WatchOutputsResponse;
+import io.froe.runtime.Backoff;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.storage.logsplit.SplitSettings;
@@ -51,7 +52,7 @@ import org.slf4j.LoggerFactory;
  */
 final class TaskScheduler {
   private static final Logger logger = LoggerFactory.getLogger(TaskScheduler.class);
-  private static final int MAX_BACKOFF_DOUBLINGS = 3;
+  private static final int MAX_BACKOFF_FACTOR = 8;
 
   /** How long outputs of an unknown log are kept: a new coordinator may still be sealing it. */
   private static final Duration UNKNOWN_LOG_RETENTION = Duration.ofMinutes(1);
@@ -302,9 +303,9 @@ final class TaskScheduler {
   /** Queues {@code task} after a multiple of {@code baseDelay}, unless its state has moved on. */
   private void scheduleNextAttempt(Task task, Duration baseDelay, String probe) {
     int attemptCount = task.attemptCount;
-    int doublings = Math.min(Math.max(0, attemptCount - 1), MAX_BACKOFF_DOUBLINGS);
     scheduleUpdate(
-        baseDelay.multipliedBy(1L << doublings),
+        Backoff.computeMaxDelay(
+            baseDelay, baseDelay.multipliedBy(MAX_BACKOFF_FACTOR), Math.max(0, attemptCount - 1)),
         () -> {
           if (task.state == State.CLAIMED && task.attemptCount == attemptCount) {
             environment.reachProbe(probe);

@@ -13,6 +13,7 @@ import io.froe.protocol.SealedLog;
 import io.froe.protocol.SnapshotHeader;
 import io.froe.protocol.TermStarted;
 import io.froe.runtime.Environment;
+import io.froe.runtime.RetryPolicy;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
@@ -48,8 +49,8 @@ public final class CatalogStore {
   /** The newest snapshot's header, and a catalog that has at least its records. */
   private record LoadedSnapshot(SnapshotHeader header, Catalog catalog) {}
 
-  private static final int MAX_STAGING_ATTEMPT_COUNT = 10;
-  private static final Duration STAGING_RETRY_DELAY = Duration.ofMillis(100);
+  private static final RetryPolicy STAGING_RETRY_POLICY =
+      new RetryPolicy(Duration.ofMillis(200), Duration.ofMillis(800), /* maxAttemptCount= */ 10);
 
   private final Environment environment;
   private final Settings settings;
@@ -214,19 +215,14 @@ public final class CatalogStore {
 
   /** Retries under new names, because a repeated takeover would wait for its seals again. */
   private String createStagingDirectory() throws IOException {
-    for (int attemptCount = 1; ; attemptCount++) {
-      String path = createStagingPath();
-      try {
-        fileStore.createDirectories(path);
-        return path;
-      } catch (IOException e) {
-        if (attemptCount == MAX_STAGING_ATTEMPT_COUNT) {
-          throw e;
-        }
-        logger.warn("Cannot create directory={}; retrying: {}", path, e.toString());
-        environment.sleep(STAGING_RETRY_DELAY.multipliedBy(attemptCount));
-      }
-    }
+    return STAGING_RETRY_POLICY.runOperation(
+        environment,
+        "create a directory in parent=" + STAGING_ROOT,
+        () -> {
+          String path = createStagingPath();
+          fileStore.createDirectories(path);
+          return path;
+        });
   }
 
   private String createStagingPath() {

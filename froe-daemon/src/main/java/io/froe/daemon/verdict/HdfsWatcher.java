@@ -66,7 +66,7 @@ final class HdfsWatcher {
   }
 
   private Optional<HdfsStatus> getCurrentStatus() {
-    return status.filter(unused -> !VerdictBuilder.isLasting(getSilence()));
+    return status.filter(unused -> !VerdictBuilder.isPersistent(getSilence()));
   }
 
   private void addGauge(String name, ToLongFunction<HdfsStatus> getter) {

@@ -44,7 +44,7 @@ final class VerdictBuilder {
   }
 
   void addNameNodeSilence(Duration silence) {
-    if (isLasting(silence)) {
+    if (isPersistent(silence)) {
       addProblem(
           Cause.NO_NAMENODE,
           "No active NameNode has answered for %d s. Reads and writes stop after %s.",
@@ -84,7 +84,7 @@ final class VerdictBuilder {
 
   void addTerm(TermCondition term, String endpoint) {
     verdict.setCoordinator(term.status()).setCoordinatorEndpoint(endpoint);
-    if (isLasting(term.catalogStall())) {
+    if (isPersistent(term.catalogStall())) {
       addProblem(
           Cause.CATALOG_STALLED,
           "The catalog has not synced for %d s, so nothing recovers or flushes.",
@@ -173,7 +173,7 @@ final class VerdictBuilder {
     CoordinatorStatus status = term.status();
     int unavailableCount = status.getRangeCount() - status.getServingRangeCount();
     if (unavailableCount > 0
-        && (!term.recoveries().isEmpty() || isLasting(term.unavailableDuration()))) {
+        && (!term.recoveries().isEmpty() || isPersistent(term.unavailableDuration()))) {
       addProblem(
           Cause.RANGES_UNAVAILABLE,
           "%d of %d ranges do not serve. Recoveries in progress: %d.",
@@ -213,7 +213,7 @@ final class VerdictBuilder {
     }
   }
 
-  static boolean isLasting(Duration duration) {
+  static boolean isPersistent(Duration duration) {
     return duration.compareTo(PROBLEM_DELAY) >= 0;
   }
 }

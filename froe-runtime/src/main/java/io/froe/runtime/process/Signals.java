@@ -26,12 +26,14 @@ public final class Signals {
   }
 
   private static void sendSignal(String signal, List<Long> pids) throws IOException {
-    List<String> command = new ArrayList<>(List.of("sh", "-c", "kill \"$@\"", "froe", "-" + signal));
+    List<String> command =
+        new ArrayList<>(List.of("sh", "-c", "kill \"$@\"", "froe", "-" + signal));
     pids.forEach(pid -> command.add(pid.toString()));
     Process shell = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(shell.getInputStream().readAllBytes(), UTF_8);
     if (shell.onExit().join().exitValue() != 0) {
-      throw new IOException("cannot send SIG%s to pids=%s: %s".formatted(signal, pids, output.strip()));
+      throw new IOException(
+          "cannot send SIG%s to pids=%s: %s".formatted(signal, pids, output.strip()));
     }
   }
 }

@@ -18,7 +18,7 @@ final class FlushPacer {
   /** Above 1, so that the backlog returns to its limit. */
   private static final double MIN_FLUSH_RATIO = 1.2;
 
-  /** Each further thread starts when the flushes are behind by this many more of their kind. */
+  /** A further thread starts when this many flushes are overdue for each active thread. */
   private static final int OVERDUE_FLUSHES_PER_THREAD = 3;
 
   /**

@@ -16,8 +16,8 @@ final class LogBacklog {
   // Switches after slow or failed syncs leave short files, so the limit counts bytes first.
   private static final int SHORT_FILE_FACTOR = 4;
 
-  /** Flushes aim to end within this part of the room between the limit and the throttle. */
-  private static final double USABLE_ROOM_FRACTION = 0.8;
+  /** Flushes aim to end within this part of the headroom between the limit and the throttle. */
+  private static final double USABLE_HEADROOM_FRACTION = 0.8;
 
   private final Environment environment;
   private final Executor eventThread;
@@ -53,7 +53,7 @@ final class LogBacklog {
 
   /** Returns the backlog at which the flushes of the ranges past the limit should have ended. */
   long getDeadlineBytes() {
-    return maxBytes + (long) (USABLE_ROOM_FRACTION * (throttleBytes - maxBytes));
+    return maxBytes + (long) (USABLE_HEADROOM_FRACTION * (throttleBytes - maxBytes));
   }
 
   long getBacklogBytes() {

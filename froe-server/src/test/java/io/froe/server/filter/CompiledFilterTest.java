@@ -164,10 +164,10 @@ class CompiledFilterTest {
 
   @Test
   void runsOnlyCheapFiltersOnANetworkThread() throws Exception {
-    ReadBudget cheapBudget = new ReadBudget(ReadMode.CACHED_ONLY);
+    ReadBudget smallBudget = new ReadBudget(ReadMode.CACHED_ONLY);
     assertThat(
-            compileFilter("value_regex_filter: '[0-9]+|none'", () -> 0, cheapBudget)
-                .filterRow(ROW, cheapBudget))
+            compileFilter("value_regex_filter: '[0-9]+|none'", () -> 0, smallBudget)
+                .filterRow(ROW, smallBudget))
         .isEqualTo(ROW.cells());
     for (String text :
         List.of(

@@ -48,7 +48,7 @@ final class ProcessFaults {
     add(faults, "kill-datanode", fault -> fault.killNode(drawLogReplica(fault)));
     add(faults, "pause-datanode", fault -> fault.pauseNode(drawLogReplica(fault)));
     add(faults, "pause-two-datanodes", ProcessFaults::pauseTwoDataNodes);
-    add(faults, "restart-datanodes-in-turn", ProcessFaults::restartDataNodesInTurn);
+    add(faults, "restart-datanodes-in-turn", ProcessFaults::restartDataNodesSequentially);
     add(faults, "leave-two-datanodes", ProcessFaults::leaveTwoDataNodes);
     add(faults, "kill-rack", fault -> fault.killNodes(listRackNodes(fault)));
     add(faults, "pause-rack", fault -> fault.pauseNodes(listRackNodes(fault)));
@@ -144,7 +144,7 @@ final class ProcessFaults {
   }
 
   /** Waits for each DataNode's block report, and not for the restoration of any replica. */
-  private static void restartDataNodesInTurn(Injection fault) throws IOException {
+  private static void restartDataNodesSequentially(Injection fault) throws IOException {
     fault.markDisruptive();
     for (Node node : fault.shuffleNodes(Role.DATANODE)) {
       fault.addStep("restart " + node.name());

@@ -1,8 +1,8 @@
 package io.froe.testing.history;
 
-import io.froe.bench.load.Prober;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
+import io.froe.bench.load.Prober;
 import io.froe.client.FroeClient;
 import io.froe.client.routing.TableRoutes;
 import io.froe.protocol.RangeRoute;
@@ -105,7 +105,9 @@ final class AvailabilityProbe {
         var unused = recorder.sendRead(server, recorder.getRowKey(slot));
       }
     }
-    prober.probeSequentially(RETRY_DELAY, () -> recorder.sendRead(access, recorder.getRowKey(slot))).thenRun(this::finishRound);
+    prober
+        .probeSequentially(RETRY_DELAY, () -> recorder.sendRead(access, recorder.getRowKey(slot)))
+        .thenRun(this::finishRound);
   }
 
   private synchronized boolean isRoundSlow() {

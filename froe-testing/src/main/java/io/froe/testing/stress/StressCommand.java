@@ -59,8 +59,8 @@ public final class StressCommand implements Subcommand {
       LiveServers servers = LiveServers.listServers(admin);
       OrdinaryClient ordinaryClient = new OrdinaryClient(ordinaryTable);
       System.out.println("warm-up: " + ordinaryClient.measureFor(baselineDuration));
-      OrdinaryClient.Latencies alone = ordinaryClient.measureFor(baselineDuration);
-      System.out.println("alone:   " + alone);
+      OrdinaryClient.Latencies baseline = ordinaryClient.measureFor(baselineDuration);
+      System.out.println("alone:   " + baseline);
       ExtremeLoad load =
           new ExtremeLoad(
               endpoints, extremeTable.name(), memoryBytes, clientCount, seed, loadDuration);

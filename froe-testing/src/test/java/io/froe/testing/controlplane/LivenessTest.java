@@ -78,7 +78,7 @@ final class LivenessTest {
     cluster.runSeconds(3);
     newServer.resume();
 
-    assertNobodyFenced();
+    assertNoServerFenced();
   }
 
   @Test
@@ -119,7 +119,7 @@ final class LivenessTest {
     cluster.getRunningServers().forEach(server -> server.logStallMillis = 0);
     cluster.runSeconds(20);
 
-    assertNobodyFenced();
+    assertNoServerFenced();
   }
 
   @Test
@@ -132,7 +132,7 @@ final class LivenessTest {
     victim.logStallMillis = 0;
     cluster.runSeconds(20);
 
-    assertNobodyFenced();
+    assertNoServerFenced();
   }
 
   @Test
@@ -145,7 +145,7 @@ final class LivenessTest {
     cluster.network.healAllLinks();
     cluster.runSeconds(20);
 
-    assertNobodyFenced();
+    assertNoServerFenced();
   }
 
   @Test
@@ -160,7 +160,7 @@ final class LivenessTest {
     coordinator.resume();
     cluster.runSeconds(5);
 
-    assertNobodyFenced();
+    assertNoServerFenced();
   }
 
   @Test
@@ -176,7 +176,7 @@ final class LivenessTest {
     cluster.awaitActiveCoordinator().crash();
     cluster.runSeconds(20);
 
-    assertNobodyFenced();
+    assertNoServerFenced();
   }
 
   @Test
@@ -212,7 +212,7 @@ final class LivenessTest {
     cluster.runSeconds(10);
     cluster.network.healAllLinks();
 
-    assertNobodyFenced();
+    assertNoServerFenced();
     assertThat(listEpochs()).isEqualTo(epochs);
   }
 
@@ -223,7 +223,7 @@ final class LivenessTest {
         .toList();
   }
 
-  private void assertNobodyFenced() {
+  private void assertNoServerFenced() {
     cluster.assertConverged();
     assertThat(cluster.listRecoveries()).isEmpty();
   }

@@ -44,7 +44,7 @@ final class FalseAlarmTest {
       load.runSeconds(0.63);
     }
 
-    assertNobodyEvicted();
+    assertNoServerEvicted();
   }
 
   @Test
@@ -56,7 +56,7 @@ final class FalseAlarmTest {
       load.runSeconds(0.63);
     }
 
-    assertNobodyEvicted();
+    assertNoServerEvicted();
   }
 
   @ParameterizedTest
@@ -66,7 +66,7 @@ final class FalseAlarmTest {
     load.runSeconds(seconds);
     cluster.getNetwork().healAllLinks();
 
-    assertNobodyEvicted();
+    assertNoServerEvicted();
   }
 
   @Test
@@ -81,7 +81,7 @@ final class FalseAlarmTest {
     cluster.getHdfs().getNodes().forEach(node -> node.setDiskDelay(Duration.ofMillis(150)));
     load.runSeconds(30);
 
-    assertNobodyEvicted();
+    assertNoServerEvicted();
   }
 
   @ParameterizedTest
@@ -95,7 +95,7 @@ final class FalseAlarmTest {
                 cluster.getNetwork().setLinkQuality(name, LinkQuality.createLossy(probability)));
     load.runSeconds(60);
 
-    assertNobodyEvicted();
+    assertNoServerEvicted();
   }
 
   @Test
@@ -106,7 +106,7 @@ final class FalseAlarmTest {
     cluster.getNetwork().setLinkQuality(load.table.findOwner("row-100"), DELAYED);
     load.runSeconds(3);
 
-    assertNobodyEvicted();
+    assertNoServerEvicted();
   }
 
   @Test
@@ -119,7 +119,7 @@ final class FalseAlarmTest {
     load.runSeconds(30);
     repair.run();
 
-    assertNobodyEvicted();
+    assertNoServerEvicted();
   }
 
   @Test
@@ -129,7 +129,7 @@ final class FalseAlarmTest {
     load.runSeconds(4);
     repair.run();
 
-    assertNobodyEvicted();
+    assertNoServerEvicted();
   }
 
   @Test
@@ -138,7 +138,7 @@ final class FalseAlarmTest {
     load.runSeconds(15);
     cluster.getHdfs().setNameNodeAvailable(true);
 
-    assertNobodyEvicted();
+    assertNoServerEvicted();
   }
 
   @Test
@@ -158,7 +158,7 @@ final class FalseAlarmTest {
         .hasSize(2);
   }
 
-  private void assertNobodyEvicted() {
+  private void assertNoServerEvicted() {
     load.runSeconds(10);
     assertThat(load.countVerdicts("evict")).isZero();
     assertThat(cluster.getAdmin().listRecoveries()).isEmpty();

@@ -94,9 +94,9 @@ class HandoverAvailabilityTest {
 
   @Test
   void clientFindsTheNewOwnerWhileItsSourceOfRoutesIsPaused() throws IOException {
-    String bystander = cluster.addServer();
+    String unaffectedServer = cluster.addServer();
     cluster.getAdmin().awaitServing();
-    List<String> endpoints = List.of(SimulatedCluster.getEndpoint(bystander));
+    List<String> endpoints = List.of(SimulatedCluster.getEndpoint(unaffectedServer));
     // The client's periodic checks of other servers come too late to pass this test.
     Settings settings = Settings.DEFAULTS.withValue(ClientSettings.ROUTING_POLL_INTERVAL, "10s");
     try (FroeClient client =
@@ -104,7 +104,7 @@ class HandoverAvailabilityTest {
             cluster.getClientProcess(), settings, cluster.getClientTransport(), endpoints)) {
       ByteString key = ByteString.copyFromUtf8("row-0");
       simulation.await(client.readRow(table.getName(), key));
-      cluster.getProcess(bystander).pause();
+      cluster.getProcess(unaffectedServer).pause();
       simulation.await(startMove());
 
       CompletableFuture<?> read = client.readRow(table.getName(), key);

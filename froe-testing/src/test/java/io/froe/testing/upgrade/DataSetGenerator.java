@@ -3,7 +3,6 @@ package io.froe.testing.upgrade;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.froe.runtime.process.Signals;
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.common.base.Splitter;
@@ -14,6 +13,7 @@ import com.google.gson.JsonParser;
 import io.froe.runtime.Settings;
 import io.froe.runtime.process.Polling;
 import io.froe.runtime.process.PortRange;
+import io.froe.runtime.process.Signals;
 import io.froe.transport.GrpcTransport;
 import java.io.IOException;
 import java.io.OutputStream;

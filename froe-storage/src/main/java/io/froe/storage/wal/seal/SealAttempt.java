@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.SealedLog;
-import io.froe.runtime.Backoff;
 import io.froe.runtime.Environment;
+import io.froe.runtime.RetryPolicy;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.storage.wal.CorruptLogException;
@@ -49,13 +49,12 @@ import org.slf4j.LoggerFactory;
  */
 final class SealAttempt {
   private static final Logger logger = LoggerFactory.getLogger(SealAttempt.class);
-  private static final int MAX_STEP_ATTEMPT_COUNT = 4;
-  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(100);
-  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(400);
-
-  private interface Step<T> {
-    T runStep() throws IOException;
-  }
+  private static final RetryPolicy STEP_RETRY_POLICY =
+      new RetryPolicy(
+          Duration.ofMillis(100),
+          Duration.ofMillis(400),
+          /* maxAttemptCount= */ 4,
+          failure -> !(failure instanceof FileNotFoundException));
 
   private record LastFile(long number, FileLink link) {}
 
@@ -282,21 +281,8 @@ final class SealAttempt {
   }
 
   /** Retries a few times, because a new attempt would repeat every earlier step. */
-  private <T> T retryStep(Step<T> step) throws IOException {
-    for (int attemptCount = 1; ; attemptCount++) {
-      try {
-        return step.runStep();
-      } catch (FileNotFoundException e) {
-        throw e;
-      } catch (IOException e) {
-        if (attemptCount == MAX_STEP_ATTEMPT_COUNT) {
-          throw e;
-        }
-        logger.warn("Retrying a step of sealing logDirectory={}: {}", directory, e.toString());
-        environment.sleep(
-            Backoff.computeDelay(environment, MIN_RETRY_DELAY, MAX_RETRY_DELAY, attemptCount - 1));
-      }
-    }
+  private <T> T retryStep(RetryPolicy.Operation<T> step) throws IOException {
+    return STEP_RETRY_POLICY.runOperation(environment, "seal logDirectory=" + directory, step);
   }
 
   private Duration getElapsedTime() {
