@@ -28,7 +28,7 @@
 
   <profiles>
     <profile>
-      <!-- Writes target/apidocs and the Javadoc jar. -->
+      <!-- Writes target/reports/apidocs and the Javadoc jar. -->
       <id>javadoc</id>
       <build>
         <plugins>

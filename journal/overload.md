@@ -71,4 +71,4 @@ With frames in rotation, the call that has been silent longest is the next to co
 
 ## Result
 
-[Performance](../docs/performance.md#overload) has the last run. Three runs reached 80 to 127% of the closed-loop rate, on a machine whose load varied. An earlier run at a load average near 100 reached only half through the Bigtable API, where one thread receives and refuses everything on a connection.
+[The figures of 0.1.0](figures-0.1.0-one-machine.md#overload) have the last run. Three runs reached 80 to 127% of the closed-loop rate, on a machine whose load varied. An earlier run at a load average near 100 reached only half through the Bigtable API, where one thread receives and refuses everything on a connection.

@@ -1,6 +1,6 @@
 # A rack loss on separate machines
 
-The machines and commands are in `docs/scaling.md`. Each run was made once.
+The machines and commands are in [the figures of 0.1.0](figures-0.1.0-scaling.md). Each run was made once.
 
 ## 50 servers, 4 lost with 27 GB (commit `bcf7160`): 40.7 s
 The logs were sealed at 1.3 s and split at 13 s. The rest was the fetch: each new owner pulled 600 MB uncompressed at about 22 MB/s, one log after another. On one machine the fetch is a memory copy, so nothing had shown this. Pieces now travel compressed between hosts, in random order, and logs share the fetch threads.
