@@ -8,6 +8,7 @@ import io.froe.bench.read.ScanCommand;
 import io.froe.bench.recovery.ChartCommand;
 import io.froe.bench.recovery.RackCommand;
 import io.froe.bench.recovery.RecoveryCommand;
+import io.froe.bench.telemetry.TelemetryCommand;
 import io.froe.bench.write.WriteCommand;
 import io.froe.bench.ycsb.YcsbCommand;
 import io.froe.cli.Subcommand;
@@ -30,6 +31,7 @@ import picocli.CommandLine.Spec;
       WriteCommand.class,
       ReadCommand.class,
       ScanCommand.class,
+      TelemetryCommand.class,
       YcsbCommand.class
     })
 public final class BenchCommand implements Subcommand {

@@ -3,6 +3,7 @@ package io.froe.bench.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
+import io.froe.bench.load.CellOptions;
 import io.froe.bench.load.Progress;
 import io.froe.bench.load.RowFormat;
 import io.froe.runtime.RuntimeSettings;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The command-line options that describe the cluster of a run. */
@@ -57,6 +59,8 @@ public final class ClusterOptions {
 
   @Option(names = "--ranges", description = "Number of ranges; 0 is 200 for each server.")
   int rangeCount;
+
+  @Mixin final CellOptions cells = new CellOptions();
 
   @Option(names = "--memory", description = "Heap of each server.")
   String memory = RuntimeSettings.SERVER_MEMORY.defaultValue();
@@ -104,7 +108,9 @@ public final class ClusterOptions {
     return cluster;
   }
 
-  private BenchCluster startProcesses(Progress progress) throws IOException {
+  /** Starts a fresh cluster without a table. */
+  public BenchCluster startProcesses(Progress progress) throws IOException {
+    checkArgument(endpoints.isEmpty(), "this benchmark starts its own cluster; omit --endpoints");
     progress.printStep(
         "Starting %s: %d servers, %d DataNodes; changed settings: %s",
         getSystemName(), serverCount, dataNodeCount, settings);

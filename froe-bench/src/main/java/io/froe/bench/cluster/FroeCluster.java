@@ -61,7 +61,7 @@ final class FroeCluster implements BenchCluster {
               }
             });
     cluster = LocalCluster.startCluster(spec.putSettings(options.getSettings()).build());
-    driver = new FroeDriver(createClient(), TableDriver.TABLE_ID);
+    driver = new FroeDriver(createClient(), TableDriver.TABLE_ID, options.cells.getLayout());
   }
 
   private FroeClient createClient() {
@@ -73,7 +73,8 @@ final class FroeCluster implements BenchCluster {
     if (googleClientDriver == null) {
       GoogleClientDriver.checkEnvironment();
       googleClientDriver =
-          GoogleClientDriver.createDriver(createClient(), cluster.getServerEndpoints().get(0));
+          GoogleClientDriver.createDriver(
+              createClient(), cluster.getServerEndpoints().get(0), driver.layout);
     }
     return googleClientDriver;
   }
@@ -99,7 +100,8 @@ final class FroeCluster implements BenchCluster {
             () ->
                 new FroeDriver(
                     FroeClient.create(cluster.getServerEndpoints(), cluster.getSettings()),
-                    TableDriver.TABLE_ID))
+                    TableDriver.TABLE_ID,
+                    driver.layout))
         .limit(count)
         .toList();
   }

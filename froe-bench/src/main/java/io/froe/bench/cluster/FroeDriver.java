@@ -14,8 +14,11 @@ import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.Row;
 import com.google.bigtable.v2.RowRange;
 import com.google.bigtable.v2.RowSet;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
+import io.froe.bench.driver.CellLayout;
+import io.froe.bench.driver.SeriesTable;
 import io.froe.bench.driver.TableDriver;
 import io.froe.bench.driver.TableDriver.FieldRow;
 import io.froe.client.CellVisitor;
@@ -33,6 +36,7 @@ import io.froe.protocol.ServerStatus;
 import io.froe.protocol.StandbyStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -46,14 +50,15 @@ public class FroeDriver implements TableDriver {
   private static final String INSTANCE = "projects/fulcrum/instances/bench";
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
   private static final String SERVER_PREFIX = "server-";
-  private static final ByteString QUALIFIER_BYTES = ByteString.copyFromUtf8(QUALIFIER);
   private static final long SERVER_TIMESTAMP = -1;
 
   private final FroeClient client;
   private final String tableId;
   private final String tableName;
+  final CellLayout layout;
 
-  public FroeDriver(FroeClient client, String tableId) {
+  public FroeDriver(FroeClient client, String tableId, CellLayout layout) {
+    this.layout = layout;
     this.tableId = tableId;
     tableName = INSTANCE + "/tables/" + tableId;
     this.client = client;
@@ -69,15 +74,30 @@ public class FroeDriver implements TableDriver {
 
   @Override
   public void createTable(List<byte[]> splitKeys) throws IOException {
-    CreateTableRequest.Builder request =
-        CreateTableRequest.newBuilder().setParent(INSTANCE).setTableId(tableId);
     // One version, as in an HBase family by default.
-    GcRule rule = GcRule.newBuilder().setMaxNumVersions(1).build();
+    createTable(tableId, GcRule.newBuilder().setMaxNumVersions(1).build(), splitKeys);
+  }
+
+  private void createTable(String newTableId, GcRule rule, List<byte[]> splitKeys)
+      throws IOException {
+    CreateTableRequest.Builder request =
+        CreateTableRequest.newBuilder().setParent(INSTANCE).setTableId(newTableId);
     request
         .getTableBuilder()
         .putColumnFamilies(FAMILY, ColumnFamily.newBuilder().setGcRule(rule).build());
     splitKeys.forEach(key -> request.addInitialSplitsBuilder().setKey(unsafeWrap(key)));
     joinFuture(client.createTable(request.build()));
+  }
+
+  @Override
+  public SeriesTable createSeriesTable(String newTableId, List<byte[]> splitKeys, Duration maxAge)
+      throws IOException {
+    GcRule.Builder rule = GcRule.newBuilder();
+    if (!maxAge.isZero()) {
+      rule.getMaxAgeBuilder().setSeconds(maxAge.toSeconds());
+    }
+    createTable(newTableId, rule.build(), splitKeys);
+    return new FroeSeriesTable(client, INSTANCE + "/tables/" + newTableId);
   }
 
   @Override
@@ -103,7 +123,7 @@ public class FroeDriver implements TableDriver {
       request.addEntries(
           MutateRowsRequest.Entry.newBuilder()
               .setRowKey(unsafeWrap(keys[index]))
-              .addMutations(createMutation(values[index], timestamp)));
+              .addAllMutations(createMutations(values[index], timestamp)));
     }
     BitSet failedIndexes = new BitSet();
     return client
@@ -127,7 +147,7 @@ public class FroeDriver implements TableDriver {
         MutateRowRequest.newBuilder()
             .setTableName(tableName)
             .setRowKey(unsafeWrap(key))
-            .addMutations(createMutation(value, getTimestampMicros()))
+            .addAllMutations(createMutations(value, getTimestampMicros()))
             .build());
   }
 
@@ -141,9 +161,9 @@ public class FroeDriver implements TableDriver {
   @Override
   public CompletableFuture<?> scanRows(
       byte[] startKey, byte[] endKey, int rowLimit, BiConsumer<byte[], byte[]> consumer) {
-    return visitCells(
-        createScanRequest(startKey, endKey, rowLimit),
-        (key, qualifier, value) -> consumer.accept(key, value.toByteArray()));
+    RowAssembler assembler = new RowAssembler(consumer);
+    return visitCells(createScanRequest(startKey, endKey, rowLimit), assembler)
+        .thenRun(assembler::finishRow);
   }
 
   @Override
@@ -178,6 +198,34 @@ public class FroeDriver implements TableDriver {
   /** Receives the cells of a scan. The cells of one row get the same {@code key} array. */
   private interface CellConsumer {
     void acceptCell(byte[] key, ByteString qualifier, ByteString value);
+  }
+
+  /** Joins the values of each row's cells. */
+  private static final class RowAssembler implements CellConsumer {
+    private final BiConsumer<byte[], byte[]> consumer;
+    private byte[] rowKey = {};
+    private byte[] rowValue = {};
+
+    RowAssembler(BiConsumer<byte[], byte[]> consumer) {
+      this.consumer = consumer;
+    }
+
+    @Override
+    public void acceptCell(byte[] key, ByteString qualifier, ByteString value) {
+      if (key == rowKey) {
+        rowValue = Bytes.concat(rowValue, value.toByteArray());
+      } else {
+        finishRow();
+        rowKey = key;
+        rowValue = value.toByteArray();
+      }
+    }
+
+    void finishRow() {
+      if (rowKey.length > 0) {
+        consumer.accept(rowKey, rowValue);
+      }
+    }
   }
 
   private CompletableFuture<Void> visitCells(ReadRowsRequest request, CellConsumer consumer) {
@@ -305,19 +353,32 @@ public class FroeDriver implements TableDriver {
   }
 
   private static byte[] getValue(Row row) {
-    return row.getFamilies(0).getColumns(0).getCells(0).getValue().toByteArray();
-  }
-
-  private static Mutation createMutation(byte[] value, long timestampMicros) {
-    if (value.length == 0) {
-      return Mutation.newBuilder()
-          .setDeleteFromRow(Mutation.DeleteFromRow.getDefaultInstance())
-          .build();
+    ByteString value = ByteString.EMPTY;
+    for (Column column : row.getFamilies(0).getColumnsList()) {
+      value = value.concat(column.getCells(0).getValue());
     }
-    return createSetCell(QUALIFIER_BYTES, value, timestampMicros);
+    return value.toByteArray();
   }
 
-  private static Mutation createSetCell(ByteString qualifier, byte[] value, long timestampMicros) {
+  private List<Mutation> createMutations(byte[] value, long timestampMicros) {
+    if (value.length == 0) {
+      return List.of(
+          Mutation.newBuilder()
+              .setDeleteFromRow(Mutation.DeleteFromRow.getDefaultInstance())
+              .build());
+    }
+    List<Mutation> mutations = new ArrayList<>(layout.getCellCount());
+    for (int index = 0; index < layout.getCellCount(); index++) {
+      mutations.add(
+          createSetCell(
+              unsafeWrap(layout.getQualifier(index)),
+              layout.sliceValue(value, index),
+              timestampMicros));
+    }
+    return mutations;
+  }
+
+  static Mutation createSetCell(ByteString qualifier, byte[] value, long timestampMicros) {
     return Mutation.newBuilder()
         .setSetCell(
             Mutation.SetCell.newBuilder()

@@ -16,11 +16,13 @@ import com.google.cloud.bigtable.data.v2.models.MutateRowsException;
 import com.google.cloud.bigtable.data.v2.models.Mutation;
 import com.google.cloud.bigtable.data.v2.models.Query;
 import com.google.cloud.bigtable.data.v2.models.Row;
+import com.google.cloud.bigtable.data.v2.models.RowCell;
 import com.google.cloud.bigtable.data.v2.models.RowMutation;
 import com.google.cloud.bigtable.data.v2.models.TableId;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.ByteString;
+import io.froe.bench.driver.CellLayout;
 import io.froe.client.FroeClient;
 import io.froe.runtime.Failures;
 import java.io.IOException;
@@ -37,12 +39,12 @@ final class GoogleClientDriver extends FroeDriver {
   private static final int CONNECTION_COUNT = 10;
 
   private static final TableId TABLE = TableId.of(TABLE_ID);
-  private static final ByteString QUALIFIER_BYTES = ByteString.copyFromUtf8(QUALIFIER);
 
   private final BigtableDataClient googleClient;
 
-  private GoogleClientDriver(FroeClient client, BigtableDataClient googleClient) {
-    super(client, TABLE_ID);
+  private GoogleClientDriver(
+      FroeClient client, BigtableDataClient googleClient, CellLayout layout) {
+    super(client, TABLE_ID, layout);
     this.googleClient = googleClient;
   }
 
@@ -53,7 +55,8 @@ final class GoogleClientDriver extends FroeDriver {
         "--google-client needs the environment variables in examples/client.env");
   }
 
-  static FroeDriver createDriver(FroeClient client, String endpoint) throws IOException {
+  static FroeDriver createDriver(FroeClient client, String endpoint, CellLayout layout)
+      throws IOException {
     HostAndPort address = HostAndPort.fromString(endpoint);
     BigtableDataSettings.Builder settings =
         BigtableDataSettings.newBuilderForEmulator(address.getHost(), address.getPort())
@@ -67,7 +70,7 @@ final class GoogleClientDriver extends FroeDriver {
             provider.toBuilder()
                 .setChannelPoolSettings(ChannelPoolSettings.staticallySized(CONNECTION_COUNT))
                 .build());
-    return new GoogleClientDriver(client, BigtableDataClient.create(settings.build()));
+    return new GoogleClientDriver(client, BigtableDataClient.create(settings.build()), layout);
   }
 
   @Override
@@ -138,12 +141,24 @@ final class GoogleClientDriver extends FroeDriver {
     super.close();
   }
 
-  private static Mutation createMutation(byte[] value, long timestampMicros) {
-    return Mutation.create().setCell(FAMILY, QUALIFIER_BYTES, timestampMicros, unsafeWrap(value));
+  private Mutation createMutation(byte[] value, long timestampMicros) {
+    Mutation mutation = Mutation.create();
+    for (int index = 0; index < layout.getCellCount(); index++) {
+      mutation.setCell(
+          FAMILY,
+          unsafeWrap(layout.getQualifier(index)),
+          timestampMicros,
+          unsafeWrap(layout.sliceValue(value, index)));
+    }
+    return mutation;
   }
 
   private static byte[] getValue(Row row) {
-    return row.getCells().get(0).getValue().toByteArray();
+    ByteString value = ByteString.EMPTY;
+    for (RowCell cell : row.getCells()) {
+      value = value.concat(cell.getValue());
+    }
+    return value.toByteArray();
   }
 
   private static <T> CompletableFuture<T> convertFuture(ApiFuture<T> source) {

@@ -1,6 +1,7 @@
 package io.froe.bench.cluster;
 
 import com.google.common.io.MoreFiles;
+import io.froe.bench.driver.CellLayout;
 import io.froe.bench.driver.TableDriver;
 import io.froe.protocol.RecoveryStatus;
 import java.io.IOException;
@@ -48,7 +49,7 @@ final class HBaseCluster implements BenchCluster {
         .getSettings()
         .forEach((key, value) -> command.addAll(List.of("--set", key + "=" + value)));
     Commands.runCommand(command);
-    driver = loadDriver(kit, directory);
+    driver = loadDriver(kit, directory, options.cells.getLayout());
   }
 
   @Override
@@ -99,7 +100,8 @@ final class HBaseCluster implements BenchCluster {
   }
 
   /** Loads the driver with the peer's jars, sharing only the driver interface with Froe. */
-  private static TableDriver loadDriver(Path kit, Path directory) throws IOException {
+  private static TableDriver loadDriver(Path kit, Path directory, CellLayout layout)
+      throws IOException {
     List<URL> classPath = new ArrayList<>();
     classPath.add(directory.resolve("conf").toUri().toURL());
     for (Path jar : MoreFiles.listFiles(kit.resolve("target/lib"))) {
@@ -121,8 +123,8 @@ final class HBaseCluster implements BenchCluster {
       return loader
           .loadClass(DRIVER_CLASS)
           .asSubclass(TableDriver.class)
-          .getConstructor()
-          .newInstance();
+          .getConstructor(CellLayout.class)
+          .newInstance(layout);
     } catch (ReflectiveOperationException e) {
       throw new IOException("cannot connect to HBase with the jars of " + kit, e);
     }

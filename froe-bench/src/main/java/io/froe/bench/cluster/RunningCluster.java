@@ -20,7 +20,8 @@ final class RunningCluster implements BenchCluster {
     driver =
         new FroeDriver(
             FroeClient.create(options.endpoints, Settings.createFrom(options.getSettings())),
-            TableDriver.TABLE_ID + "-" + UUID.randomUUID());
+            TableDriver.TABLE_ID + "-" + UUID.randomUUID(),
+            options.cells.getLayout());
   }
 
   @Override

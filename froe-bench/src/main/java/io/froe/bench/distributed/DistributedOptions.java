@@ -2,6 +2,7 @@ package io.froe.bench.distributed;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.froe.bench.load.CellOptions;
 import io.froe.bench.load.DeviceSampler;
 import io.froe.runtime.Setting;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of a load generator. Rates and counts are totals over all generators. */
@@ -22,6 +24,8 @@ final class DistributedOptions {
     BACKLOG,
     WATCH
   }
+
+  @Mixin final CellOptions cells = new CellOptions();
 
   @Option(names = "--endpoints", required = true, split = ",", description = "Some servers.")
   List<String> endpoints = new ArrayList<>();

@@ -48,7 +48,7 @@ final class TableSlice {
     this.options = options;
     this.client = client;
     this.format = format;
-    driver = new FroeDriver(client, options.tableId);
+    driver = new FroeDriver(client, options.tableId, options.cells.getLayout());
     ledger = new WriteLedger(driver, format);
     devices =
         IntStream.range(0, deviceCount)

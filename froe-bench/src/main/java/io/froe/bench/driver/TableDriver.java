@@ -1,6 +1,7 @@
 package io.froe.bench.driver;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -8,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
 /**
- * A client of one table. Rows have one cell, except records, which have one for each field.
- * Thread-safe.
+ * A client of one table. A row's value has a {@link CellLayout}; a record has a cell for each
+ * field. Thread-safe.
  */
 public interface TableDriver extends AutoCloseable {
   String TABLE_ID = "telemetry";
@@ -41,6 +42,10 @@ public interface TableDriver extends AutoCloseable {
 
   /** Creates the table, and returns once all its ranges serve. */
   void createTable(List<byte[]> splitKeys) throws IOException;
+
+  /** Creates a further table. Its cells expire at {@code maxAge}, unless that is zero. */
+  SeriesTable createSeriesTable(String tableId, List<byte[]> splitKeys, Duration maxAge)
+      throws IOException;
 
   /** Writes one batch. Completes with the indexes of the rows that were not acknowledged. */
   CompletableFuture<BitSet> writeRows(byte[][] keys, byte[][] values);

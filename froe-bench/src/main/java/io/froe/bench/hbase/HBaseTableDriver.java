@@ -2,9 +2,12 @@ package io.froe.bench.hbase;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.froe.bench.driver.CellLayout;
+import io.froe.bench.driver.SeriesTable;
 import io.froe.bench.driver.TableDriver;
 import io.froe.bench.driver.TableDriver.FieldRow;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -12,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -41,20 +45,21 @@ import org.apache.log4j.LogManager;
 /** Drives HBase through its asynchronous client, configured by the class path's site files. */
 public final class HBaseTableDriver implements TableDriver {
   private static final TableName TABLE = TableName.valueOf(TABLE_ID);
-  private static final byte[] FAMILY_BYTES = FAMILY.getBytes(UTF_8);
-  private static final byte[] QUALIFIER_BYTES = QUALIFIER.getBytes(UTF_8);
+  static final byte[] FAMILY_BYTES = FAMILY.getBytes(UTF_8);
 
+  private final CellLayout layout;
   private final Configuration configuration = HBaseConfiguration.create();
   private final AsyncConnection connection;
   private final AsyncTable<AdvancedScanResultConsumer> table;
   private final List<ServerName> servers;
   private final List<HBaseTableDriver> probeDrivers = new ArrayList<>();
 
-  public HBaseTableDriver() {
-    this(/* isProbe= */ false);
+  public HBaseTableDriver(CellLayout layout) {
+    this(layout, /* isProbe= */ false);
   }
 
-  private HBaseTableDriver(boolean isProbe) {
+  private HBaseTableDriver(CellLayout layout, boolean isProbe) {
+    this.layout = layout;
     // The client logs a stack trace for each retry, which would slow it down during a recovery.
     LogManager.getRootLogger().setLevel(Level.ERROR);
     connection = ConnectionFactory.createAsyncConnection(configuration).join();
@@ -69,18 +74,29 @@ public final class HBaseTableDriver implements TableDriver {
   @Override
   public void createTable(List<byte[]> splitKeys) {
     String codec = configuration.get("froe.bench.compression", "NONE");
+    createTable(
+        TABLE,
+        ColumnFamilyDescriptorBuilder.newBuilder(FAMILY_BYTES)
+            .setCompressionType(Compression.Algorithm.valueOf(codec)),
+        splitKeys);
+  }
+
+  private void createTable(
+      TableName name, ColumnFamilyDescriptorBuilder family, List<byte[]> splitKeys) {
     TableDescriptor descriptor =
-        TableDescriptorBuilder.newBuilder(TABLE)
-            .setColumnFamily(
-                ColumnFamilyDescriptorBuilder.newBuilder(FAMILY_BYTES)
-                    .setCompressionType(Compression.Algorithm.valueOf(codec))
-                    .build())
-            .build();
+        TableDescriptorBuilder.newBuilder(name).setColumnFamily(family.build()).build();
     if (splitKeys.isEmpty()) {
       connection.getAdmin().createTable(descriptor).join();
     } else {
       connection.getAdmin().createTable(descriptor, splitKeys.toArray(byte[][]::new)).join();
     }
+  }
+
+  @Override
+  public SeriesTable createSeriesTable(String tableId, List<byte[]> splitKeys, Duration maxAge) {
+    TableName name = TableName.valueOf(tableId);
+    createTable(name, HBaseSeriesTable.createFamily(maxAge), splitKeys);
+    return new HBaseSeriesTable(connection, name);
   }
 
   @Override
@@ -99,7 +115,7 @@ public final class HBaseTableDriver implements TableDriver {
       mutations.add(
           values[index].length == 0
               ? new Delete(keys[index])
-              : new Put(keys[index]).addColumn(FAMILY_BYTES, QUALIFIER_BYTES, 0, values[index]));
+              : addCells(new Put(keys[index], 0L), values[index]));
     }
     return collectFailures(table.batch(mutations));
   }
@@ -123,7 +139,7 @@ public final class HBaseTableDriver implements TableDriver {
 
   @Override
   public CompletableFuture<byte[]> readRow(byte[] key) {
-    return table.get(new Get(key)).thenApply(row -> row.isEmpty() ? new byte[0] : row.value());
+    return table.get(new Get(key)).thenApply(row -> row.isEmpty() ? new byte[0] : joinValues(row));
   }
 
   @Override
@@ -133,6 +149,11 @@ public final class HBaseTableDriver implements TableDriver {
     if (rowLimit > 0) {
       scan.setLimit(rowLimit).setReadType(Scan.ReadType.PREAD);
     }
+    return visitRows(table, scan, row -> consumer.accept(row.getRow(), joinValues(row)));
+  }
+
+  static CompletableFuture<?> visitRows(
+      AsyncTable<AdvancedScanResultConsumer> table, Scan scan, Consumer<Result> consumer) {
     CompletableFuture<Void> completion = new CompletableFuture<>();
     table.scan(
         scan,
@@ -140,7 +161,7 @@ public final class HBaseTableDriver implements TableDriver {
           @Override
           public void onNext(Result[] rows, ScanController controller) {
             for (Result row : rows) {
-              consumer.accept(row.getRow(), row.value());
+              consumer.accept(row);
             }
           }
 
@@ -228,7 +249,7 @@ public final class HBaseTableDriver implements TableDriver {
   /** A connection of its own keeps the probes from waiting for the load's region locator. */
   @Override
   public TableDriver getProbeDriver() {
-    HBaseTableDriver driver = new HBaseTableDriver(/* isProbe= */ true);
+    HBaseTableDriver driver = new HBaseTableDriver(layout, /* isProbe= */ true);
     probeDrivers.add(driver);
     return driver;
   }
@@ -241,7 +262,27 @@ public final class HBaseTableDriver implements TableDriver {
     connection.close();
   }
 
-  private static Put createPut(byte[] key, byte[] value) {
-    return new Put(key, true).addColumn(FAMILY_BYTES, QUALIFIER_BYTES, value);
+  private Put createPut(byte[] key, byte[] value) {
+    return addCells(new Put(key, true), value);
+  }
+
+  private Put addCells(Put put, byte[] value) {
+    for (int index = 0; index < layout.getCellCount(); index++) {
+      put.addColumn(FAMILY_BYTES, layout.getQualifier(index), layout.sliceValue(value, index));
+    }
+    return put;
+  }
+
+  private static byte[] joinValues(Result row) {
+    int length = 0;
+    for (Cell cell : row.rawCells()) {
+      length += cell.getValueLength();
+    }
+    byte[] value = new byte[length];
+    int offset = 0;
+    for (Cell cell : row.rawCells()) {
+      offset = CellUtil.copyValueTo(cell, value, offset);
+    }
+    return value;
   }
 }

@@ -13,6 +13,12 @@ public final class DataOptions {
   @Option(names = "--value-bytes", description = "Size of a value.")
   public int valueBytes = 100;
 
+  @Option(
+      names = "--max-value-bytes",
+      description =
+          "If larger, sizes vary up to this one: a tenth are over 100 times --value-bytes.")
+  public int maxValueBytes;
+
   @Option(names = "--random-percent", description = "Share of a value that is incompressible.")
   public int randomPercent = 50;
 
@@ -28,6 +34,7 @@ public final class DataOptions {
         randomPercent >= 0 && randomPercent <= 100,
         "--random-percent must be from 0 to 100, got %s",
         randomPercent);
-    return new RowFormat(seed, valueBytes, (int) ((long) valueBytes * randomPercent / 100));
+    return new RowFormat(
+        seed, valueBytes, (int) ((long) valueBytes * randomPercent / 100), maxValueBytes);
   }
 }

@@ -12,10 +12,16 @@ import java.util.List;
  *
  * @param seed makes the keys and values of one run different from those of every other
  * @param randomBytes the number of leading value bytes that are random; the others are constant
+ * @param maxValueBytes if above {@code valueBytes}, lengths vary between the two: a value is longer
+ *     than {@code n} times the minimum with a probability of {@code 1 / sqrt(n)}
  */
-public record RowFormat(long seed, int valueBytes, int randomBytes) {
+public record RowFormat(long seed, int valueBytes, int randomBytes, int maxValueBytes) {
   public static final int KEY_BYTES = 16;
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+
+  public RowFormat(long seed, int valueBytes, int randomBytes) {
+    this(seed, valueBytes, randomBytes, valueBytes);
+  }
 
   public byte[] createKey(int device, long time) {
     return ByteBuffer.allocate(KEY_BYTES).putLong(hashDevice(device)).putLong(~time).array();
@@ -24,16 +30,27 @@ public record RowFormat(long seed, int valueBytes, int randomBytes) {
   public byte[] createValue(byte[] key) {
     ByteBuffer keyBuffer = ByteBuffer.wrap(key);
     long state = keyBuffer.getLong(0) ^ mixBits(keyBuffer.getLong(Long.BYTES));
-    ByteBuffer value = ByteBuffer.allocate(valueBytes);
-    while (value.position() + Long.BYTES <= randomBytes) {
+    int length = computeValueLength(state);
+    int randomLength =
+        length == valueBytes ? randomBytes : (int) ((long) length * randomBytes / valueBytes);
+    ByteBuffer value = ByteBuffer.allocate(length);
+    while (value.position() + Long.BYTES <= randomLength) {
       state += GOLDEN_RATIO;
       value.putLong(mixBits(state));
     }
-    for (long bits = mixBits(~state); value.position() < randomBytes; bits >>>= Byte.SIZE) {
+    for (long bits = mixBits(~state); value.position() < randomLength; bits >>>= Byte.SIZE) {
       value.put((byte) bits);
     }
-    Arrays.fill(value.array(), randomBytes, valueBytes, (byte) 'x');
+    Arrays.fill(value.array(), randomLength, length, (byte) 'x');
     return value.array();
+  }
+
+  private int computeValueLength(long state) {
+    if (maxValueBytes <= valueBytes) {
+      return valueBytes;
+    }
+    double uniform = (double) (mixBits(state) >>> 11) * 0x1p-53;
+    return (int) Math.min(maxValueBytes, valueBytes / (uniform * uniform));
   }
 
   public boolean isCorrect(byte[] key, byte[] value) {
@@ -64,7 +81,7 @@ public record RowFormat(long seed, int valueBytes, int randomBytes) {
   }
 
   /** The SplitMix64 finalizer, a bijection. */
-  private static long mixBits(long input) {
+  public static long mixBits(long input) {
     long bits = (input ^ (input >>> 30)) * 0xbf58476d1ce4e5b9L;
     bits = (bits ^ (bits >>> 27)) * 0x94d049bb133111ebL;
     return bits ^ (bits >>> 31);

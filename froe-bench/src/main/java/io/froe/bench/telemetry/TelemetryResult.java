@@ -1,0 +1,36 @@
+package io.froe.bench.telemetry;
+
+import io.froe.bench.load.Phase;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * The measurements of one telemetry run.
+ *
+ * @param bytesPerValue of the compacted history, by what a row holds
+ * @param liveFileBytes of the expiring table, at the end of the ingest at full rate
+ * @param writeP99Millis in each 10 s of the ingest at a fixed rate, without queries
+ */
+record TelemetryResult(
+    Map<String, Double> bytesPerValue,
+    long liveFileBytes,
+    List<Double> writeP99Millis,
+    List<Double> writeP99MillisDuringQueries,
+    long verifiedValues,
+    Phase.Report report) {
+  String formatText() {
+    return String.format(
+        Locale.ROOT,
+        "%1$s bytes for each value, by row: %2$s; expiring table: %3$,d bytes%n"
+            + "%1$s write p99 in each 10 s, in ms: %4$s; during queries: %5$s%n"
+            + "%6$s; the final scan checked %7$,d unexpired values",
+        report.system(),
+        bytesPerValue,
+        liveFileBytes,
+        writeP99Millis,
+        writeP99MillisDuringQueries,
+        report.formatText(),
+        verifiedValues);
+  }
+}
