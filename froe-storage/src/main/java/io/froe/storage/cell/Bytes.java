@@ -77,6 +77,8 @@ public final class Bytes {
       }
     }
     if (index < commonLength) {
+      // A last word that overlaps equal bytes needs no mask.
+      index = Math.max(0, commonLength - Long.BYTES);
       long leftWord = getPrefix(left, leftOffset + index, commonLength - index);
       long rightWord = getPrefix(right, rightOffset + index, commonLength - index);
       if (leftWord != rightWord) {

@@ -108,9 +108,11 @@ public final class Entries {
   /** Compares two entries in the storage order. */
   public static int compare(byte[] left, int leftOffset, byte[] right, int rightOffset) {
     int order = compareRows(left, leftOffset, right, rightOffset);
-    if (order != 0) {
-      return order;
-    }
+    return order != 0 ? order : compareInSameRow(left, leftOffset, right, rightOffset);
+  }
+
+  /** Like {@link #compare}, for entries whose rows are known to be equal. */
+  public static int compareInSameRow(byte[] left, int leftOffset, byte[] right, int rightOffset) {
     int rowEnd = ROW_OFFSET + getRowLength(left, leftOffset);
     return compareWithinRow(left, leftOffset + rowEnd, right, rightOffset + rowEnd);
   }

@@ -3,14 +3,16 @@ package io.froe.storage.logsplit;
 import com.google.common.primitives.Ints;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.Entries;
+import java.util.BitSet;
 
 /**
  * Sorts pointers to entries; the entries do not move.
  *
  * <p>It is a stable most-significant-digit radix sort on one 8-byte word of the row key at a time.
- * The first two words are copied in one sequential pass; only longer common prefixes cost a cache
- * miss per entry and word. Entries of one row are merge sorted, in linear time if they arrive in
- * order. Not thread-safe.
+ * It sorts runs, which are adjacent entries of one row, by their first entries. The first two words
+ * are copied in one sequential pass; only longer common prefixes cost a cache miss per entry and
+ * word. Entries of one row are merge sorted, in linear time if they arrive in order. Not
+ * thread-safe.
  */
 final class EntrySorter {
   private static final int INSERTION_SORT_LIMIT = 24;
@@ -24,6 +26,7 @@ final class EntrySorter {
   // By entry.
   private final long[] pointers;
   private final long[] secondWords;
+  private final BitSet continuations = new BitSet();
 
   // By position in the current order.
   private final int[] order;
@@ -32,8 +35,15 @@ final class EntrySorter {
   private final long[] spareWords;
   private int count;
 
+  /** {@code order} holds sorted entries before this position, and unexpanded runs at its end. */
+  private int sortedCount;
+
+  private int firstRunPosition;
+  private boolean isSingleRow;
+
   EntrySorter(byte[][] slabs, int entryCount) {
     this.slabs = slabs;
+    firstRunPosition = entryCount;
     pointers = new long[entryCount];
     words = new long[entryCount];
     secondWords = new long[entryCount];
@@ -53,43 +63,67 @@ final class EntrySorter {
   /** Adds adjacent entries. The sort is fastest if the oldest are added first. */
   void addEntries(int slabIndex, int offset, int length) {
     byte[] slab = slabs[slabIndex];
-    // Filled from the end, because newer entries of a column sort first.
-    int index = pointers.length - count;
-    for (int position = offset; position < offset + length; ) {
-      pointers[--index] = ((long) slabIndex << Integer.SIZE) | position;
+    int previous = offset;
+    for (int position = offset; position < offset + length; count++) {
+      pointers[count] = ((long) slabIndex << Integer.SIZE) | position;
       int rowOffset = position + Entries.ROW_OFFSET;
       int rowLength = Entries.getRowLength(slab, position);
-      order[index] = index;
-      words[index] = Bytes.getPrefix(slab, rowOffset, rowLength);
-      secondWords[index] = Bytes.getPrefix(slab, rowOffset + Long.BYTES, rowLength - Long.BYTES);
+      long word = Bytes.getPrefix(slab, rowOffset, rowLength);
+      long secondWord = Bytes.getPrefix(slab, rowOffset + Long.BYTES, rowLength - Long.BYTES);
+      if (position > offset
+          && word == words[firstRunPosition]
+          && secondWord == secondWords[order[firstRunPosition]]
+          && Entries.compareRows(slab, previous, slab, position) == 0) {
+        continuations.set(count);
+      } else {
+        // Filled from the end, because newer entries of a column sort first.
+        order[--firstRunPosition] = count;
+        words[firstRunPosition] = word;
+        secondWords[count] = secondWord;
+      }
+      previous = position;
       position += Entries.getLength(slab, position);
     }
-    count = pointers.length - index;
   }
 
   /** Returns the pointers in the storage order. All entries must have been added. */
   long[] sortPointers() {
-    sortByWord(0, count, 0);
+    sortByWord(firstRunPosition, count, 0);
     for (int i = 0; i < count; i++) {
       spareWords[i] = pointers[order[i]];
     }
     return spareWords;
   }
 
-  /** Sorts entries whose rows agree before {@code depth}, and whose words at it are loaded. */
+  /** Sorts and expands runs whose rows agree before {@code depth}, with the words at it loaded. */
   private void sortByWord(int start, int end, int depth) {
     sortWords(start, end);
+    int nextDepth = depth + Long.BYTES;
     for (int groupStart = start; groupStart < end; ) {
       int groupEnd = findGroupEnd(groupStart, end);
-      if (groupEnd - groupStart > 1) {
-        int nextDepth = depth + Long.BYTES;
-        if (nextDepth < MAX_KEY_DEPTH && loadWords(groupStart, groupEnd, nextDepth)) {
-          sortByWord(groupStart, groupEnd, nextDepth);
-        } else {
-          sortByComparison(groupStart, groupEnd);
-        }
+      if (groupEnd - groupStart > 1
+          && nextDepth < MAX_KEY_DEPTH
+          && loadWords(groupStart, groupEnd, nextDepth)) {
+        sortByWord(groupStart, groupEnd, nextDepth);
+      } else {
+        expandRuns(groupStart, groupEnd);
       }
       groupStart = groupEnd;
+    }
+  }
+
+  /** Appends the runs' entries to the sorted ones. No run is empty, so none is overwritten. */
+  private void expandRuns(int start, int end) {
+    int firstPosition = sortedCount;
+    for (int i = start; i < end; i++) {
+      int entry = order[i];
+      do {
+        order[sortedCount++] = entry++;
+      } while (continuations.get(entry));
+    }
+    if (sortedCount - firstPosition > 1) {
+      isSingleRow = end - start == 1;
+      sortByComparison(firstPosition, sortedCount);
     }
   }
 
@@ -216,7 +250,10 @@ final class EntrySorter {
   private int compareEntries(int leftEntry, int rightEntry) {
     long left = pointers[leftEntry];
     long right = pointers[rightEntry];
-    return Entries.compare(
-        slabs[getSlabIndex(left)], getOffset(left), slabs[getSlabIndex(right)], getOffset(right));
+    byte[] leftSlab = slabs[getSlabIndex(left)];
+    byte[] rightSlab = slabs[getSlabIndex(right)];
+    return isSingleRow
+        ? Entries.compareInSameRow(leftSlab, getOffset(left), rightSlab, getOffset(right))
+        : Entries.compare(leftSlab, getOffset(left), rightSlab, getOffset(right));
   }
 }

@@ -42,6 +42,21 @@ final class Arena {
     return (address & FINGERPRINT_MASK) == fingerprint;
   }
 
+  /** Returns false only if the rows differ. Reads no entry. */
+  static boolean mayHaveSameRow(long leftAddress, long rightAddress) {
+    return ((leftAddress ^ rightAddress) & FINGERPRINT_MASK) == 0;
+  }
+
+  boolean hasSameRow(long leftAddress, long rightAddress) {
+    return mayHaveSameRow(leftAddress, rightAddress)
+        && Entries.compareRows(
+                getChunk(leftAddress),
+                getOffset(leftAddress),
+                getChunk(rightAddress),
+                getOffset(rightAddress))
+            == 0;
+  }
+
   private static int getOffset(long address) {
     return (int) address >>> FINGERPRINT_BITS;
   }

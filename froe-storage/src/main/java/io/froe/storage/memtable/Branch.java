@@ -109,6 +109,12 @@ final class Branch {
     return low;
   }
 
+  /** Returns false if the entry's row, which child {@code index} holds, reaches no other child. */
+  boolean mayDivideRow(int index, long address) {
+    return (index > 0 && Arena.mayHaveSameRow(separators[index - 1], address))
+        || (index < separators.length && Arena.mayHaveSameRow(separators[index], address));
+  }
+
   /** Returns a copy in which two children, divided by {@code separator}, replace one. */
   Branch withSplitChild(Arena arena, int index, Object left, long separator, Object right) {
     Object[] newChildren = Arrays.copyOf(children, children.length + 1);

@@ -47,31 +47,71 @@ final class EntryTree {
     return Leaves.mayContainRow((long[]) node, fingerprint);
   }
 
-  /**
-   * Inserts {@code addresses[from, to)}. The entries descend together, level by level, so that the
-   * cache misses of different entries overlap.
-   */
+  /** Inserts {@code addresses[from, to)}, which are at most 32. */
   void insertAll(long[] addresses, int from, int to) {
-    Object[] nodes = new Object[to - from];
-    Arrays.fill(nodes, root);
-    while (nodes[0] instanceof Branch) {
-      for (int i = 0; i < nodes.length; i++) {
-        Branch branch = (Branch) nodes[i];
-        arena.wrapEntry(addresses[from + i], entry);
-        nodes[i] = branch.getChild(branch.findChild(arena, entry));
-      }
-    }
-    for (int i = 0; i < nodes.length; i++) {
+    Object[] leaves = findLeaves(addresses, from, to);
+    int replacedMask = 0;
+    for (int i = 0; i < leaves.length; ) {
       // Only full leaves are replaced, so a leaf that has a free slot is still in the tree.
-      if (!Leaves.tryAppend((long[]) nodes[i], addresses[from + i])) {
-        insertFromRoot(addresses[from + i]);
+      if (Leaves.tryAppend((long[]) leaves[i], addresses[from + i])) {
+        i++;
+        continue;
+      }
+      int start = i;
+      while (i < leaves.length && leaves[i] == leaves[start]) {
+        i++;
+      }
+      if (containsLeaf(leaves, replacedMask, leaves[start])) {
+        insertAll(addresses, from + start, from + i);
+      } else {
+        replacedMask |= 1 << start;
+        replaceLeaf(Arrays.copyOfRange(addresses, from + start, from + i));
       }
     }
   }
 
-  private void insertFromRoot(long address) {
-    arena.wrapEntry(address, entry);
-    Replacement replacement = insertBelow(root, address);
+  private static boolean containsLeaf(Object[] leaves, int indexMask, Object leaf) {
+    for (int mask = indexMask; mask != 0; mask &= mask - 1) {
+      if (leaves[Integer.numberOfTrailingZeros(mask)] == leaf) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns the leaf of each entry. The entries descend together, level by level, so that their
+   * cache misses overlap. Adjacent entries of one row share a search until a branch divides it.
+   */
+  private Object[] findLeaves(long[] addresses, int from, int to) {
+    Object[] nodes = new Object[to - from];
+    Arrays.fill(nodes, root);
+    // Bit i is set while entry i has the row and the path of entry i - 1.
+    long followerMask = 0;
+    for (int i = 1; i < nodes.length; i++) {
+      followerMask |= arena.hasSameRow(addresses[from + i - 1], addresses[from + i]) ? 1L << i : 0;
+    }
+    while (nodes[0] instanceof Branch) {
+      for (int i = 0; i < nodes.length; i++) {
+        if ((followerMask & (1L << i)) != 0) {
+          nodes[i] = nodes[i - 1];
+          continue;
+        }
+        Branch branch = (Branch) nodes[i];
+        int index = branch.findChild(arena, arena.wrapEntry(addresses[from + i], entry));
+        nodes[i] = branch.getChild(index);
+        if ((followerMask & (2L << i)) != 0 && branch.mayDivideRow(index, addresses[from + i])) {
+          followerMask &= ~(2L << i);
+        }
+      }
+    }
+    return nodes;
+  }
+
+  /** Inserts addresses that all belong to one full leaf of the tree. */
+  private void replaceLeaf(long[] addresses) {
+    arena.wrapEntry(addresses[0], entry);
+    Replacement replacement = insertBelow(root, addresses);
     if (replacement != null) {
       Object right = replacement.right();
       root =
@@ -85,13 +125,12 @@ final class EntryTree {
   }
 
   /** Returns null if {@code node} stays in the tree. */
-  private @Nullable Replacement insertBelow(Object node, long address) {
+  private @Nullable Replacement insertBelow(Object node, long[] addresses) {
     if (!(node instanceof Branch branch)) {
-      long[] leaf = (long[]) node;
-      return Leaves.tryAppend(leaf, address) ? null : rebuildLeaf(leaf, address);
+      return rebuildLeaf((long[]) node, addresses);
     }
     int index = branch.findChild(arena, entry);
-    Replacement replacement = insertBelow(branch.getChild(index), address);
+    Replacement replacement = insertBelow(branch.getChild(index), addresses);
     if (replacement == null) {
       return null;
     }
@@ -113,9 +152,13 @@ final class EntryTree {
         grown.copyChildren(arena, middle, childCount));
   }
 
-  private Replacement rebuildLeaf(long[] leaf, long address) {
-    prefetchResult = arena.prefetch(leaf, Leaves.FIRST_SLOT, leaf.length);
-    long[] sorted = Leaves.sortAddresses(arena, leaf, address);
+  private Replacement rebuildLeaf(long[] leaf, long[] addresses) {
+    // A few rows have few positions, which binary searches find without loading every entry.
+    boolean usesSearch = Leaves.hasFewRowsInTail(leaf);
+    prefetchResult =
+        arena.prefetch(
+            leaf, usesSearch ? Leaves.getSortedEnd(leaf) : Leaves.FIRST_SLOT, leaf.length);
+    long[] sorted = Leaves.sortAddresses(arena, leaf, addresses, usesSearch);
     if (sorted.length <= MAX_SORTED_ADDRESSES) {
       return new Replacement(
           Leaves.create(sorted, 0, sorted.length, Leaves.TAIL_CAPACITY), 0, null);

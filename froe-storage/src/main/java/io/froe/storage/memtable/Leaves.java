@@ -3,6 +3,7 @@ package io.froe.storage.memtable;
 import io.froe.storage.cell.Entry;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 
 /**
  * Operations on a leaf: a {@code long[]} with a header slot, sorted entry addresses, and a tail of
@@ -73,36 +74,62 @@ final class Leaves {
     return from;
   }
 
-  /** Inserts {@code address} into the sorted {@code addresses[0, count)}. */
-  static void insertSorted(Arena arena, long[] addresses, int count, long address) {
-    int low = 0;
-    int high = count;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (arena.compare(addresses[middle], address) < 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+  static boolean hasFewRowsInTail(long[] leaf) {
+    int rowCount = 1;
+    for (int i = getSortedEnd(leaf) + 1; i < leaf.length; i++) {
+      rowCount += Arena.mayHaveSameRow(leaf[i - 1], leaf[i]) ? 0 : 1;
     }
-    System.arraycopy(addresses, low, addresses, low + 1, count - low);
-    addresses[low] = address;
+    return rowCount <= TAIL_CAPACITY / 4;
   }
 
-  /** Returns the addresses of a full leaf, and {@code newAddress}, in entry order. */
-  static long[] sortAddresses(Arena arena, long[] leaf, long newAddress) {
-    int sortedEnd = getSortedEnd(leaf);
-    long[] tail = new long[TAIL_CAPACITY + 1];
-    tail[0] = newAddress;
-    for (int i = 0; i < TAIL_CAPACITY; i++) {
-      insertSorted(arena, tail, i + 1, leaf[sortedEnd + i]);
+  /** Sorts by binary insertion. A cell often belongs directly after the previous one of its row. */
+  private static void sortByInsertion(Arena arena, long[] addresses) {
+    Entry entry = new Entry();
+    int index = 0;
+    for (int count = 1; count < addresses.length; count++) {
+      long address = addresses[count];
+      arena.wrapEntry(address, entry);
+      if (!Arena.mayHaveSameRow(addresses[index], address)) {
+        index = findLowerBound(arena, addresses, 0, count, entry);
+      } else if (arena.compare(addresses[index], address) > 0) {
+        index = findLowerBound(arena, addresses, 0, index, entry);
+      } else {
+        index = findLowerBoundNearStart(arena, addresses, index + 1, count, entry);
+      }
+      System.arraycopy(addresses, index, addresses, index + 1, count - index);
+      addresses[index] = address;
     }
-    long[] merged = new long[leaf.length - FIRST_SLOT + 1];
+  }
+
+  private static int findLowerBoundNearStart(
+      Arena arena, long[] addresses, int from, int to, Entry target) {
+    return from == to || arena.compare(addresses[from], target) >= 0
+        ? from
+        : findLowerBound(arena, addresses, from + 1, to, target);
+  }
+
+  /** Returns the addresses of a full leaf, and {@code newAddresses}, in entry order. */
+  static long[] sortAddresses(Arena arena, long[] leaf, long[] newAddresses, boolean usesSearch) {
+    int sortedEnd = getSortedEnd(leaf);
+    long[] tail = Arrays.copyOfRange(leaf, sortedEnd, leaf.length + newAddresses.length);
+    System.arraycopy(newAddresses, 0, tail, TAIL_CAPACITY, newAddresses.length);
+    sortByInsertion(arena, tail);
+    long[] merged = new long[sortedEnd - FIRST_SLOT + tail.length];
+    Entry entry = new Entry();
     int sortedIndex = FIRST_SLOT;
     int count = 0;
     for (long address : tail) {
-      while (sortedIndex < sortedEnd && arena.compare(leaf[sortedIndex], address) < 0) {
-        merged[count++] = leaf[sortedIndex++];
+      if (usesSearch) {
+        int end =
+            findLowerBoundNearStart(
+                arena, leaf, sortedIndex, sortedEnd, arena.wrapEntry(address, entry));
+        while (sortedIndex < end) {
+          merged[count++] = leaf[sortedIndex++];
+        }
+      } else {
+        while (sortedIndex < sortedEnd && arena.compare(leaf[sortedIndex], address) < 0) {
+          merged[count++] = leaf[sortedIndex++];
+        }
       }
       merged[count++] = address;
     }

@@ -97,6 +97,24 @@ public final class TestEntries {
     return entries;
   }
 
+  /** Returns the cells of {@code writeCount} writes in their order. Many rows are written again. */
+  public static List<Entry> createRowWrites(Random random, int prefixLength, int writeCount) {
+    List<Entry> entries = new ArrayList<>();
+    for (int i = 0; i < writeCount; i++) {
+      String row =
+          "r".repeat(prefixLength)
+              + random.nextInt(1 << random.nextInt(16))
+              + "\0".repeat(random.nextInt(2));
+      boolean isSorted = random.nextBoolean();
+      int cellCount = 1 + random.nextInt(1 << random.nextInt(7));
+      for (int cellIndex = 0; cellIndex < cellCount; cellIndex++) {
+        String qualifier = "" + (isSorted ? 100 + cellIndex : random.nextInt(200));
+        entries.add(createPut(row, qualifier, random.nextInt(3), entries.size(), new byte[0]));
+      }
+    }
+    return entries;
+  }
+
   /** Returns the encoded entry, or null for null. */
   public static ByteString toBytes(Entry entry) {
     return entry == null

@@ -54,6 +54,20 @@ class MemtableTest {
   }
 
   @Test
+  void sortsRowsOfManyCellsThatSpanLeavesAndBranches() throws IOException {
+    Random random = new Random(5);
+    NavigableSet<Entry> expected = TestEntries.createSortedSet();
+    for (Entry entry : TestEntries.createRowWrites(random, 10, 8000)) {
+      expected.add(entry);
+      addEntry(entry);
+    }
+
+    TestEntries.assertCursorMatches(memtable.openCursor(ReadMode.BLOCKING), expected, random, 0);
+    assertThat(expected)
+        .allMatch(entry -> memtable.mayContainRow(entry.copyRow(), ReadMode.BLOCKING));
+  }
+
+  @Test
   void sortsAscendingAndDescendingInsertsOfThreeLevels() throws IOException {
     int rowCount = 200_000;
     for (int i = 0; i < rowCount; i++) {

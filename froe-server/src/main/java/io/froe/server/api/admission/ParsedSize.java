@@ -1,5 +1,6 @@
 package io.froe.server.api.admission;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -7,6 +8,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates the heap that a serialized request will take besides its bytes, without parsing it. Two
@@ -25,9 +30,51 @@ final class ParsedSize {
   /** The parser's own limit. */
   private static final int MAX_DEPTH = 100;
 
+  private static final Map<Descriptor, MessageType> MESSAGE_TYPES = new ConcurrentHashMap<>();
+
   private final CodedInputStream input;
   private final long maxBytes;
   private long totalBytes;
+
+  /** A descriptor's facts. Asking the descriptor for them takes as long as parsing the request. */
+  private record Field(
+      int wireType,
+      boolean isRepeated,
+      boolean isPackable,
+      boolean isRowKey,
+      @Nullable Supplier<MessageType> messageType) {
+    Field(FieldDescriptor field) {
+      this(
+          field.getLiteType().getWireType(),
+          field.isRepeated(),
+          field.getLiteType().isPackable(),
+          field.getName().equals("row_key"),
+          field.getType() == FieldDescriptor.Type.MESSAGE
+              ? Suppliers.memoize(() -> getMessageType(field.getMessageType()))
+              : null);
+    }
+  }
+
+  private static final class MessageType {
+    private final @Nullable Field[] fieldsByNumber;
+
+    MessageType(Descriptor type) {
+      fieldsByNumber =
+          new Field
+              [1 + type.getFields().stream().mapToInt(FieldDescriptor::getNumber).max().orElse(0)];
+      for (FieldDescriptor field : type.getFields()) {
+        fieldsByNumber[field.getNumber()] = new Field(field);
+      }
+    }
+
+    @Nullable Field findField(int number) {
+      return number < fieldsByNumber.length ? fieldsByNumber[number] : null;
+    }
+  }
+
+  private static MessageType getMessageType(Descriptor type) {
+    return MESSAGE_TYPES.computeIfAbsent(type, MessageType::new);
+  }
 
   private ParsedSize(InputStream message, long maxBytes) {
     input = CodedInputStream.newInstance(message);
@@ -38,37 +85,35 @@ final class ParsedSize {
   static long estimateBytes(InputStream message, Descriptor type, long maxBytes)
       throws IOException {
     ParsedSize size = new ParsedSize(message, maxBytes);
-    size.addMessage(type, 0);
+    size.addMessage(getMessageType(type), 0);
     return size.totalBytes;
   }
 
-  private void addMessage(Descriptor type, int depth) throws IOException {
+  private void addMessage(MessageType type, int depth) throws IOException {
     if (depth > MAX_DEPTH) {
       throw new InvalidProtocolBufferException("it is nested deeper than maxDepth=" + MAX_DEPTH);
     }
     long rowKeyBytes = 0;
     long childCount = 0;
     for (int tag; totalBytes <= maxBytes && (tag = input.readTag()) != 0; ) {
-      FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
+      Field field = type.findField(WireFormat.getTagFieldNumber(tag));
       int wireType = WireFormat.getTagWireType(tag);
       if (field == null || wireType != WireFormat.WIRETYPE_LENGTH_DELIMITED) {
-        skipField(tag, field != null && field.getLiteType().getWireType() == wireType);
+        skipField(tag, field != null && field.wireType == wireType);
         continue;
       }
       int length = input.readRawVarint32();
-      totalBytes += field.isRepeated() ? ELEMENT_BYTES : 0;
-      if (field.getType() == FieldDescriptor.Type.MESSAGE) {
+      totalBytes += field.isRepeated ? ELEMENT_BYTES : 0;
+      if (field.messageType != null) {
         totalBytes += MESSAGE_BYTES;
         childCount++;
         int outerLimit = input.pushLimit(length);
-        addMessage(field.getMessageType(), depth + 1);
+        addMessage(field.messageType.get(), depth + 1);
         input.popLimit(outerLimit);
       } else {
         input.skipRawBytes(length);
-        totalBytes +=
-            STRING_BYTES
-                + (field.getLiteType().isPackable() ? (long) BYTES_PER_PACKED_BYTE * length : 0);
-        rowKeyBytes = field.getName().equals("row_key") ? length : rowKeyBytes;
+        totalBytes += STRING_BYTES + (field.isPackable ? (long) BYTES_PER_PACKED_BYTE * length : 0);
+        rowKeyBytes = field.isRowKey ? length : rowKeyBytes;
       }
     }
     // Each mutation is stored with a copy of its row key.
