@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
@@ -29,6 +28,7 @@ import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.io.compress.Compression;
 import org.apache.hadoop.hbase.io.encoding.DataBlockEncoding;
+import org.apache.hadoop.hbase.util.Threads;
 
 /** A table of samples in HBase, with FAST_DIFF and Zstandard. */
 final class HBaseSeriesTable implements SeriesTable {
@@ -117,9 +117,10 @@ final class HBaseSeriesTable implements SeriesTable {
     connection.getAdmin().flush(table.getName()).join();
     connection.getAdmin().majorCompact(table.getName()).join();
     do {
-      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      Threads.sleepWithoutInterrupt(POLL_INTERVAL.toMillis());
     } while (connection.getAdmin().getCompactionState(table.getName()).join()
         != CompactionState.NONE);
+    Threads.sleepWithoutInterrupt(POLL_INTERVAL.toMillis()); // The replaced files are archived.
   }
 
   @Override

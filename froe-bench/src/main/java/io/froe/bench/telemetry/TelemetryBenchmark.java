@@ -59,6 +59,9 @@ final class TelemetryBenchmark {
       throws IOException {
     options.checkValues();
     clusterOptions.addReadDefaults();
+    // By default, HBase leaves replaced files in the table's directory for two minutes.
+    clusterOptions.addDefaultSetting(
+        ClusterOptions.StoreSystem.HBASE, "hbase.hfile.compaction.discharger.interval", "500");
     clusterOptions.setDefaultCacheBytes(
         CACHE_BYTES_PER_HISTORY_DEVICE * options.historyDeviceCount);
     try (BenchCluster cluster = clusterOptions.startProcesses(progress)) {

@@ -153,12 +153,8 @@ final class EntryTree {
   }
 
   private Replacement rebuildLeaf(long[] leaf, long[] addresses) {
-    // A few rows have few positions, which binary searches find without loading every entry.
-    boolean usesSearch = Leaves.hasFewRowsInTail(leaf);
-    prefetchResult =
-        arena.prefetch(
-            leaf, usesSearch ? Leaves.getSortedEnd(leaf) : Leaves.FIRST_SLOT, leaf.length);
-    long[] sorted = Leaves.sortAddresses(arena, leaf, addresses, usesSearch);
+    prefetchResult = arena.prefetch(leaf, Leaves.FIRST_SLOT, leaf.length);
+    long[] sorted = Leaves.sortAddresses(arena, leaf, addresses);
     if (sorted.length <= MAX_SORTED_ADDRESSES) {
       return new Replacement(
           Leaves.create(sorted, 0, sorted.length, Leaves.TAIL_CAPACITY), 0, null);

@@ -74,7 +74,7 @@ final class Leaves {
     return from;
   }
 
-  static boolean hasFewRowsInTail(long[] leaf) {
+  private static boolean hasFewRowsInTail(long[] leaf) {
     int rowCount = 1;
     for (int i = getSortedEnd(leaf) + 1; i < leaf.length; i++) {
       rowCount += Arena.mayHaveSameRow(leaf[i - 1], leaf[i]) ? 0 : 1;
@@ -109,7 +109,7 @@ final class Leaves {
   }
 
   /** Returns the addresses of a full leaf, and {@code newAddresses}, in entry order. */
-  static long[] sortAddresses(Arena arena, long[] leaf, long[] newAddresses, boolean usesSearch) {
+  static long[] sortAddresses(Arena arena, long[] leaf, long[] newAddresses) {
     int sortedEnd = getSortedEnd(leaf);
     long[] tail = Arrays.copyOfRange(leaf, sortedEnd, leaf.length + newAddresses.length);
     System.arraycopy(newAddresses, 0, tail, TAIL_CAPACITY, newAddresses.length);
@@ -118,6 +118,8 @@ final class Leaves {
     Entry entry = new Entry();
     int sortedIndex = FIRST_SLOT;
     int count = 0;
+    // A few rows have few positions, which binary searches find faster than a linear merge.
+    boolean usesSearch = hasFewRowsInTail(leaf);
     for (long address : tail) {
       if (usesSearch) {
         int end =

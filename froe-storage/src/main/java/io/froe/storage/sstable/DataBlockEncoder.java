@@ -63,8 +63,9 @@ final class DataBlockEncoder {
               ? encodeAsSeries(block, fileOffset, output)
               : encodeWithCodec(block, fileOffset, output);
       double ratioChange = storedLength / (comparedRatio * length);
-      if (ratioChange > 2 || ratioChange < 0.5) {
-        blocksUntilComparison /= 4; // The data has changed.
+      if (usesSeries ? ratioChange > 2 : ratioChange < 0.5) {
+        // The data has changed, and the other encoding may now be better.
+        blocksUntilComparison -= MAX_COMPARISON_INTERVAL / 8;
       }
     }
     blockBytes = usesSeries ? chooseSeriesBlockBytes(length) : configuredBlockBytes;
