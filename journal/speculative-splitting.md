@@ -4,7 +4,7 @@
 
 A silent server is fenced only when its lock expires, after about 4 s. Survivors are idle meanwhile, and its closed log files can no longer change.
 
-## From the first missed heartbeat (kept, on by default)
+## From the first missed heartbeat (later removed in favor of [standbys](standby-replay.md))
 
 Tasks name a file by the path that it will have after the seal, and a worker falls back to the live directory. Nothing else had to change: an output already counts only if the seal records the same path and length.
 
