@@ -75,7 +75,7 @@ public final class JavaCommand {
     command.add("-XX:+PerfDisableSharedMem");
     // Its sampled stack traces cost 4% of a server that serves small requests.
     command.add("-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled");
-    // One cached buffer of an idle thread would keep its whole chunk of direct memory for good.
+    // One cached buffer of an idle thread would keep its whole chunk of direct memory indefinitely.
     command.add("-Dio.grpc.netty.shaded.io.netty.allocator.cacheTrimIntervalMillis=1000");
     command.add("--enable-native-access=ALL-UNNAMED");
     if (Runtime.version().feature() >= FIRST_JDK_WITH_UNSAFE_OPTION) {

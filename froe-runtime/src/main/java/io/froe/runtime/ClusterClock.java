@@ -66,7 +66,7 @@ public final class ClusterClock {
     return Math.abs(wallMicros - clusterMicros) > TOLERANCE_MICROS ? clusterMicros : wallMicros;
   }
 
-  /** Returns a time that has surely passed, by which cells may expire for good. */
+  /** Returns a time that has surely passed, by which cells may expire permanently. */
   public long getPassedMicros() {
     return isUnconfirmed ? 0 : Math.min(environment.getWallMicros(), getRetentionMicros());
   }

@@ -378,7 +378,7 @@ public final class AdminCommand {
       name = "accept-loss",
       description = {
         "List the unreadable parts of a dead server's log, and the ranges that wait for them.",
-        "With --confirm, give those parts up for good, so that the ranges open without them."
+        "With --confirm, discard those parts permanently, so that the ranges open without them."
       },
       footer = {"  froe admin accept-loss 17", "  froe admin accept-loss 17 --confirm"})
   void acceptLoss(

@@ -195,7 +195,7 @@ public final class BackupCommand {
             + Report.formatSize(saved.getSizeBytes())
             + " of "
             + saved.getTable().getName()
-            + ", for good.");
+            + ", permanently.");
     callAdmin(
         backup.connection,
         stub ->

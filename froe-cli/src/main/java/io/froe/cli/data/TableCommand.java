@@ -184,7 +184,7 @@ public final class TableCommand {
             + (id == 0 ? "every deleted table" : "deleted table " + id)
             + " named "
             + table.getName()
-            + " for good. Backups stay.");
+            + " permanently. Backups stay.");
     DeletedTableSelection selection =
         DeletedTableSelection.newBuilder().setTable(table.getName()).setTableId(id).build();
     for (SavedTable saved : table.callAdmin(stub -> stub.purgeTables(selection)).getTablesList()) {

@@ -120,7 +120,7 @@ public final class Balancer {
     }
   }
 
-  /** A log that cannot be sealed must not stop balancing for good. */
+  /** A log that cannot be sealed must not stop balancing indefinitely. */
   private boolean isSealOverdue(CatalogServer server) {
     return environment.getWallMicros() - server.getFencing().getTimeMicros()
         > Duration.ofMinutes(1).toNanos() / 1000;

@@ -21,7 +21,7 @@ import java.util.function.ToLongFunction;
 /**
  * Finds the servers to fence because they send no heartbeats. Witnesses that cannot reach a server
  * either shorten the wait; without them the lock decides. A takeover by itself, or a lost lock by
- * itself, fences nobody. Part of the {@link HealthView}.
+ * itself, fences no server. Part of the {@link HealthView}.
  */
 final class SilenceRules {
   private static final int REQUIRED_WITNESS_COUNT = 2;

@@ -54,7 +54,7 @@ public final class ClusterTime {
     return clock.getMicros();
   }
 
-  /** Returns the time by which data may be discarded for good, or 0 without a cluster time. */
+  /** Returns the time by which data may be discarded permanently, or 0 without a cluster time. */
   public long getRetentionMicros() {
     return offsetMicros.isEmpty() ? 0 : clock.getRetentionMicros();
   }

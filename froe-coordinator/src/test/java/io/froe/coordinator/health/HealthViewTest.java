@@ -53,7 +53,7 @@ final class HealthViewTest {
   }
 
   @Test
-  void evictsNobodyWhenHalfOfTheHostsAreSlow() {
+  void evictsNoNodeWhenHalfOfTheHostsAreSlow() {
     assertThat(runRounds(8, host -> host % RACK_COUNT < 10)).isEmpty();
   }
 

@@ -220,7 +220,7 @@ public final class RunAssembler {
     }
   }
 
-  /** Frees the memory and gives up the files. Later blocks are ignored. Never blocks. */
+  /** Frees the memory and releases the files. Later blocks are ignored. Never blocks. */
   public void discardRun() {
     List<Spill> abandonedSpills;
     synchronized (this) {

@@ -68,7 +68,7 @@ final class Arena {
       int chunkBytes =
           (int) Math.min(MAX_CHUNK_BYTES, Math.max(MIN_CHUNK_BYTES, allocatedBytes / 8));
       if (length > chunkBytes / 3) {
-        return appendAlone(Arrays.copyOfRange(buffer, offset, offset + length));
+        return appendDedicatedChunk(Arrays.copyOfRange(buffer, offset, offset + length));
       }
       openChunk = new byte[chunkBytes];
       openChunkAddress = registerChunk(openChunk);
@@ -81,7 +81,7 @@ final class Arena {
     return address;
   }
 
-  private long appendAlone(byte[] entry) {
+  private long appendDedicatedChunk(byte[] entry) {
     long address = registerChunk(entry);
     allocatedBytes += entry.length + 32L;
     // The rest of the open chunk gets a new index, so that later addresses are still higher.

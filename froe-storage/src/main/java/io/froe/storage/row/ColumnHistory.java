@@ -106,7 +106,7 @@ final class ColumnHistory {
             tombstone.getTimestamp()));
   }
 
-  /** Adds a rule change, which removes for good what the previous rule had collected. */
+  /** Adds a rule change, which permanently removes what the previous rule had collected. */
   void addPolicyChange(Sequence sequence, Family.PolicyChange change) {
     GcPolicy policy = change.previousPolicy();
     dependsOnRank |= policy.dependsOnRank();

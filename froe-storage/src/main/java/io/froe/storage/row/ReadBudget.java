@@ -42,7 +42,7 @@ public final class ReadBudget {
   private long reservedBytes;
   private @Nullable Entry row;
 
-  /** Creates the budget of a read that nobody can abandon, and whose memory is unlimited. */
+  /** Creates the budget of a read that cannot be cancelled, and whose memory is unlimited. */
   public ReadBudget(ReadMode mode) {
     this(mode, () -> false);
   }
@@ -76,7 +76,7 @@ public final class ReadBudget {
    * Counts work before it is done.
    *
    * @throws WouldBlockException if the mode does not allow that much
-   * @throws ReadAbandonedException if nobody waits for the result
+   * @throws ReadAbandonedException if no caller waits for the result
    */
   public void consumeSteps(long count) throws IOException {
     stepCount += count;

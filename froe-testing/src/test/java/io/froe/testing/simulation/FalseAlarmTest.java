@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Short faults, and faults that all nodes share, fence and evict nobody. */
+/** Short faults, and faults that all nodes share, fence and evict no node. */
 final class FalseAlarmTest {
   private static final long SEED = Long.getLong("froe.seed", 1);
   private static final LinkQuality DELAYED = LinkQuality.createDelayed(Duration.ofMillis(100));

@@ -41,7 +41,7 @@ import java.util.function.Function;
  * The Bigtable v2 data API, for any row of any table.
  *
  * <p>A request for a range that is recovering is held until shortly before its deadline, because
- * Google's clients give up after a few quick retries. Runs on network threads and never blocks.
+ * Google's clients fail after a few quick retries. Runs on network threads and never blocks.
  */
 public final class BigtableService extends BigtableGrpc.BigtableImplBase {
 

@@ -25,7 +25,7 @@ public final class SyncRecorder {
   /** A file's first sync also calls the NameNode and connects, for which it gets this long. */
   private static final long SETUP_NANOS = MILLISECONDS.toNanos(500);
 
-  /** Bounds the memory while nobody takes the evidence. */
+  /** Bounds the memory while no caller takes the evidence. */
   private static final int MAX_PIPELINE_COUNT = 64;
 
   private final Environment environment;
