@@ -46,7 +46,7 @@ Budgets that fit were not enough. Under `froe stress` at 1 GB, a server ran out 
 | step | result |
 |---|---|
 | Such blocks are no longer cached, and a memtable counts whole regions. A value of 530 KB had taken twice what it counted | Not sufficient: all three servers exited in the next run, with 692 to 826 MB live |
-| Requests and large rows cost the pool 4/3, so that together they take at most 45% of the planned heap, not 60%. A reader no longer refers to a finished page | See the results in `docs/testing.md` |
+| Requests and large rows cost the pool 4/3, so that together they take at most 45% of the planned heap, not 60%. A reader no longer refers to a finished page | One run of 150 s with the same seed: no exit, and at most 476 MB live after a full collection. The two changes were not measured apart |
 
 The complete fix is to hold a large value in chunks from the parser to the SSTable, which was not built.
 
