@@ -50,7 +50,7 @@ Budgets that fit were not enough. Under `froe stress` at 1 GB, a server ran out 
 
 The complete fix is to hold a large value in chunks from the parser to the SSTable, which was not built.
 
-Direct memory stayed at 710 MB after a run. Netty's leak detection found nothing, and we blamed buffers in its thread caches, each of which keeps a chunk. With a trim each second, a shorter run ended at 350 MB.
+Direct memory stayed at 710 MB after a run. Netty's leak detection found nothing, and we blamed buffers in its thread caches, each of which keeps a chunk. With a trim each second, a shorter run ended at 350 MB. On heaps of 256 MB, `StressIT` then exhausted the JVM's default limit, which equals the heap, and lost a server: the pools alone take over 100 MB on 32 cores. The limit is now the heap plus 512 MB.
 
 ## Bugs found on the way
 

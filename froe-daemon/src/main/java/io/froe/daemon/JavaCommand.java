@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import io.froe.daemon.config.DaemonSettings;
 import io.froe.daemon.config.Role;
 import io.froe.runtime.Settings;
+import io.froe.runtime.memory.MemoryPlan;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -51,6 +52,7 @@ public final class JavaCommand {
     // write path back to the interpreter.
     command.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
     if (role == Role.SERVER) {
+      command.add("-XX:MaxDirectMemorySize=" + MemoryPlan.createFrom(settings).getMaxDirectBytes());
       // Background threads get nice 10, and the compiler 5. No thread is raised, which would need
       // privileges.
       command.addAll(

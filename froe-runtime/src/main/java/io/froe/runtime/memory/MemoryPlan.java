@@ -156,6 +156,11 @@ public final class MemoryPlan {
         MemorySettings.HOLD_FRACTION.key());
   }
 
+  /** Returns the JVM's limit. The constant covers Netty's pools, which grow with the cores. */
+  public long getMaxDirectBytes() {
+    return heapBytes + (512 << 20);
+  }
+
   public long getHeapBytes() {
     return heapBytes;
   }
@@ -218,7 +223,10 @@ public final class MemoryPlan {
     return 8 * getThreadBufferBytes();
   }
 
-  /** Returns the limits outside the heap of any process, whose JVM allows as much as its heap. */
+  /**
+   * Returns the limits outside the heap of any process, whose JVM allows at least as much as its
+   * heap.
+   */
   public static DirectLimits getDirectLimits(Settings settings, long jvmHeapBytes) {
     return new DirectLimits(
         (long) (jvmHeapBytes * settings.get(MemorySettings.PARTIAL_REQUEST_FRACTION)),
