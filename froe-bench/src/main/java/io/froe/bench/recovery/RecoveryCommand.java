@@ -38,7 +38,8 @@ public class RecoveryCommand implements Callable<Integer> {
     clusterOptions.addDefaultSetting(FROE, "range.auto-split", "false");
     // The full backlog has 6.8 GB of records with tokens, which must fit in log.max-files.
     clusterOptions.addDefaultSetting(FROE, "log.file-size", "224MB");
-    if (options.isCold) {
+    // The split of a warm recovery is too short for a second fault to interrupt it.
+    if (options.isCold || options.secondFault != RecoveryOptions.SecondFault.NONE) {
       clusterOptions.addDefaultSetting(FROE, "standby.group-size", "0");
     }
     clusterOptions.addDefaultSetting(HBASE, "hbase.balancer.period", "86400000");

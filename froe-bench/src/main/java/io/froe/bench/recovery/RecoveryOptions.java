@@ -62,7 +62,9 @@ public final class RecoveryOptions {
       description = "Run without standbys, so that the survivors split the whole log.")
   boolean isCold;
 
-  @Option(names = "--second-fault", description = "Kill in mid-split: none, coordinator or worker.")
+  @Option(
+      names = "--second-fault",
+      description = "Kill in mid-split: none, coordinator or worker. Implies --cold.")
   SecondFault secondFault = SecondFault.NONE;
 
   @Option(
