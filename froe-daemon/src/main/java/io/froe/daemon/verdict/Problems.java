@@ -7,13 +7,18 @@ import io.froe.protocol.ClusterVerdict.Level;
 
 /** The level and the next step of each cause. */
 public final class Problems {
+  private static final int MAX_DESCRIPTION_LENGTH = 1000;
+
   private Problems() {}
 
+  /** Keeps the first line of {@code description}, since errors of HDFS include a stack trace. */
   public static ClusterProblem createProblem(Cause cause, String description) {
     return ClusterProblem.newBuilder()
         .setCause(cause)
         .setLevel(getLevel(cause))
-        .setDescription(description)
+        .setDescription(
+            Ascii.truncate(
+                description.lines().findFirst().orElse(""), MAX_DESCRIPTION_LENGTH, "..."))
         .setNextStep(getNextStep(cause))
         .build();
   }

@@ -87,6 +87,12 @@ final class VerdictBuilderTest {
         .isEqualTo("Failed: s, s, s, s, s and 395 more.");
   }
 
+  @Test
+  void omitsRemoteStackTrace() {
+    builder.addMissingCoordinator("no replica\n\tat DataNode.read");
+    assertThat(builder.buildVerdict().getProblems(0).getDescription()).endsWith("no replica");
+  }
+
   private void addTerm(
       int servingRangeCount, Duration unavailableDuration, List<RecoveryStatus> recoveries) {
     CoordinatorStatus status =
