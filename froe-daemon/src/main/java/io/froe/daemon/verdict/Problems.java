@@ -83,8 +83,7 @@ public final class Problems {
           "Find the work with `froe admin check`, remove its cause, and run `froe admin "
               + "release`.";
       case RECOVERY_BLOCKED ->
-          "Bring back the log's DataNodes. If their disks are gone, see `froe admin "
-              + "accept-loss`.";
+          "Bring back the log's DataNodes. If their disks are gone, see docs/runbook.md.";
       case RANGES_UNAVAILABLE ->
           "A recovery needs no action. If this lasts a minute, see `froe admin ranges "
               + "--unavailable`.";
