@@ -92,6 +92,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Independent check](independent-check.md) | A separate recorder and checker; it found losses under wrong clocks |
 | [Separate machines](separate-machine-faults.md) | Real power losses found faults that killed processes do not |
 | [The verdict and the alerts](verdict-and-alerts.md) | The elected coordinator derives one verdict, without waiting for HDFS |
+| [Data of earlier releases](release-data-sets.md) | The archive has whole HDFS disks, so that open logs stay open |
 | [Deployment checks](deployment-checks.md) | Several documented procedures failed when first run, and were fixed |
 | [Launching processes](local-cluster.md) | A shell for each child ends it with its launcher |
 | [Probes, signals and retries](shared-test-tools.md) | One implementation of each; fixed intervals on the recovery path stay |

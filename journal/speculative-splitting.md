@@ -1,7 +1,5 @@
 # Splitting before the failure is certain
 
-[Standbys](../docs/internals/log-splitting.md) have since replaced both variants.
-
 ## Problem
 
 A silent server is fenced only when its lock expires, after about 4 s. Survivors are idle meanwhile, and its closed log files can no longer change.
