@@ -50,6 +50,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Idempotency tokens](idempotency-tokens.md) | A watermark for each client, and the applied numbers above it |
 | [Memtable index](memtable.md) | A B+-tree instead of sorted runs |
 | [SSTable blocks](sstable-blocks.md) | The memtable's encoding under a codec, without prefix compression |
+| [Series blocks](series-blocks.md) | Separate streams as one more block codec, with the structure inferred from the data |
+| [Small cells](small-cells.md) | The cells of a row share their search and their sort; the telemetry benchmark |
 | [Read semantics](read-semantics.md) | Garbage collection is defined as immediate, so no result depends on compactions |
 | [Costs of a row's history](history-costs.md) | Aggregates store running totals, and deletes cost logarithmic time |
 | [Compaction policy](compaction-policy.md) | Size tiers of 8 files, and a full compaction at a third of garbage |

@@ -1,0 +1,42 @@
+# Series blocks
+
+## Problem
+
+A sample of ten 8-byte metrics took 7.96 bytes for each value with a row for each sample, and 8.63 with a row for each day. HBase with FAST_DIFF and Zstandard took 5.44 and 6.79. Each cell repeats its row key, timestamp and sequence, and Zstandard pays a few bytes for every repeat. The target was a third of HBase's size.
+
+## Options
+
+| option | outcome |
+|---|---|
+| Cursors that read streams in place | Not built. The cache would be far denser, but the resolver and the response writer use views of whole entries, and differences cannot be searched |
+| Streams as one more block codec, decoded to the old entries | **Chosen.** Cursors, the cache, large values and the memory limits are unchanged, and a round trip tests it |
+| Dropping sequences in a full compaction | Not built. Range edits and read points compare with them, and the target is met with them |
+| Zstandard over each stream | Not built. A stream has about 48 values, too few to repay a frame. Rice codes, fixed widths and lists of deviations need no table and no native call |
+
+A float that is a short decimal becomes an integer and a correction of its bits, so NaN, negative zero and `215 * 0.1` need no special case. A struct's fields come from a shortest path over offsets, widths and byte orders on 24 values, and are kept for the column's next blocks.
+
+The writer compares both encodings on at least every 129th block, and wants a fifth saved. The half-random 100-byte values of the older benchmarks are meant to stay with Zstandard alone.
+
+## Results
+
+The generator of the first measurement, 14.4 million values through a running cluster, after a full compaction. Checksums of the first two tables matched.
+
+| bytes for each value | before | HBase, measured earlier | target | now |
+|---|---|---|---|---|
+| a row for each sample | 7.96 | 5.44 | 1.81 | 1.02 |
+| a row for each day | 8.63 | 6.79 | 2.26 | 1.39 |
+| ten values in one cell | 3.09 | 2.61 | | 0.58 |
+
+[Performance](../docs/performance.md#space-of-other-data) has four public data sets, measured with the codec of `305f2fa4`. It was not changed after they were first encoded. The gains of the single encodings were not measured separately.
+
+## Where it is weak
+
+- **The 1.39 flatters the daily row.** That generator writes its devices in the same order each minute, so counters advance evenly. With 40 devices in random order it is 2.21, and more devices in a range cost more. A column of 1,440 versions fills blocks of its own, so each column stores the timestamps and counters again.
+- **Averages are not short decimals.** The house data has values such as 46.6933333333333. Packed as doubles they gain only 8%.
+- The transformer data looks like floats printed as doubles, but takes 4.42 bytes as doubles and 2.35 as floats. We suspect errors in the last bit, of which one makes a whole stream miss the rule for widened floats.
+- Times in qualifiers take 3.15 (13.95 before), because the time is stored twice.
+- `range.split-size` counts file bytes, so a range of series holds several times as many cells as before, and its full compaction takes that much longer.
+
+## Tests
+
+`SeriesCodecTest` restores random blocks with extreme integers, irregular decimal text and layouts that do not fit, and damages payloads. With `-DseedCount=200000` it passed 200,000 blocks and 2 million damaged payloads.
