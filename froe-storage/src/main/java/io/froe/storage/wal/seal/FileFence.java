@@ -7,6 +7,7 @@ import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.ReplicaReport;
+import io.froe.storage.wal.CorruptLogException;
 import io.froe.storage.wal.format.BatchReader;
 import io.froe.storage.wal.format.Chunks;
 import io.froe.storage.wal.seal.FenceRound.Response;
@@ -143,6 +144,7 @@ final class FileFence {
       throws IOException {
     List<Response> failedResponses = new ArrayList<>();
     IOException failure = null;
+    boolean areAllCorrupt = true;
     do {
       OptionalLong bound = linkedLength.isPresent() ? linkedLength : findUpperBound(current);
       for (Response response : current.getResponses()) {
@@ -155,6 +157,7 @@ final class FileFence {
           environment.reachProbe("wal.seal-next-replica");
           failedResponses.add(response);
           failure = e;
+          areAllCorrupt &= e instanceof CorruptLogException;
         }
       }
     } while (current.awaitOutcome());
@@ -166,17 +169,40 @@ final class FileFence {
       throw failure;
     }
     environment.reachProbe("wal.seal-combines-replicas");
-    long length = failedResponses.get(0).report().readableLength();
-    try (ReadableFile replicas = new CombinedReplicas(current.getResponses(), length)) {
-      return Optional.of(read.readFrom(new BatchReader(replicas, file.getPath(), length)));
+    try {
+      return Optional.of(
+          readCombined(current, failedResponses.get(0).report().readableLength(), read));
     } catch (IOException e) {
       failure.addSuppressed(e);
+      areAllCorrupt &= e instanceof CorruptLogException;
+    }
+    OptionalLong intactLength =
+        SealedLength.findIntactLength(
+            getReports(current.getResponses()), getReports(failedResponses));
+    if (!areAllCorrupt || linkedLength.isPresent() || intactLength.orElse(0) < Chunks.LENGTH) {
       throw failure;
+    }
+    environment.reachProbe("wal.seal-drops-corrupt-tail");
+    logger.warn(
+        "Sealing logFile={} at length={}, because its longer replicas are corrupt",
+        file.getPath(),
+        intactLength.getAsLong());
+    return Optional.of(readCombined(current, intactLength.getAsLong(), read));
+  }
+
+  private <T> T readCombined(FenceRound current, long length, FencedFile.FileRead<T> read)
+      throws IOException {
+    try (ReadableFile replicas = new CombinedReplicas(current.getResponses(), length)) {
+      return read.readFrom(new BatchReader(replicas, file.getPath(), length));
     }
   }
 
+  private static List<ReplicaReport> getReports(List<Response> responses) {
+    return responses.stream().map(Response::report).toList();
+  }
+
   private OptionalLong findUpperBound(FenceRound current) {
-    List<ReplicaReport> reports = current.getResponses().stream().map(Response::report).toList();
+    List<ReplicaReport> reports = getReports(current.getResponses());
     OptionalLong bound = SealedLength.findUpperBound(reports, /* hasWaited= */ false);
     OptionalLong boundAfterWait = SealedLength.findUpperBound(reports, /* hasWaited= */ true);
     return !bound.equals(boundAfterWait) && hasWaitedForLastReplica(current)

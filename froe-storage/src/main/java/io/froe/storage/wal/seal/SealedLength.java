@@ -37,4 +37,22 @@ final class SealedLength {
     long longest = fenced.stream().mapToLong(ReplicaReport::readableLength).max().orElseThrow();
     return OptionalLong.of(Math.min(longest, notedBound.orElse(longest)));
   }
+
+  /**
+   * Returns the length of the longest replica that is not in {@code corruptReports}, if {@link
+   * #findUpperBound} compared replicas of which one must be intact.
+   */
+  static OptionalLong findIntactLength(
+      Collection<ReplicaReport> reports, Collection<ReplicaReport> corruptReports) {
+    List<ReplicaReport> rebooted =
+        reports.stream().filter(report -> report.notedLength().isEmpty()).toList();
+    if (corruptReports.containsAll(rebooted)
+        || (rebooted.size() < 2 && reports.size() < FileStore.REPLICA_COUNT)) {
+      return OptionalLong.empty();
+    }
+    return reports.stream()
+        .filter(report -> !corruptReports.contains(report))
+        .mapToLong(ReplicaReport::readableLength)
+        .max();
+  }
 }

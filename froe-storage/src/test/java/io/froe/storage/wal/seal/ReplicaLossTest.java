@@ -103,6 +103,22 @@ class ReplicaLossTest {
   }
 
   @Test
+  void dropsACorruptTailOnlyBesideAReplicaThatMustBeIntact() {
+    ReplicaReport corrupt = new ReplicaReport(true, 1536, OptionalLong.empty());
+    ReplicaReport noted = new ReplicaReport(true, 1536, OptionalLong.of(1536));
+    ReplicaReport truncated = new ReplicaReport(true, 512, OptionalLong.of(1536));
+    ReplicaReport shorter = new ReplicaReport(true, 512, OptionalLong.empty());
+
+    assertThat(SealedLength.findIntactLength(List.of(corrupt, shorter), List.of(corrupt)))
+        .hasValue(512);
+    assertThat(SealedLength.findIntactLength(List.of(noted, shorter), List.of(noted))).isEmpty();
+    assertThat(
+            SealedLength.findIntactLength(
+                List.of(corrupt, noted, truncated), List.of(corrupt, noted)))
+        .isEmpty();
+  }
+
+  @Test
   void waitsForASecondReplicaAfterAReboot() throws IOException {
     List<StorageNode> nodes = writeRecords();
     log.writerProcess.crash();
