@@ -168,6 +168,25 @@ class ReplicaLossTest {
   }
 
   @Test
+  void sealsAfterARebootAlthoughTheLongerReplicaHasACorruptTail() throws IOException {
+    List<StorageNode> nodes = writeRecords();
+    int acknowledgedLength = log.hdfs.getFileBytes(LogFixture.getPath(1)).length;
+    nodes.get(2).setDiskStalled(true);
+    log.submitRecords(1, 100);
+    log.simulation.runFor(ofMillis(10));
+    log.writerProcess.crash();
+    log.hdfs.corruptReplica(
+        LogFixture.getPath(1), 0, acknowledgedLength + 100, /* isSilent= */ true);
+    nodes.forEach(StorageNode::cutPower);
+    nodes.get(1).destroyDisk();
+    nodes.get(2).setDiskStalled(false);
+    nodes.forEach(StorageNode::restart);
+
+    log.assertRecovered(log.sealLog());
+    assertThat(log.simulation.getProbeCount("wal.seal-drops-corrupt-tail")).isPositive();
+  }
+
+  @Test
   void waitsOnceForAMissingNodeThatSeveralFilesShare() throws IOException {
     try (LogFixture threeNodes = new LogFixture(2, 3)) {
       threeNodes.startWriter();
