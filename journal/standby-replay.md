@@ -61,6 +61,51 @@ In a profile, the owner spends 270 ns for each edit, 155 of them in Zstandard, a
 
 The first run on that machine also paid for its host's page faults. The other two pairs give 9% and 26% more, so they neither confirm nor refute the limit of 15%.
 
+## Comparison with 0.1.0
+
+`v0.1.0` and `18ba4b3f` alternated on one 32-core VM. Each run was `bench recovery`, `bench write` and, if time remained, `bench scan`, with the options in [Performance](../docs/performance.md). No run lost a write or returned a wrong answer. Each backlog was 42.1 to 42.2 million writes and 6.80 to 6.81 GB.
+
+| runs 1 / 2 / 3 | `18ba4b3f` | `v0.1.0` |
+|---|---|---|
+| virtual CPUs' wait for the host, s | 7 / 399 / 331 | 18 / 1,162 / 336 |
+| heal, s | 0.751 / 0.634 / 0.590 | 2.789 / 4.163 / 3.465 |
+| suspected, s | 0.028 / 0.027 / 0.012 | 0.097 / 0.110 / 0.091 |
+| sealed, s | 0.204 / 0.211 / 0.183 | 0.427 / 0.717 / 0.538 |
+| reassigned, s | 0.332 / 0.337 / 0.317 | 0.604 / 0.801 / 0.629 |
+| writes accepted, s | 0.561 / 0.601 / 0.590 | 0.982 / 1.225 / 0.920 |
+| CPU s of the heal | 15.9 / 12.7 / 11.9 | 64.9 / 69.8 / 71.7 |
+| CPU s with the load | 1,105 / 1,081 / 1,073 | 1,070 / 934 / 822 |
+| standby lag, MB | 1.43 / 1.50 / 1.61 | |
+| split, MB | 3.4 / 3.2 / 0.7 | 6,898 / 6,897 / 6,889 |
+| healthy ranges: longest gap, ms | 119 / 109 / 117 | 194 / 144 / 147 |
+| their write p99 before, ms | 149 / 27 / 18 | 14 / 45 / 79 |
+| their write p99 during, ms | 122 / 169 / 173 | 239 / 239 / 180 |
+| their read p99 before, ms | 9.3 / 5.2 / 4.6 | 3.4 / 10.1 / 4.2 |
+| their read p99 during, ms | 50 / 75 / 72 | 27 / 50 / 31 |
+| recovered ranges: read p99 before, ms | 5.9 / 6.4 / 12.7 | 2.4 / 9.3 / 3.6 |
+| their read p99 after, ms | 6.3 / 8.3 / 10.5 | 4.1 / 6.8 / 5.6 |
+| writes, 1,000/s | 1,720 / 1,349 / 1,462 | 2,311 / 1,791 / 1,897 |
+| write p99, ms | 195 / 258 / 268 | 124 / 178 / 169 |
+| CPU s per million writes | 11.2 / 13.1 / 12.3 | 6.5 / 7.6 / 7.2 |
+| reads, uniform, 1,000/s | 462 / - / - | 510 / 293 / - |
+| reads, Zipf | 479 / - / - | 512 / 289 / - |
+| device scans, uniform | 130 / - / - | 145 / 96 / - |
+| device scans, Zipf | 134 / - / - | 146 / 94 / - |
+| full scan by 32, rows | 18,741 / - / - | 20,264 / 14,078 / - |
+| full scan by 1, rows | 1,377 / - / - | 1,539 / 1,112 / - |
+
+**A write costs about 5 µs more, where the profile above attributes 0.9 µs to standbys.** The commits differ in much else, so the cause is unknown. The next experiment is the same load with `--set standby.group-size=0`.
+
+The earlier figures, of `c8b9f32` (warm) and `b723fb2` (cold):
+
+| Unreleased | Warm | Cold | Target |
+|---|---|---|---|
+| **Heal, s** | **0.72 to 0.85** | 2.99 to 3.35 | 0.7: **missed**; cold as in 0.1.0: **missed in two runs** |
+| CPU s until then | 13 to 15 | 72 to 78 | |
+| Lag of the standbys at the fault, MB | 1.9 to 2.4 | | |
+| Split by the survivors, MB | 1.3 to 4.2 | 6,900 | |
+| Healthy ranges: longest gap in writes, ms | 95 to 125 | 89 to 123 | 1,000 |
+
 ## Bugs and surprises
 
 - **One update for each call overflowed the queue.** A standby's network thread also executes writes, so a call can take hundreds of milliseconds. On a loaded machine 62 MB queued, and the owner replaced a healthy standby. A call now carries all queued updates.
