@@ -84,7 +84,7 @@ Seed 5, 4 minutes: 14 faults, 586,876 operations checked for linearizability and
 ## Final check on commit `700c7ee`
 
 Another model that wrote none of the store reviewed the changes since `d59a8b9`, and wrote a new
-recorder and checker. [Testing](../docs/testing.md#results) has the figures of Froe's own harness.
+recorder and checker. `docs/testing.md` then had the figures of Froe's own harness.
 
 ### Review
 
@@ -156,7 +156,7 @@ machines by this recorder (Froe's checks it there).
 ## Check on commit `6ba39f3`
 
 A third model that wrote none of the store reviewed the changes since `dba4e5e`, and extended the
-second recorder. [Testing](../docs/testing.md#results) has the figures of Froe's own harness.
+second recorder. `docs/testing.md` then had the figures of Froe's own harness.
 
 ### Review
 
@@ -219,7 +219,7 @@ a second write connection opened, or that two threads filled segments of one ran
 ## Checks on commits `95c9482` and `24fb5e4`
 
 Two further models that wrote none of the store reviewed the changes since `6ba39f3`, and ran a third recorder
-beside `bin/froe chaos --endpoints`. No changed test is looser. [Testing](../docs/testing.md#results) has the figures of `24fb5e4`.
+beside `bin/froe chaos --endpoints`. No changed test is looser. `docs/testing.md` then had the figures of `24fb5e4`.
 
 On `95c9482` (seeds 15000 and 15001, 56 faults, 3.44 million writes), Froe's checker found nothing lost, duplicated
 or stale. The independent checker's search did not finish. A silent NameNode healed in 10 to 15 s, instead of 31 to 36 s.
@@ -240,3 +240,64 @@ below the heal bound because the fault was short, and only the third recorder's 
 is unknown, as is whether the two excluded replicas were still on disk.
 
 Not covered: TLS and Kerberos, Google's client libraries, backlogs of full size, and destroyed disks on separate machines.
+
+## Check of the fence, standbys and the view of health
+
+Another model that wrote none of the store reviewed the changes from 0.1.0 to `8c20e97d`, and ran a
+recorder and checker that share no code with `froe-testing`. [Testing](../docs/testing.md#results) has
+the figures of the simulation (seeds from 31000000 and 32000000) and of chaos (22000 to 22031, and 25000 to 25007).
+
+### Promises and checks
+
+| Promise | Check |
+|---|---|
+| P1; a refused write is not applied | Each unique row has a checksum and a sum cell that counts its applications. None of 300 writes succeeded while only two DataNodes ran |
+| P2, P3 | Appends to shared rows: each result is a prefix of the final value, in real-time order |
+| P4 | Twelve probes append and read. Every error is retryable or unknown |
+| P5 | Senders that never wait keep writing to servers that are listed as dead |
+| Schema changes are ordered; nothing deleted or expired returns | One sequential client for each of six tables is compared with a model: GC rules, aggregates, deletes, dropped families and tables, time-range scans, and samples that expire after 20 s |
+| A backup and an undeleted table hold every acknowledged write | Their scans must equal the same model |
+
+The checker detected all of eight corruptions of a recorded history, in each of two runs.
+
+| Run | Faults | Acknowledged writes | Replays from a standby | Sent to a dead server | Violations |
+|---|---|---|---|---|---|
+| Seeds 21001 to 21005: network namespaces on one machine, four commits up to `afac1235` | 63 | 924,552 | 329 | 4,655 | 0 |
+| Seeds 23000 to 23002: separate machines, `18ba4b3f` | 51 | 3,333,676 | 347 | 10,692 | 0 |
+| Seeds 24000 to 24002: separate machines, `8c20e97d` | 12 | 474,149 | not counted | 3,651 | 0 |
+
+The first row has kills and pauses of every role, racks, partial partitions, stalled disks, a rolling
+restart, destroyed disks, damaged standby files, and three successive crashes of one range's owner. Backups,
+time-range scans and expiring samples were added during those runs. One rack fault took the only
+NameNode, which P4 excludes. One more run ended in an error of the harness, and was repeated with its seed.
+
+On separate machines, three clusters got the same faults, each with its control roles on other hosts.
+One had the defaults and 4 GB heaps; two also had 4 MB log files. A power loss dropped unsynced writes,
+and the restart deleted the noted lengths.
+
+### Findings
+
+| Finding | Found by | Status |
+|---|---|---|
+| **Data loss.** A compaction ignored a table's suspension. On an owner that was cut off, it applied the old max-age after the new one had been confirmed | Review, then a scripted test | Fixed in `6c5b003e` |
+| Isolation counted fences for a lost network. Two gave a read `FAILED_PRECONDITION`, and five closed a range until its release | The same | Fixed in `e71d67ab` |
+| A suspended table stays unavailable while no coordinator runs, and five real crashes still isolate a range | The same | Both narrow 0.1.0's P4; now in guarantees.md |
+| A log, also the catalog's, never sealed if one disk was lost, two had rebooted, and the longer replica's unacknowledged tail was corrupt | 8 of 107,000 seeds | Fixed in `8c20e97d`; all 8 pass |
+| Two rebooted replicas that are both damaged seal a log short if the intact third is over 6 s late. `8c20e97d` extends that to corruption that only Froe's checksums reveal | Review; not run | An assumption in guarantees.md |
+| Under extreme requests, one server's pings took 0.1 to 2.2 s against 4 to 115 ms of its peers, and it was fenced | Chaos seeds 22006, 22009, 22013 | Open |
+| Of two servers a slow one is never evicted, and its ranges did not serve for 65 to 79 s. Sometimes a DataNode is evicted instead | Seeds 31002410, 31003650, 31005606, 31033711, 31038970, 31052655, 31084739, 31107791, 32001323, 32008982; three traces were read | Open |
+| A range that the test regards as healthy pauses when its server is fenced for a link to the faulty one | Seeds 31006710, 32009746, 32019876 | Open |
+
+Reading found nothing else in the sealer, the DataNode's fence, prefix copies, standby coverage, running
+totals or time windows. It missed the corrupt tail, which needed about 13,000 seeds for each occurrence.
+
+### Changed tests
+
+No fault test became weaker without cause. `RandomFaultLogTest` had lost its coverage of the timed seal, and
+`ChaosIT` had no disk loss; both were added. The random simulation waits 20 s instead of 8 s for new
+replicas, but only after damage to a disk, and otherwise not at all. Two other limits are looser:
+`CompactionAmplificationTest` allows up to 22 files instead of 10 under a max-age rule, with much tighter
+limits on written and stored bytes, and `SsTableTest` accepts range edits in any order.
+
+Not covered: TLS and Kerberos, Google's client libraries, backlogs of full size, a restore of the catalog,
+and destroyed disks on separate machines. The NameNode outage that was seen once on `700c7ee` did not recur, and is still unexplained.
