@@ -15,7 +15,7 @@ A sample of ten 8-byte metrics took 7.96 bytes for each value with a row for eac
 
 A float that is a short decimal becomes an integer and a correction of its bits, so NaN, negative zero and `215 * 0.1` need no special case. A struct's fields come from a shortest path over offsets, widths and byte orders on 24 values, and are kept for the column's next blocks.
 
-The writer compares both encodings on at least every 129th block, and wants a fifth saved. The half-random 100-byte values of the older benchmarks are meant to stay with Zstandard alone.
+The writer compares both encodings on at least every 129th block, and wants a fifth saved. The half-random 100-byte values of the older benchmarks stay with Zstandard alone.
 
 ## Results
 
@@ -28,6 +28,28 @@ The generator of the first measurement, 14.4 million values through a running cl
 | ten values in one cell | 3.09 | 2.61 | | 0.58 |
 
 [Performance](../docs/performance.md#space-of-other-data) has four public data sets, measured with the codec of `305f2fa4`. It was not changed after they were first encoded. The gains of the single encodings were not measured separately.
+
+## CPU
+
+`98027eb6` against `18ba4b3f`, in CPU nanoseconds. Each figure is the median of three processes that ran at once, on an otherwise idle VM; the commits ran one after the other.
+
+| `SeriesBenchmark`, for each cell | write, before; now | uncached scan, before; now |
+|---|---|---|
+| doubles, a row for each sample | 360; 380 | 88; 119 |
+| doubles, a row for each day | 191; 175 | 50; 75 |
+| JSON of ten numbers | 909; 986 | 275; 529 |
+| random 8-byte values | 298; 381 | 58; 108 |
+
+| `SsTableBenchmark`, half-random 100-byte values | before | now |
+|---|---|---|
+| file bytes for each entry | 65.0 | 65.0 |
+| flush | 626 | 580 |
+| full scan | 322 | 259 |
+| uncached read | 51,164 | 52,323 |
+| cached read | 3,418 | 3,528 |
+| cached scan of 100 | 20,345 | 20,649 |
+
+We guessed that streams would decode as fast as Zstandard. They are 35 to 92% slower, which misses the limit of 10% for a bare file cursor; what that does to a whole scan was not measured. Small random values pay it too, because their keys shrink by enough to be chosen as series. Large ones pay nothing.
 
 ## Where it is weak
 

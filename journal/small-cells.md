@@ -19,6 +19,19 @@ One server under `bench telemetry`, on a loaded machine; 1,096 samples of Java c
 
 In a profile of the dashboard queries, decoding series took 5%, and no part stood out.
 
+## Cost of each value
+
+`SmallCellBenchmark`, `98027eb6` against `18ba4b3f`: three processes at once on an otherwise idle VM.
+
+| cells in a row | log bytes; compressed | memtable bytes | memtable ns, before; now | replay ns, before; now |
+|---|---|---|---|---|
+| 10 | 32; 7.9 | 83 | 449 to 472; 376 to 439 | 174 to 198; 119 to 127 |
+| 1 | 74; 19.8 | 90 | 491 to 586; 548 to 582 | 116 to 123; 122 to 132 |
+
+The memtable gained only 9%: half of its time is the rebuilding of leaves, which still grows with the number of cells. Rows of one cell lost about 5% in both parts. The gain in admission was not measured.
+
+`bench write --concurrency 192 --warm-up 10s --duration 10s` shows no loss between those commits, in one run each: 1.04 and 1.12 million writes/s, or 1.73 and 1.81 with `standby.group-size=0`.
+
 ## What failed
 
 Binary searches of a leaf, without the prefetch of all its entries, were meant to save cache misses. They took 354 to 583 ns for each value, against 351 to 567 with the prefetch, on a loaded machine. The prefetch stayed.
@@ -36,3 +49,5 @@ Commit `e15fb43d`, alternating, with the command in [Performance](../docs/perfor
 | 3 | 3.98; 1.91 | 3.48; 10.40 | 69; 360 | 128, 97; 703, 1,949 |
 
 The targets of 4 times the rate and a fifth of the CPU are missed. A value still costs a third of a whole 100-byte write, since it is a protobuf object, an 83-byte memtable entry and a second entry on the standby. The next step is one record for each row in the memtable and in the runs, and edits built from the request's bytes. Neither is built.
+
+Values of mixed sizes through Google's client reach 0.85 of HBase's rate, at 1.7 times its CPU. A profile of 301 samples in a cold server showed no dominant part, and nothing was changed.
