@@ -28,7 +28,7 @@ HDFS never re-replicates an open file, so its content has to reach a closed one.
 - **A file whose header sync ran on a short pipeline stalled a seal for good** (3 of 60 seeds of `RandomFaultLogTest`). HDFS had recorded a length before Froe's three-replica check failed the sync. The one replica then rebooted, and the sealer waited for a second that never existed. The client now refuses such a block before its first sync.
 - **Abandoned standby files have the same problem, slowly.** They stay open above the current file, so a sealer must fence them, and their disks get replaced one by one. The empty prefix copy marks them as unused.
 - A power loss followed by the loss of two disks now needs `datanode.trust-unverified-replicas` in the simulation too. The real DataNode always did; the old simulated HDFS knew which replica was right.
-- **A corrupt unacknowledged tail blocked a seal for good** (7 of about 53,000 seeds). One disk was gone, two had rebooted, and the longer replica was corrupt in a way that only Froe's checksums see. The comparison presumes that one of the two is intact, so that is the shorter one, and it now decides.
+- **A corrupt unacknowledged tail blocked a seal for good** (7 of about 53,000 seeds). One disk was gone, two had rebooted, and the longer replica was corrupt in a way that only Froe's checksums see. The first fix (`8c20e97d`) let the shorter one decide, and those seeds passed. The independent review showed its price: if the shorter one is damaged too and the intact third is only late, writes are lost where the seal used to wait. The shorter one is a lone rebooted replica, so it now needs the operator's word like any other. The random simulation does not give that word in this case yet.
 
 ## Removed
 

@@ -39,15 +39,19 @@ final class SealedLength {
   }
 
   /**
-   * Returns the length of the longest replica that is not in {@code corruptReports}, if {@link
-   * #findUpperBound} compared replicas of which one must be intact.
+   * Returns the length of the longest replica that is not in {@code corruptReports}, if all three
+   * have responded, or the operator trusts one that is left. Otherwise the missing replica could be
+   * the only intact one.
    */
   static OptionalLong findIntactLength(
       Collection<ReplicaReport> reports, Collection<ReplicaReport> corruptReports) {
     List<ReplicaReport> rebooted =
         reports.stream().filter(report -> report.notedLength().isEmpty()).toList();
+    boolean hasTrustedReplica =
+        rebooted.stream()
+            .anyMatch(report -> report.isTrusted() && !corruptReports.contains(report));
     if (corruptReports.containsAll(rebooted)
-        || (rebooted.size() < 2 && reports.size() < FileStore.REPLICA_COUNT)) {
+        || (!hasTrustedReplica && reports.size() < FileStore.REPLICA_COUNT)) {
       return OptionalLong.empty();
     }
     return reports.stream()

@@ -3,6 +3,7 @@ package io.froe.storage.wal.seal;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.SealedLog;
@@ -11,6 +12,7 @@ import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileOperation;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.StorageNode;
+import io.froe.storage.wal.CorruptLogException;
 import io.froe.storage.wal.LogFixture;
 import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.copy.PrefixCopier;
@@ -110,6 +112,9 @@ class ReplicaLossTest {
     ReplicaReport shorter = new ReplicaReport(true, 512, OptionalLong.empty());
 
     assertThat(SealedLength.findIntactLength(List.of(corrupt, shorter), List.of(corrupt)))
+        .isEmpty();
+    assertThat(
+            SealedLength.findIntactLength(List.of(corrupt, truncated, shorter), List.of(corrupt)))
         .hasValue(512);
     assertThat(SealedLength.findIntactLength(List.of(noted, shorter), List.of(noted))).isEmpty();
     assertThat(
@@ -181,7 +186,9 @@ class ReplicaLossTest {
     nodes.get(1).destroyDisk();
     nodes.get(2).setDiskStalled(false);
     nodes.forEach(StorageNode::restart);
+    assertThatThrownBy(log::sealLog).isInstanceOf(CorruptLogException.class);
 
+    nodes.get(2).setTrustsUnverifiedReplicas(true);
     log.assertRecovered(log.sealLog());
     assertThat(log.simulation.getProbeCount("wal.seal-drops-corrupt-tail")).isPositive();
   }
