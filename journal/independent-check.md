@@ -282,7 +282,7 @@ and the restart deleted the noted lengths.
 | **Data loss.** A compaction ignored a table's suspension. On an owner that was cut off, it applied the old max-age after the new one had been confirmed | Review, then a scripted test | Fixed in `6c5b003e` |
 | Isolation counted fences for a lost network. Two gave a read `FAILED_PRECONDITION`, and five closed a range until its release | The same | Fixed in `e71d67ab` |
 | A suspended table stays unavailable while no coordinator runs, and five real crashes still isolate a range | The same | Both narrow 0.1.0's P4; now in guarantees.md |
-| A log, also the catalog's, never sealed if one disk was lost, two had rebooted, and the longer replica's unacknowledged tail was corrupt | 8 of 107,000 seeds | Fixed in `8c20e97d`; all 8 pass |
+| A log, also the catalog's, never sealed if one disk was lost, two had rebooted, and the longer replica's unacknowledged tail was corrupt | 8 of 107,000 seeds | All 8 passed on `8c20e97d`. Because of the next finding, `f1f39973` makes this case [wait for the operator](sealing-without-lease-recovery.md); the check has not run on that commit |
 | Two rebooted replicas that are both damaged seal a log short if the intact third is over 6 s late. `8c20e97d` extends that to corruption that only Froe's checksums reveal | Review; not run | An assumption in guarantees.md |
 | Under extreme requests, one server's pings took 0.1 to 2.2 s against 4 to 115 ms of its peers, and it was fenced | Chaos seeds 22006, 22009, 22013 | Open |
 | Of two servers a slow one is never evicted, and its ranges did not serve for 65 to 79 s. Sometimes a DataNode is evicted instead | Seeds 31002410, 31003650, 31005606, 31033711, 31038970, 31052655, 31084739, 31107791, 32001323, 32008982; three traces were read | Open |
