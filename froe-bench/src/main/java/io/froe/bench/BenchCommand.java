@@ -2,6 +2,7 @@ package io.froe.bench;
 
 import io.froe.bench.balance.BalanceCommand;
 import io.froe.bench.distributed.DistributedCommand;
+import io.froe.bench.distributed.FaultCommand;
 import io.froe.bench.log.LogCommand;
 import io.froe.bench.read.ReadCommand;
 import io.froe.bench.read.ScanCommand;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Spec;
       RackCommand.class,
       ChartCommand.class,
       DistributedCommand.class,
+      FaultCommand.class,
       WriteCommand.class,
       ReadCommand.class,
       ScanCommand.class,

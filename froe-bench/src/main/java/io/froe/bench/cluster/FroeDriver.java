@@ -314,7 +314,7 @@ public class FroeDriver implements TableDriver {
         Math.max(0, lags.getMax()));
   }
 
-  Optional<RecoveryStatus> findRecovery(int serverIndex) {
+  public Optional<RecoveryStatus> findRecovery(int serverIndex) {
     List<RecoveryStatus> recoveries =
         client
             .withTimeout(STATUS_TIMEOUT)

@@ -47,7 +47,13 @@ public final class DistributedCommand implements Callable<Integer> {
         FroeClient.create(options.endpoints, Settings.createFrom(options.settings))) {
       TableSlice slice =
           new TableSlice(options, client, dataOptions.createRowFormat(), dataOptions.deviceCount);
-      return new LoadGenerator(options, slice, System.out, new Progress(System.err)).runSteps()
+      return new LoadGenerator(
+                  options,
+                  slice,
+                  new ResultTable(client, options.tableId),
+                  System.out,
+                  new Progress(System.err))
+              .runSteps()
           ? 0
           : 1;
     }

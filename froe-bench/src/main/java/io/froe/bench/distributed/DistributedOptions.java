@@ -7,15 +7,12 @@ import io.froe.bench.load.DeviceSampler;
 import io.froe.runtime.Setting;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of a load generator. Rates and counts are totals over all generators. */
-final class DistributedOptions {
+final class DistributedOptions extends TableOptions {
   enum Step {
     STEADY,
     PEAK,
@@ -27,17 +24,8 @@ final class DistributedOptions {
 
   @Mixin final CellOptions cells = new CellOptions();
 
-  @Option(names = "--endpoints", required = true, split = ",", description = "Some servers.")
-  List<String> endpoints = new ArrayList<>();
-
-  @Option(names = "--table", description = "A new table. Generator 0 creates it; none deletes it.")
-  String tableId = "telemetry";
-
   @Option(names = "--ranges", description = "Number of ranges; a multiple of --generators.")
   int rangeCount = 80_000;
-
-  @Option(names = "--generators", description = "Number of load generators.")
-  int generatorCount = 1;
 
   @Option(names = "--generator", description = "Index of this one, from 0.")
   int generatorIndex;
@@ -49,7 +37,7 @@ final class DistributedOptions {
         "steady: writes at --rate; peak: a closed loop, which the slowest server limits;",
         "capacity: a closed loop for each server; backlog: loads the victims;",
         "flush: gives each range a file, and ends --duration after that;",
-        "watch: writes at --rate, and measures each recovery until --stop-file exists."
+        "watch: writes at --rate, and measures each recovery until `bench fault` ends or --stop-file exists."
       })
   List<Step> steps = List.of(Step.STEADY, Step.PEAK);
 
@@ -88,8 +76,9 @@ final class DistributedOptions {
   @Option(names = "--stop-file", description = "Ends the watch step when it exists.")
   Path stopFile = Path.of("stop");
 
-  @Option(names = "--set", description = "A setting of the client: key=value. Repeatable.")
-  Map<String, String> settings = new LinkedHashMap<>();
+  boolean hasWatchStep() {
+    return steps.contains(Step.WATCH);
+  }
 
   Duration getWarmUp() {
     return Setting.parseDuration(warmUp);

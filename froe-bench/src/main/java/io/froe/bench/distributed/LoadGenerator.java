@@ -1,15 +1,15 @@
 package io.froe.bench.distributed;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+import static io.froe.runtime.Failures.joinFuture;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.gson.FieldNamingPolicy;
 import com.google.gson.Gson;
-import com.google.gson.GsonBuilder;
 import com.google.gson.JsonObject;
 import io.froe.bench.cluster.FroeDriver;
 import io.froe.bench.load.LatencyLog;
 import io.froe.bench.load.LoadRunner;
+import io.froe.bench.load.OutputOptions;
 import io.froe.bench.load.Progress;
 import io.froe.bench.load.WriteLedger;
 import java.io.IOException;
@@ -17,23 +17,22 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.HdrHistogram.Histogram;
 
 /**
  * Runs the steps of one generator, and prints each result as a line of JSON as soon as it is known.
- * The table's creation starts all generators together; they do not communicate otherwise.
+ * The table's creation starts all generators together; with a watch step, they also write their
+ * results to the {@link ResultTable}.
  */
 final class LoadGenerator {
-  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
-  private static final Duration WATCH_INTERVAL = Duration.ofMillis(20);
-  private static final Gson GSON =
-      new GsonBuilder()
-          .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
-          .create();
+  static final Duration WINDOW = Duration.ofSeconds(5);
+  private static final Duration WATCH_INTERVAL = Duration.ofMillis(5);
+  private static final Gson GSON = OutputOptions.createGson();
 
-  private record Interval(double startedAt, double endedAt) {}
+  record Interval(double startedAt, double endedAt) {}
 
-  private record Writes(
+  record Writes(
       Interval interval, double rowP50Millis, double rowP99Millis, LatencyLog.Summary batches) {}
 
   private record Capacity(Interval interval, long rowsPerSecond) {}
@@ -43,11 +42,18 @@ final class LoadGenerator {
   private final SliceLoad load;
   private final PrintStream output;
   private final Progress progress;
+  private final ResultTable results;
+  private CompletableFuture<?> lastResultWrite = CompletableFuture.completedFuture(null);
 
   LoadGenerator(
-      DistributedOptions options, TableSlice slice, PrintStream output, Progress progress) {
+      DistributedOptions options,
+      TableSlice slice,
+      ResultTable results,
+      PrintStream output,
+      Progress progress) {
     this.options = options;
     this.slice = slice;
+    this.results = results;
     this.output = output;
     this.progress = progress;
     load = new SliceLoad(options, slice);
@@ -57,6 +63,9 @@ final class LoadGenerator {
   boolean runSteps() throws IOException {
     double startedAt = getUnixSeconds();
     if (options.generatorIndex == 0) {
+      if (options.hasWatchStep()) {
+        results.createTable();
+      }
       slice.createTable();
     }
     slice.writeProbeRows();
@@ -74,16 +83,17 @@ final class LoadGenerator {
     progress.printStep("Verifying the acknowledged writes");
     WriteLedger.Verification verification = slice.verifyRows();
     printResult("verify", verification);
+    joinFuture(lastResultWrite);
     return verification.isCorrect();
   }
 
   @CanIgnoreReturnValue
   private Writes measureWrites(String name, LoadRunner writes) {
-    progress.followLoad("Warm-up", writes, PROGRESS_INTERVAL, options.getWarmUp());
+    progress.followLoad("Warm-up", writes, WINDOW, options.getWarmUp());
     load.takeRowLatencies();
     double startedAt = getUnixSeconds();
     long startNanos = System.nanoTime();
-    progress.followLoad(name, writes, PROGRESS_INTERVAL, options.getDuration());
+    progress.followLoad(name, writes, WINDOW, options.getDuration());
     Writes result = summarizeWrites(writes, startedAt, startNanos);
     printResult(name, result);
     writes.stop();
@@ -150,12 +160,21 @@ final class LoadGenerator {
     RecoveryWatcher watcher = new RecoveryWatcher(slice, load);
     LoadRunner writes = load.startSteadyWrites();
     LoadRunner reads = load.startReads();
-    while (!Files.exists(options.stopFile)) {
+    CompletableFuture<Boolean> isStopRequested = CompletableFuture.completedFuture(false);
+    while (!Files.exists(options.stopFile) && !isStopRequested.getNow(false)) {
       double startedAt = getUnixSeconds();
       long startNanos = System.nanoTime();
-      while (System.nanoTime() - startNanos < PROGRESS_INTERVAL.toNanos()) {
-        watcher.pollRecovery().ifPresent(recovery -> printResult("recovery", recovery));
+      isStopRequested = results.checkStopRequest();
+      watcher.resetMaximaIfIdle();
+      boolean hasHealed = false;
+      while (System.nanoTime() - startNanos < WINDOW.toNanos() && !hasHealed) {
         sleepUninterruptibly(WATCH_INTERVAL);
+        hasHealed = watcher.pollHeal();
+        watcher.takeRecovery().ifPresent(recovery -> printResult("recovery", recovery));
+      }
+      if (hasHealed) {
+        // A heal ends the window, and the next one has only requests that started after it.
+        load.excludeEarlierRows();
       }
       printResult("watch", summarizeWrites(writes, startedAt, startNanos));
       if (watcher.countUnhealedRanges() > 0) {
@@ -171,9 +190,12 @@ final class LoadGenerator {
     line.addProperty("step", step);
     line.add("result", GSON.toJsonTree(result));
     output.println(line);
+    if (options.hasWatchStep()) {
+      lastResultWrite = results.writeResult(step, options.generatorIndex, result);
+    }
   }
 
-  private static double getUnixSeconds() {
+  static double getUnixSeconds() {
     return System.currentTimeMillis() / 1e3;
   }
 }

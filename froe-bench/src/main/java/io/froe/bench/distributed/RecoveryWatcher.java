@@ -57,6 +57,7 @@ final class RecoveryWatcher {
   private final AtomicBoolean hasRoutingChange = new AtomicBoolean();
   private final Map<Integer, ProbeTimes> probesByRange = new TreeMap<>();
   private long firstChangeMillis;
+  private boolean isProbing;
 
   RecoveryWatcher(TableSlice slice, SliceLoad load) {
     this.slice = slice;
@@ -82,12 +83,21 @@ final class RecoveryWatcher {
     }
   }
 
-  /** Starts to probe reassigned ranges, and returns a recovery once it has ended. */
-  Optional<Recovery> pollRecovery() {
-    long nowMillis = System.currentTimeMillis();
+  /**
+   * Starts to probe reassigned ranges. Returns whether the last one has healed since the last call.
+   */
+  boolean pollHeal() {
     if (hasRoutingChange.getAndSet(false)) {
-      compareRoutes(nowMillis);
+      compareRoutes(System.currentTimeMillis());
     }
+    boolean hasHealed = isProbing && countUnhealedRanges() == 0;
+    isProbing &= !hasHealed;
+    return hasHealed;
+  }
+
+  /** Returns a recovery once it has ended. */
+  Optional<Recovery> takeRecovery() {
+    long nowMillis = System.currentTimeMillis();
     if (probesByRange.isEmpty() || countUnhealedRanges() > 0) {
       return Optional.empty();
     }
@@ -114,6 +124,7 @@ final class RecoveryWatcher {
         firstChangeMillis =
             probesByRange.isEmpty() ? changeMillis : Math.min(firstChangeMillis, changeMillis);
         probesByRange.put(index, startProbes(index, nowMillis));
+        isProbing = true;
       }
       lastOwners[index] = owner;
     }

@@ -21,6 +21,7 @@ final class SliceLoad {
   private final TableSlice slice;
   private final Recorder rowLatencies = new Recorder(2);
   private final AtomicLongArray maxNanosByRange;
+  private volatile long minDueNanos = System.nanoTime();
 
   SliceLoad(DistributedOptions options, TableSlice slice) {
     this.options = options;
@@ -67,6 +68,11 @@ final class SliceLoad {
     return rowLatencies.getIntervalHistogram();
   }
 
+  /** Leaves the unanswered rows that were due before now out of the row latencies. */
+  void excludeEarlierRows() {
+    minDueNanos = System.nanoTime();
+  }
+
   /** Returns the longest read or write of a range since the last call. */
   long takeMaxNanos(int rangeIndex) {
     return maxNanosByRange.getAndSet(rangeIndex, 0);
@@ -78,7 +84,9 @@ final class SliceLoad {
         devices,
         index -> {
           long nanos = Math.max(0, System.nanoTime() - dueNanos);
-          rowLatencies.recordValue(nanos);
+          if (dueNanos - minDueNanos >= 0) {
+            rowLatencies.recordValue(nanos);
+          }
           raiseMaximum(slice.getRangeIndex(devices[index]), nanos);
         });
   }

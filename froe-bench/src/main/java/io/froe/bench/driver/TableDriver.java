@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -28,7 +29,20 @@ public interface TableDriver extends AutoCloseable {
       long bytes,
       long logFileCount,
       long standbyRangeCount,
-      long standbyLagBytes) {}
+      long standbyLagBytes) {
+    public String describeBacklog(int rangeCount) {
+      return String.format(
+          Locale.ROOT,
+          "Backlog: %,d writes, %,d bytes, %d log files, %d ranges%n"
+              + "Standbys: ready for %d ranges, with a lag of at most %,d bytes",
+          writeCount,
+          bytes,
+          logFileCount,
+          rangeCount,
+          standbyRangeCount,
+          standbyLagBytes);
+    }
+  }
 
   /** A row with its values by column qualifier. */
   record FieldRow(byte[] key, Map<String, byte[]> fields) {}

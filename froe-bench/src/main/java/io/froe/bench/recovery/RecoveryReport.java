@@ -29,15 +29,8 @@ public final class RecoveryReport {
         .peakMemoryBytes()
         .forEach((gauge, bytes) -> output.format("Highest %s: %,d%n", gauge, bytes));
     output.format(
-        "%nBacklog: %,d writes, %,d bytes, %d log files, %d ranges%n"
-            + "Standbys: ready for %d ranges, with a lag of at most %,d bytes%n"
-            + "Heal time: %.3f s, %.1f CPU s (%.1f CPU s with the load and the flush)%n%s",
-        result.backlog().writeCount(),
-        result.backlog().bytes(),
-        result.backlog().logFileCount(),
-        result.affectedRanges(),
-        result.backlog().standbyRangeCount(),
-        result.backlog().standbyLagBytes(),
+        "%n%s%nHeal time: %.3f s, %.1f CPU s (%.1f CPU s with the load and the flush)%n%s",
+        result.backlog().describeBacklog(result.affectedRanges()),
         result.healSeconds(),
         result.healCpuSeconds(),
         result.totalCpuSeconds(),

@@ -14,7 +14,6 @@ import io.froe.runtime.process.Polling;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -24,7 +23,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
-/** Two generators of {@code bench distributed} run every step on real processes. */
+/**
+ * Two generators of {@code bench distributed} run every step on real processes, under {@code bench
+ * fault}.
+ */
 @Tag("full")
 final class LoadGeneratorIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -61,17 +63,17 @@ final class LoadGeneratorIT {
             .putSetting("balancer.enabled", "false")
             .putSetting("range.auto-split", "false")
             .build();
-    Path stopFile = directory.resolve("stop");
+
     try (LocalCluster cluster = LocalCluster.startCluster(spec)) {
-      List<Generator> generators =
-          List.of(startGenerator(cluster, 0, stopFile), startGenerator(cluster, 1, stopFile));
-      for (Generator generator : generators) {
-        generator.awaitResult("watch");
-      }
+      List<Generator> generators = List.of(startGenerator(cluster, 0), startGenerator(cluster, 1));
+      double faultSeconds = System.currentTimeMillis() / 1e3 + 5;
 
-      double faultSeconds = System.currentTimeMillis() / 1e3;
-      cluster.killNode("server-0");
+      FaultResult result = injectFault(cluster);
 
+      assertThat(result.affectedRanges()).isEqualTo(4);
+      assertThat(result.backlog().writeCount()).isGreaterThan(10_000);
+      assertThat(result.healSeconds()).isBetween(result.phaseSeconds().get("declared_dead"), 60.0);
+      assertThat(result.formatReport()).contains("times that after the heal", "OK: ");
       for (Generator generator : generators) {
         JsonObject recovery = generator.awaitResult("recovery");
         assertThat(recovery.get("range_count").getAsInt()).isEqualTo(2);
@@ -79,7 +81,7 @@ final class LoadGeneratorIT {
             .isBetween(faultSeconds, recovery.get("healed_at").getAsDouble());
         assertThat(recovery.get("healthy_max_server").getAsString()).isIn("server-1", "server-2");
       }
-      Files.createFile(stopFile);
+
       for (Generator generator : generators) {
         assertThat(generator.isCorrect().get()).isTrue();
         for (String step : List.of("create", "steady", "peak", "capacity", "backlog", "recovery")) {
@@ -89,12 +91,25 @@ final class LoadGeneratorIT {
     }
   }
 
-  private static Generator startGenerator(LocalCluster cluster, int index, Path stopFile) {
+  private static FaultResult injectFault(LocalCluster cluster) throws IOException {
+    FaultOptions options = new FaultOptions();
+    options.generatorCount = 2;
+    options.command = "kill -9 " + cluster.findProcess("server-0").orElseThrow().pid();
+    options.backlog = "1MB";
+    options.timeBefore = "5s";
+    options.timeout = TIMEOUT.toSeconds() + "s";
+    try (FroeClient client =
+        FroeClient.create(cluster.getServerEndpoints(), cluster.getSettings())) {
+      return new FaultRun(options, client, new Progress(System.err)).measureFault();
+    }
+  }
+
+  private static Generator startGenerator(LocalCluster cluster, int index) {
     DistributedOptions options =
         CommandLine.populateCommand(
             new DistributedOptions(), (LOAD_ARGUMENTS + " --endpoints unused").split(" ", -1));
     options.generatorIndex = index;
-    options.stopFile = stopFile;
+
     DataOptions data =
         CommandLine.populateCommand(new DataOptions(), "--seed", "1", "--devices", "10000");
     ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -106,6 +121,7 @@ final class LoadGeneratorIT {
                 return new LoadGenerator(
                         options,
                         new TableSlice(options, client, data.createRowFormat(), data.deviceCount),
+                        new ResultTable(client, options.tableId),
                         new PrintStream(output, true, UTF_8),
                         new Progress(System.err))
                     .runSteps();
