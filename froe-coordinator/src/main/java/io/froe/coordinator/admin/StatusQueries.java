@@ -131,7 +131,7 @@ public final class StatusQueries {
         Heartbeat ownerHeartbeat =
             heartbeats.getOrDefault(descriptor.getOwner(), Heartbeat.getDefaultInstance());
         standbys
-            .findCurrentStandby(descriptor.getEpoch(), ownerHeartbeat)
+            .findCurrentStandby(descriptor, ownerHeartbeat)
             .ifPresent(
                 standby ->
                     status

@@ -44,10 +44,13 @@ public final class StandbyIndex {
         });
   }
 
-  /** Returns the standby to which the owner still sends edits. */
-  public Optional<Standby> findCurrentStandby(long epoch, Heartbeat ownerHeartbeat) {
-    return findLatestStandby(
-        epoch, standby -> ownerHeartbeat.containsStandbyLagBytes(standby.incarnation));
+  /** Returns a standby to which the owner still sends edits: during a move, a ready one. */
+  public Optional<Standby> findCurrentStandby(RangeDescriptor range, Heartbeat ownerHeartbeat) {
+    long epoch = range.getEpoch();
+    Predicate<Standby> isFed =
+        standby -> ownerHeartbeat.containsStandbyLagBytes(standby.incarnation);
+    return findLatestStandby(epoch, isFed.and(standby -> standby.coversRange(range, epoch)))
+        .or(() -> findLatestStandby(epoch, isFed));
   }
 
   /** Returns the best successor, which may be a replaced standby at an old position. */

@@ -32,7 +32,7 @@ final class FeedStream {
 
   final ServerAddress standby;
   final BlockBundle bundle = new BlockBundle();
-  final List<FedRange> ranges = new ArrayList<>();
+  final List<FedRange.Subscription> subscriptions = new ArrayList<>();
 
   private final Environment environment;
   private final Transport transport;
@@ -71,12 +71,13 @@ final class FeedStream {
 
   /** Sends the bundle and the state of the ranges, unless the standby would learn nothing. */
   void finishRound(LogPosition position, long endOffset) {
-    List<StandbyRange> rangeStates = ranges.stream().map(FedRange::describeRange).toList();
+    List<StandbyRange> rangeStates =
+        subscriptions.stream().map(FedRange.Subscription::describeRange).toList();
     long nowNanos = environment.getMonotonicNanos();
     boolean hasChanges =
         nextUpdateIndex == 0
             || !rangeStates.equals(lastRangeStates)
-            || (endOffset != lastOffset && !ranges.isEmpty());
+            || (endOffset != lastOffset && !subscriptions.isEmpty());
     if (!hasChanges && nowNanos - lastUpdateNanos < KEEPALIVE_INTERVAL.toNanos()) {
       return;
     }
@@ -106,6 +107,11 @@ final class FeedStream {
     return isConfirmed;
   }
 
+  /** Returns whether the stream has no range, and the standby knows that. */
+  boolean isUnused() {
+    return subscriptions.isEmpty() && lastRangeStates.isEmpty() && updates.isEmpty();
+  }
+
   long getQueuedBytes() {
     return queuedBytes;
   }
@@ -123,7 +129,7 @@ final class FeedStream {
 
   void closeStream() {
     updates.clear();
-    ranges.forEach(FedRange::leaveStream);
+    List.copyOf(subscriptions).forEach(FedRange.Subscription::leaveStream);
   }
 
   private void sendQueuedUpdates() {

@@ -14,8 +14,8 @@ import java.util.TreeMap;
 
 /**
  * Orders the servers that an owner may use as standbys: first the one at the owner's own index in
- * each other rack, then those at the next index, and so on. Every server is then a standby of
- * equally many owners, and of about one in each rack. Not thread-safe.
+ * each other rack, scaled to that rack's size, then those at the next index, and so on. Every
+ * server is then a standby of equally many owners, and of about one in each rack. Not thread-safe.
  */
 final class StandbyCandidates {
   private final ServerAddress owner;
@@ -72,9 +72,15 @@ final class StandbyCandidates {
     List<ServerAddress> candidates = new ArrayList<>();
     int largestRackSize = usedRacks.stream().mapToInt(List::size).max().orElseThrow();
     for (int distance = 0; distance < largestRackSize; distance++) {
-      for (List<ServerAddress> rack : usedRacks) {
+      for (int rackIndex = 0; rackIndex < usedRacks.size(); rackIndex++) {
+        List<ServerAddress> rack = usedRacks.get(rackIndex);
+        // Each rack's owners round differently, so that they use all servers of a larger rack.
+        int scaledIndex =
+            (ownIndex * usedRacks.size() + rackIndex)
+                * rack.size()
+                / ((ownRack.size() + 1) * usedRacks.size());
         if (distance < rack.size()) {
-          candidates.add(rack.get((ownIndex + distance) % rack.size()));
+          candidates.add(rack.get((scaledIndex + distance) % rack.size()));
         }
       }
     }

@@ -167,33 +167,30 @@ final class StandbyFeed {
     for (FedRange added = newRanges.poll(); added != null; added = newRanges.poll()) {
       rangesByEpoch.put(added.range.getEpoch(), added);
     }
-    rangesByEpoch.values().removeIf(fed -> fed.range.getState() == RangeState.UNASSIGNED);
-    group
-        .getStreams()
-        .forEach(
-            stream ->
-                stream.ranges.removeIf(fed -> !rangesByEpoch.containsKey(fed.range.getEpoch())));
-    group.updateMembers(candidates);
-    for (FedRange fed : rangesByEpoch.values()) {
-      if (fed.stream == null) {
-        fed.startCounter = fed.lastCounter;
-        group.assignRange(fed);
-      }
-      if (fed.stream == null) {
-        fed.skipAssignedEdits();
+    for (FedRange fed : List.copyOf(rangesByEpoch.values())) {
+      if (fed.range.getState() == RangeState.UNASSIGNED) {
+        rangesByEpoch.remove(fed.range.getEpoch());
+        fed.leaveStreams();
       }
     }
+    group.updateMembers(candidates);
+    for (FedRange fed : rangesByEpoch.values()) {
+      if (fed.subscriptions.isEmpty()) {
+        group.findLeastUsedMember().ifPresentOrElse(fed::joinStream, fed::skipAssignedEdits);
+      }
+    }
+    group.rebalanceRanges();
   }
 
   private void partitionSyncs(List<AcknowledgedSync> acknowledgedSyncs) {
-    Map<Long, FedRange> fedRanges = Maps.filterValues(rangesByEpoch, fed -> fed.stream != null);
+    Map<Long, FedRange> fedRanges =
+        Maps.filterValues(rangesByEpoch, fed -> !fed.subscriptions.isEmpty());
     try {
       partitioner
           .partitionSyncs(
               acknowledgedSyncs,
               Maps.transformValues(fedRanges, fed -> fed.lastCounter),
-              (epoch, block, length) ->
-                  requireNonNull(getRange(epoch).stream).bundle.addBlock(block, length))
+              (epoch, block, length) -> getRange(epoch).sendBlock(block, length))
           .forEach((epoch, lastCounter) -> getRange(epoch).lastCounter = lastCounter);
     } catch (IOException e) {
       throw new UncheckedIOException("the log has acknowledged a record that is not an edit", e);
@@ -209,17 +206,20 @@ final class StandbyFeed {
 
   private void publishCoverage() {
     Map<Long, Long> awaitedFlushes = new HashMap<>();
-    int unconfirmedCount = 0;
+    int uncoveredCount = 0;
     for (FedRange fed : rangesByEpoch.values()) {
-      if (fed.stream == null || !fed.stream.isConfirmed()) {
-        unconfirmedCount++;
-      } else if (fed.startCounter > 0
-          && fed.range.getFlushProgress().flushedCounter() < fed.startCounter) {
-        awaitedFlushes.put(fed.range.getEpoch(), fed.startCounter);
+      boolean isCovered = false;
+      for (FedRange.Subscription subscription : fed.subscriptions) {
+        if (subscription.isReady()) {
+          isCovered = true;
+        } else if (subscription.stream.isConfirmed()) {
+          awaitedFlushes.put(fed.range.getEpoch(), subscription.startCounter);
+        }
       }
+      uncoveredCount += isCovered ? 0 : 1;
     }
     List<FeedStream> streams =
-        group.getStreams().stream().filter(stream -> !stream.ranges.isEmpty()).toList();
+        group.getStreams().stream().filter(stream -> !stream.subscriptions.isEmpty()).toList();
     if (!streams.equals(coverage.streams)) {
       lagGauges.register(
           streams.stream()
@@ -230,7 +230,7 @@ final class StandbyFeed {
               .toList(),
           /* overwrite= */ true);
     }
-    coverage = new Coverage(streams, awaitedFlushes, unconfirmedCount + awaitedFlushes.size());
+    coverage = new Coverage(streams, awaitedFlushes, uncoveredCount);
   }
 
   private FeedStream createStream(ServerAddress standby) {

@@ -99,7 +99,7 @@ public final class StandbyHosting implements Standbys {
     return store
         .appendEdits(request.getUpdatesList())
         .handle(
-            (hasNewRange, failure) -> {
+            (hasRangeChange, failure) -> {
               for (StandbyUpdate update : request.getUpdatesList()) {
                 updateWarmFiles(
                     update.getOwner(), failure == null ? update.getRangesList() : List.of());
@@ -107,7 +107,7 @@ public final class StandbyHosting implements Standbys {
               if (failure != null) {
                 throw createRefusal(failure.toString());
               }
-              if (hasNewRange) {
+              if (hasRangeChange) {
                 onChange.run();
               }
               return AppendEditsResponse.getDefaultInstance();

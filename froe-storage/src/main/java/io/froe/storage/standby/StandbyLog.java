@@ -74,7 +74,7 @@ final class StandbyLog {
    * Applies an update whose {@code bundle} is in the open file, and closes that at {@code
    * sortBytes}.
    *
-   * @return whether the update has a new range
+   * @return whether the update adds or removes a range
    */
   synchronized boolean applyUpdate(StandbyUpdate update, byte[] bundle, long sortBytes) {
     position = update.getPosition();
@@ -97,7 +97,7 @@ final class StandbyLog {
             ImmutableMap.copyOf(Maps.transformValues(rangesByEpoch, copy -> copy.lastCounter));
       }
     }
-    return hasNewRange;
+    return hasNewRange || !removedRanges.isEmpty();
   }
 
   /** Returns null if no spool is closed. One sort at a time may run. */

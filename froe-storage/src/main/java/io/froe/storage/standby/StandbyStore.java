@@ -74,16 +74,16 @@ public final class StandbyStore {
     addGauge("froe.standby.run.bytes", StandbyLog::getRunBytes);
   }
 
-  /** Completes with whether an update has a new range; fails if the stream cannot continue. */
+  /** Completes with whether a range was added or removed; fails if the stream cannot continue. */
   public CompletableFuture<Boolean> appendEdits(List<StandbyUpdate> updates) {
     return Environment.submitTask(
         appendThread,
         () -> {
-          boolean hasNewRange = false;
+          boolean hasRangeChange = false;
           for (StandbyUpdate update : updates) {
-            hasNewRange |= applyUpdate(update);
+            hasRangeChange |= applyUpdate(update);
           }
-          return hasNewRange;
+          return hasRangeChange;
         });
   }
 
@@ -110,11 +110,11 @@ public final class StandbyStore {
     }
     log.nextUpdateIndex++;
     log.lastUpdateNanos = environment.getMonotonicNanos();
-    boolean hasNewRange = log.applyUpdate(update, bundle, sortBytes);
+    boolean hasRangeChange = log.applyUpdate(update, bundle, sortBytes);
     if (bundle.length > 0 && log.findOpenFile() == null) {
       sortThread.execute(() -> sortSpool(log));
     }
-    return hasNewRange;
+    return hasRangeChange;
   }
 
   private StandbyLog openLog(StandbyUpdate update) throws IOException {
