@@ -15,20 +15,15 @@ import io.froe.transport.security.Credentials;
 import io.grpc.Channel;
 import io.grpc.ConnectivityState;
 import io.grpc.Deadline;
+import io.grpc.DecompressorRegistry;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
-import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.epoll.EpollIoHandler;
-import io.grpc.netty.shaded.io.netty.channel.epoll.EpollServerSocketChannel;
-import io.grpc.netty.shaded.io.netty.channel.epoll.EpollSocketChannel;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Error;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Exception;
-import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
@@ -38,6 +33,7 @@ import java.net.URISyntaxException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,6 +41,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.logging.Logger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The transport of a real process: one HTTP/2 connection for each peer and connection index. */
@@ -53,6 +50,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
   private static final long RECONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final int KEEPALIVE_SECONDS = 10;
+  private static final int CONTROL_CONNECTION_INDEX = -1;
 
   /** Referenced so that its filter is not collected with it. */
   private static final Logger STREAM_LOGGER =
@@ -68,12 +66,17 @@ public final class GrpcTransport implements Transport, AutoCloseable {
 
   private final Credentials credentials;
   private final SocketBulkStreams bulkStreams;
-  private final @Nullable EventLoopGroup pollingThreads;
+
   private final PartialRequestLimiter partialRequestLimiter;
   private final UnsentResponseLimiter unsentResponseLimiter;
   private final Map<PeerKey, Peer> peersByKey = new ConcurrentHashMap<>();
   private final Queue<Server> servers = new ConcurrentLinkedQueue<>();
   private final List<ServerServiceDefinition> processServices = new CopyOnWriteArrayList<>();
+
+  /** Null in a client, which shares gRPC's threads with the other clients of its JVM. */
+  private volatile @Nullable EventLoops dataLoops;
+
+  private volatile @Nullable EventLoops controlLoop;
 
   private record PeerKey(String endpoint, int connectionIndex) {}
 
@@ -81,13 +84,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
 
   private GrpcTransport(
       Credentials credentials, MemoryPlan.DirectLimits limits, int pollingThreadCount) {
-    pollingThreads =
-        pollingThreadCount == 0
-            ? null
-            : new MultiThreadIoEventLoopGroup(
-                pollingThreadCount,
-                new DefaultThreadFactory("froe-poller", true),
-                EpollIoHandler.newFactory(0, () -> (selectNow, hasTasks) -> selectNow.get()));
+    dataLoops = pollingThreadCount == 0 ? null : EventLoops.createPollingLoops(pollingThreadCount);
     BufferPoolMXBean directMemory =
         ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
             .filter(pool -> pool.getName().equals("direct"))
@@ -120,10 +117,14 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   }
 
   @Override
+  public Channel getControlChannel(String endpoint) {
+    return getChannel(endpoint, CONTROL_CONNECTION_INDEX);
+  }
+
+  @Override
   public Channel getChannel(String endpoint, int connectionIndex) {
     Peer peer =
-        peersByKey.computeIfAbsent(
-            new PeerKey(endpoint, connectionIndex), key -> createPeer(key.endpoint()));
+        peersByKey.computeIfAbsent(new PeerKey(endpoint, connectionIndex), this::createPeer);
     // The backoff of gRPC grows to two minutes, during which a restarted peer would be unreachable.
     if (peer.channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
       long now = System.nanoTime();
@@ -148,6 +149,12 @@ public final class GrpcTransport implements Transport, AutoCloseable {
     credentials.checkListenAddress(address);
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(address, credentials.createServerCredentials())
+            .bossEventLoopGroup(getControlLoop())
+            .workerEventLoopGroup(getDataLoops())
+            .channelType(EventLoops.SERVER_CHANNEL_TYPE)
+            .decompressorRegistry(
+                DecompressorRegistry.getDefaultInstance()
+                    .with(new DetachableGzip(), /* advertised= */ true))
             .directExecutor()
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
@@ -161,12 +168,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
             .intercept(new StatusShortener())
             .addServices(services)
             .addServices(processServices);
-    if (pollingThreads != null) {
-      builder
-          .bossEventLoopGroup(pollingThreads)
-          .workerEventLoopGroup(pollingThreads)
-          .channelType(EpollServerSocketChannel.class);
-    }
+
     credentials.createServerInterceptors().forEach(builder::intercept);
     try {
       servers.add(builder.build().start());
@@ -208,13 +210,28 @@ public final class GrpcTransport implements Transport, AutoCloseable {
     bulkStreams.close();
     servers.forEach(Server::shutdownNow);
     peersByKey.values().forEach(peer -> peer.channel.shutdownNow());
-    if (pollingThreads != null) {
-      var unused = pollingThreads.shutdownGracefully();
-    }
+    Stream.of(dataLoops, controlLoop)
+        .filter(Objects::nonNull)
+        .forEach(EventLoops::shutdownGracefully);
   }
 
-  private Peer createPeer(String endpoint) {
-    HostAndPort address = HostAndPort.fromString(endpoint);
+  private synchronized EventLoops getDataLoops() {
+    if (dataLoops == null) {
+      dataLoops =
+          EventLoops.createBlockingLoops("network", Runtime.getRuntime().availableProcessors());
+    }
+    return dataLoops;
+  }
+
+  private synchronized EventLoops getControlLoop() {
+    if (controlLoop == null) {
+      controlLoop = EventLoops.createBlockingLoops("control", 1);
+    }
+    return controlLoop;
+  }
+
+  private Peer createPeer(PeerKey key) {
+    HostAndPort address = HostAndPort.fromString(key.endpoint);
     NettyChannelBuilder builder =
         NettyChannelBuilder.forAddress(
                 address.getHost(), address.getPort(), credentials.createChannelCredentials())
@@ -230,8 +247,10 @@ public final class GrpcTransport implements Transport, AutoCloseable {
             .keepAliveWithoutCalls(true)
             // Expires before the keepalive, whose failure would not prove that nothing was sent.
             .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, KEEPALIVE_SECONDS * 1000);
-    if (pollingThreads != null) {
-      builder.eventLoopGroup(pollingThreads).channelType(EpollSocketChannel.class);
+    EventLoops loops =
+        key.connectionIndex == CONTROL_CONNECTION_INDEX ? getControlLoop() : dataLoops;
+    if (loops != null) {
+      builder.eventLoopGroup(loops).channelType(EventLoops.CHANNEL_TYPE);
     }
     return new Peer(builder.build(), new AtomicLong(System.nanoTime()));
   }

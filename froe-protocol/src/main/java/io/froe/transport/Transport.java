@@ -25,6 +25,15 @@ public interface Transport {
     return getChannel(endpoint);
   }
 
+  /**
+   * Returns the channel to {@code host:port} for heartbeats, pings and the coordinator's other
+   * traffic. It shares neither its connection nor its thread in this process with clients'
+   * requests.
+   */
+  default Channel getControlChannel(String endpoint) {
+    return getChannel(endpoint);
+  }
+
   /** Serves {@code services} at {@code host:port} until the process ends. */
   void listen(String endpoint, List<ServerServiceDefinition> services) throws IOException;
 

@@ -46,6 +46,19 @@ public interface Environment {
   /** Runs {@code task}, which must not block, repeatedly with {@code delay} before each run. */
   Cancellable scheduleRepeatedly(Duration delay, Runnable task);
 
+  /** Returns this environment with a further timer thread, whose tasks delay no others. */
+  default Environment withOwnTimer(String name) {
+    return this;
+  }
+
+  /**
+   * Returns whether the caller may do costly work instead of passing it to a pool: it is a network
+   * thread, and has spent less than {@code limit} on such work since it last polled its sockets.
+   */
+  default boolean hasTimeSlice(Duration limit) {
+    return true;
+  }
+
   /** Blocks the calling task for {@code duration}. */
   void sleep(Duration duration);
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.runtime.network.TimeSlice;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;
@@ -34,28 +35,35 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final MeterRegistry meterRegistry;
   private final boolean ownsProcess;
   private final ScheduledThreadPoolExecutor timer;
-  private final Queue<ExecutorService> executors = new ConcurrentLinkedQueue<>();
+  private final Queue<ExecutorService> executors;
 
-  private SystemEnvironment(MeterRegistry meterRegistry, boolean ownsProcess) {
+  private SystemEnvironment(
+      MeterRegistry meterRegistry,
+      boolean ownsProcess,
+      String timerName,
+      Queue<ExecutorService> executors) {
+    this.executors = executors;
     this.meterRegistry = meterRegistry;
     this.ownsProcess = ownsProcess;
     timer =
         new ScheduledThreadPoolExecutor(
             1,
-            createThreadFactory("timer", Thread.NORM_PRIORITY),
+            createThreadFactory(timerName, Thread.NORM_PRIORITY),
             new ThreadPoolExecutor.DiscardPolicy());
     timer.setRemoveOnCancelPolicy(true);
+    timer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     executors.add(timer);
   }
 
   /** Creates the environment of a server or coordinator, where {@link #halt} ends the JVM. */
   public static SystemEnvironment createForProcess(MeterRegistry meterRegistry) {
-    return new SystemEnvironment(meterRegistry, true);
+    return new SystemEnvironment(meterRegistry, true, "timer", new ConcurrentLinkedQueue<>());
   }
 
   /** Creates the environment of a library or a test, where {@link #halt} only logs. */
   public static SystemEnvironment createEmbedded() {
-    return new SystemEnvironment(new CompositeMeterRegistry(), false);
+    return new SystemEnvironment(
+        new CompositeMeterRegistry(), false, "timer", new ConcurrentLinkedQueue<>());
   }
 
   @Override
@@ -120,6 +128,16 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     long nanos = delay.toNanos();
     Future<?> future = timer.scheduleWithFixedDelay(haltOnFailure(task), nanos, nanos, NANOSECONDS);
     return () -> future.cancel(false);
+  }
+
+  @Override
+  public Environment withOwnTimer(String name) {
+    return new SystemEnvironment(meterRegistry, ownsProcess, name, executors);
+  }
+
+  @Override
+  public boolean hasTimeSlice(Duration limit) {
+    return TimeSlice.isWithinLimit(limit);
   }
 
   @Override

@@ -209,8 +209,15 @@ public final class TableServer {
     AdminProxy adminProxy = new AdminProxy(locator);
 
     RequestAdmission admission = new RequestAdmission(environment, context.getMemoryPool());
+    // The expiry of a large request is costly, and must not delay a heartbeat or a log sync.
     DataApi dataApi =
-        DataApi.create(environment, settings, transport, routingTable, hosting, admission);
+        DataApi.create(
+            environment.withOwnTimer("request-timer"),
+            settings,
+            transport,
+            routingTable,
+            hosting,
+            admission);
     List<ServerServiceDefinition> services = new ArrayList<>(dataApi.getServices());
     services.add(
         admission.guardAdminService(

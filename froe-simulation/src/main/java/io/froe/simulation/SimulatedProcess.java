@@ -38,6 +38,7 @@ public final class SimulatedProcess implements Environment {
   private double clockRate = 1;
   private boolean isAlive = true;
   private boolean isPaused;
+  private boolean hasTimeSlice = true;
   private long pauseStartNanos;
   private long totalPauseNanos;
   private @Nullable String haltReason;
@@ -54,6 +55,16 @@ public final class SimulatedProcess implements Environment {
 
   public String getName() {
     return name;
+  }
+
+  /** Makes every thread of this process count as having, or having used up, its time slice. */
+  public void setHasTimeSlice(boolean hasTimeSlice) {
+    this.hasTimeSlice = hasTimeSlice;
+  }
+
+  @Override
+  public boolean hasTimeSlice(Duration limit) {
+    return hasTimeSlice;
   }
 
   public String getHost() {

@@ -38,7 +38,7 @@ public final class AdminProxy {
         deadline == null
             ? DEFAULT_TIMEOUT
             : Duration.ofNanos(deadline.timeRemaining(TimeUnit.NANOSECONDS));
-    return locator.callOnce(method, request, timeout);
+    return locator.forwardCall(method, request, timeout);
   }
 
   private <Q, R> void addMethod(

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Probes one other server: its kernel with connection attempts, and its process with pings. At most
- * one of each is outstanding. Pings share the connection of forwarded requests, and so their queue.
+ * one of each is outstanding. Pings have their own connection, so they never queue behind rows.
  *
  * <p>Thread-safe.
  */
@@ -69,7 +69,7 @@ final class PeerProbe {
       }
     }
     UnaryCalls.startCall(
-            transport.getChannel(peer.getEndpoint()),
+            transport.getControlChannel(peer.getEndpoint()),
             PeerServiceGrpc.getPingPeerMethod(),
             message,
             transport.createDeadline(PING_TIMEOUT))

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Tracks the elected coordinator, and sends unary calls to it. Thread-safe. */
@@ -43,14 +44,28 @@ public final class CoordinatorLocator {
   }
 
   public @Nullable Channel getChannel() {
+    return findChannel(transport::getControlChannel);
+  }
+
+  private @Nullable Channel findChannel(Function<String, Channel> channelByEndpoint) {
     String current = endpoint;
-    return current == null ? null : transport.getChannel(current);
+    return current == null ? null : channelByEndpoint.apply(current);
   }
 
   /** Sends one attempt. It fails as soon as another coordinator is elected. */
   public <Q, R> CompletableFuture<R> callOnce(
       MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-    Channel channel = getChannel();
+    return startCall(getChannel(), method, request, timeout);
+  }
+
+  /** Like {@link #callOnce}, for a client's request, which stays off the control channel. */
+  public <Q, R> CompletableFuture<R> forwardCall(
+      MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    return startCall(findChannel(transport::getChannel), method, request, timeout);
+  }
+
+  private <Q, R> CompletableFuture<R> startCall(
+      @Nullable Channel channel, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
     if (channel == null) {
       return CompletableFuture.failedFuture(
           Status.UNAVAILABLE.withDescription("no coordinator is elected").asRuntimeException());

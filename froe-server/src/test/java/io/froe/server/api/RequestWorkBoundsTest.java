@@ -34,6 +34,7 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Server 0 owns the row "a", and server 1 forwards to it. */
@@ -71,6 +72,25 @@ class RequestWorkBoundsTest {
         .isTrue();
     assertThat(simulation.getProbeCount("range.row-reserved")).isOne();
     assertThat(simulation.await(client.readRow(TABLE, toBytes("a")))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, false, 0", "50000, true, 0", "50000, false, 1"})
+  void runsOnlyCheapAttemptsAfterTheTimeSlice(
+      int valueBytes, boolean hasTimeSlice, long expectedPooledCount) throws IOException {
+    putValue(valueBytes);
+    cluster.servers.get(0).process.setHasTimeSlice(hasTimeSlice);
+
+    simulation.await(
+        client.readModifyWriteRow(
+            ApiCluster.createAppend("a").toBuilder()
+                .setRules(
+                    0,
+                    ApiCluster.createAppend("a").getRules(0).toBuilder()
+                        .setColumnQualifier(toBytes("q")))
+                .build()));
+
+    assertThat(simulation.getProbeCount("range.row-reserved")).isEqualTo(expectedPooledCount);
   }
 
   @Test

@@ -22,6 +22,9 @@ public final class ReadBudget {
   /** The limit of a whole attempt on a network thread: about a millisecond. */
   private static final long MAX_CACHED_ONLY_STEPS = 1 << 14;
 
+  /** Up to this, an attempt costs about as much as gRPC's own handling of its call. */
+  private static final long CHEAP_STEPS = 1 << 8;
+
   /** The limit for each row in {@link ReadMode#BLOCKING_SMALL_ROWS}. */
   private static final long MAX_SMALL_ROW_STEPS = 1 << 20;
 
@@ -31,11 +34,11 @@ public final class ReadBudget {
   private static final int MAX_MEMORY_WAIT_COUNT = 100;
 
   private final ReadMode mode;
-  private final BooleanSupplier isAbandoned;
+  private final BooleanSupplier mustStop;
   private final @Nullable MemoryPool memory;
   private final long unreservedBytes;
   private long stepCount;
-  private long nextCheckStepCount = CHECK_INTERVAL_STEPS;
+  private long nextCheckStepCount = CHEAP_STEPS;
   private long rowStartStepCount;
   private long filterBytes;
   private long heldBytes;
@@ -50,18 +53,19 @@ public final class ReadBudget {
   /**
    * Creates a budget.
    *
-   * @param isAbandoned returns whether the request was cancelled or has passed its deadline
+   * @param mustStop returns whether the request was cancelled or has passed its deadline; in {@link
+   *     ReadMode#CACHED_ONLY}, whether the thread has no time for an attempt that is not cheap
    */
-  public ReadBudget(ReadMode mode, BooleanSupplier isAbandoned) {
-    this(mode, isAbandoned, null);
+  public ReadBudget(ReadMode mode, BooleanSupplier mustStop) {
+    this(mode, mustStop, null);
   }
 
   /** Creates a budget that reserves from {@code memory} until {@link #releaseMemory}. */
-  public ReadBudget(ReadMode mode, BooleanSupplier isAbandoned, @Nullable MemoryPool memory) {
+  public ReadBudget(ReadMode mode, BooleanSupplier mustStop, @Nullable MemoryPool memory) {
     this.memory = memory;
     unreservedBytes = memory == null ? Long.MAX_VALUE / 4 : memory.getPlan().getThreadBufferBytes();
     this.mode = mode;
-    this.isAbandoned = isAbandoned;
+    this.mustStop = mustStop;
   }
 
   public ReadMode getMode() {
@@ -100,7 +104,7 @@ public final class ReadBudget {
   }
 
   public void checkNotAbandoned() throws ReadAbandonedException {
-    if (isAbandoned.getAsBoolean()) {
+    if (mode != ReadMode.CACHED_ONLY && mustStop.getAsBoolean()) {
       throw new ReadAbandonedException(stepCount);
     }
   }
@@ -197,7 +201,8 @@ public final class ReadBudget {
   private void checkLimits() throws IOException {
     nextCheckStepCount = stepCount + CHECK_INTERVAL_STEPS;
     checkNotAbandoned();
-    if ((mode == ReadMode.CACHED_ONLY && stepCount > MAX_CACHED_ONLY_STEPS)
+    if ((mode == ReadMode.CACHED_ONLY
+            && (stepCount > MAX_CACHED_ONLY_STEPS || mustStop.getAsBoolean()))
         || (mode == ReadMode.BLOCKING_SMALL_ROWS
             && stepCount - rowStartStepCount > MAX_SMALL_ROW_STEPS)) {
       throw new WouldBlockException();

@@ -11,22 +11,41 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /** Writes a small row and reads it back, at a fixed rate that no slow answer lowers. */
 final class OrdinaryClient {
   private static final long INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
   private static final int VALUE_BYTES = 100;
 
-  /** The p99 of the writes and of the reads. A failure or a wrong value is an error. */
-  record Latencies(int rowCount, long errorCount, double writeMillis, double readMillis) {
+  /** The latencies of the writes and of the reads. A failure or a wrong value is an error. */
+  record Latencies(List<Sample> samples) {
+    List<String> listErrors() {
+      return samples.stream().map(Sample::error).filter(error -> !error.isEmpty()).toList();
+    }
+
     @Override
     public String toString() {
-      return "rows=%d errors=%d write_p99_ms=%.1f read_p99_ms=%.1f"
-          .formatted(rowCount, errorCount, writeMillis, readMillis);
+      List<String> errors = listErrors();
+      return "rows=%d errors=%d".formatted(samples.size(), errors.size())
+          + formatPercentiles("write", Sample::writeNanos)
+          + formatPercentiles("read", Sample::readNanos)
+          + (errors.isEmpty() ? "" : " first_error=" + errors.get(0));
+    }
+
+    private String formatPercentiles(String name, ToLongFunction<Sample> nanos) {
+      return Quantiles.percentiles()
+          .indexes(50, 90, 99)
+          .compute(samples.stream().mapToLong(nanos).toArray())
+          .entrySet()
+          .stream()
+          .map(entry -> " %s_p%d_ms=%.1f".formatted(name, entry.getKey(), entry.getValue() / 1e6))
+          .collect(Collectors.joining());
     }
   }
 
-  private record Sample(boolean isCorrect, long writeNanos, long readNanos) {}
+  /** One write and its read. {@code error} is empty if both were correct. */
+  record Sample(String error, long writeNanos, long readNanos) {}
 
   private final StressTable table;
   private long nextRowIndex;
@@ -48,18 +67,7 @@ final class OrdinaryClient {
       startNanos += INTERVAL_NANOS;
       Uninterruptibles.sleepUninterruptibly(startNanos - System.nanoTime(), NANOSECONDS);
     } while (!isDone.getAsBoolean());
-    List<Sample> samples = pairs.stream().map(CompletableFuture::join).toList();
-
-    return new Latencies(
-        samples.size(),
-        samples.stream().filter(sample -> !sample.isCorrect).count(),
-        computeP99Millis(samples, Sample::writeNanos),
-        computeP99Millis(samples, Sample::readNanos));
-  }
-
-  private static double computeP99Millis(List<Sample> samples, ToLongFunction<Sample> nanos) {
-    return Quantiles.percentiles().index(99).compute(samples.stream().mapToLong(nanos).toArray())
-        / 1e6;
+    return new Latencies(pairs.stream().map(CompletableFuture::join).toList());
   }
 
   private CompletableFuture<Sample> writeAndRead(long startNanos) {
@@ -77,10 +85,13 @@ final class OrdinaryClient {
                   .thenApply(
                       actual ->
                           new Sample(
-                              value.equals(actual),
+                              value.equals(actual)
+                                  ? ""
+                                  : "wrong value of rowKey=" + key.toStringUtf8(),
                               writtenNanos - startNanos,
                               System.nanoTime() - writtenNanos));
             })
-        .exceptionally(failure -> new Sample(false, System.nanoTime() - startNanos, 0));
+        .exceptionally(
+            failure -> new Sample(failure.toString(), System.nanoTime() - startNanos, 0));
   }
 }

@@ -72,7 +72,7 @@ public final class StressCommand implements Subcommand {
       System.out.print(result.report());
       List<String> lostServers = servers.listLostServers(admin);
       System.out.println("lost_servers=" + lostServers);
-      return result.isValid() && lostServers.isEmpty() && beside.errorCount() == 0 ? 0 : 1;
+      return result.isValid() && lostServers.isEmpty() && beside.listErrors().isEmpty() ? 0 : 1;
     }
   }
 }

@@ -20,14 +20,17 @@ import org.slf4j.LoggerFactory;
 /**
  * Parses the admitted requests of one call, and passes them to its service.
  *
- * <p>From a request that is too large for a network thread on, all events of the call run on a
- * pool, in their order. Either way they run one at a time.
+ * <p>Starting with a request that is too large for a network thread, or for the rest of its time
+ * slice, all events of the call run on a pool, in their order. Either way they run one at a time.
  */
 final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
   private static final Logger logger = LoggerFactory.getLogger(AdmittingListener.class);
 
+  /** The threads for requests that exceed a network thread's time slice, and its size limit. */
+  record Pools(Executor overflow, Executor large) {}
+
   private final Environment environment;
-  private final Executor pool;
+  private final Pools pools;
   private final ServerCall<?, ?> call;
   private final PrototypeMarshaller<Q> marshaller;
   private final ServerCall.Listener<Q> service;
@@ -41,12 +44,12 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
 
   AdmittingListener(
       Environment environment,
-      Executor pool,
+      Pools pools,
       ServerCall<?, ?> call,
       PrototypeMarshaller<Q> marshaller,
       ServerCall.Listener<Q> service) {
     this.environment = environment;
-    this.pool = pool;
+    this.pools = pools;
     this.call = call;
     this.marshaller = marshaller;
     this.service = service;
@@ -56,11 +59,8 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
   public void onMessage(Object message) {
     if (message instanceof LargeRequest request && eventExecutor == null) {
       try {
-        if (request.isInline()) {
-          request.reserveObjects(marshaller);
-        }
-        if (!request.isInline()) {
-          environment.reachProbe("api.large-request");
+        Executor pool = choosePool(request);
+        if (pool != null) {
           eventExecutor =
               Context.current().fixedContextExecutor(MoreExecutors.newSequentialExecutor(pool));
         }
@@ -103,6 +103,20 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
           listener.releaseMemory();
           listener.service.onComplete();
         });
+  }
+
+  /** Returns null if the request is handled on the calling thread. */
+  private @Nullable Executor choosePool(LargeRequest request) throws StatusException, IOException {
+    if (request.isInline()) {
+      request.reserveObjects(marshaller);
+    }
+    if (!request.isInline()) {
+      environment.reachProbe("api.large-request");
+      return pools.large;
+    }
+    // Without memory for the queue, the busy thread slows the sender, which is better than a
+    // refusal.
+    return request.hasTimeSlice() || !request.tryReserveForQueue() ? null : pools.overflow;
   }
 
   /** An event takes the listener as its argument, so that its lambda needs no allocation. */

@@ -5,10 +5,12 @@ import com.google.common.io.Closeables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Message;
+import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryPool;
 import io.froe.runtime.memory.MemoryUse;
 import io.froe.storage.edit.ApiLimits;
+import io.froe.transport.DetachableGzip;
 import io.froe.transport.Refusals;
 import io.grpc.Detachable;
 import io.grpc.KnownLength;
@@ -18,6 +20,9 @@ import io.grpc.StatusException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The unparsed bytes of one request, and the memory that is reserved for it. Not thread-safe. */
 final class LargeRequest implements Closeable {
@@ -29,7 +34,10 @@ final class LargeRequest implements Closeable {
   /** What a batch may take on a network thread without a reservation. */
   private static final int UNRESERVED_BYTES = 2 << 20;
 
-  private static final int INFLATION_STEP_BYTES = 64 << 10;
+  private static final int INFLATION_STEP_BYTES = 16 << 10;
+
+  /** Longer than that of reads, because one thread applies batches with less CPU than several. */
+  private static final Duration TIME_SLICE = Duration.ofMillis(10);
 
   /** A write is at once a parsed message, an edit, an entry and a log record. */
   private static final int COPY_COUNT = 4;
@@ -40,7 +48,12 @@ final class LargeRequest implements Closeable {
    * @param isBatch whether the handler applies the request at once, or puts it in a queue that has
    *     a budget of its own
    */
-  record Limits(MemoryPool memory, boolean isBatch, long maxSerializedBytes, long maxObjectBytes) {}
+  record Limits(
+      Environment environment,
+      MemoryPool memory,
+      boolean isBatch,
+      long maxSerializedBytes,
+      long maxObjectBytes) {}
 
   private final Limits limits;
   private MemoryBudget budget;
@@ -48,6 +61,8 @@ final class LargeRequest implements Closeable {
   private long requiredBytes;
   private long reservedBytes;
   private InputStream content = InputStream.nullInputStream();
+  private @Nullable InputStream compressedContent;
+  private ByteString inflatedContent = ByteString.EMPTY;
   private int serializedBytes;
   private long objectBytes = -1;
 
@@ -68,20 +83,43 @@ final class LargeRequest implements Closeable {
       content = stream instanceof Detachable detachable ? detachable.detach() : stream;
       return;
     }
-    // A compressed message shows its size only as it is inflated.
-    ByteString bytes = ByteString.EMPTY;
-    ByteString part;
-    do {
-      part = ByteString.readFrom(ByteStreams.limit(stream, INFLATION_STEP_BYTES));
+    compressedContent = DetachableGzip.detachStream(stream);
+    inflateContent(() -> serializedBytes <= MAX_INLINE_BYTES && hasTimeSlice());
+  }
+
+  /** A compressed message shows its size only as it is inflated. */
+  private void inflateContent(BooleanSupplier mayContinue) throws StatusException, IOException {
+    while (compressedContent != null && mayContinue.getAsBoolean()) {
+      ByteString part =
+          ByteString.readFrom(ByteStreams.limit(compressedContent, INFLATION_STEP_BYTES));
       addSerializedBytes(part.size());
-      bytes = bytes.concat(part);
-    } while (part.size() == INFLATION_STEP_BYTES);
-    content = bytes.newInput();
+      inflatedContent = inflatedContent.concat(part);
+      if (part.size() < INFLATION_STEP_BYTES) {
+        InputStream wholeContent = inflatedContent.newInput();
+        closeContent();
+        content = wholeContent;
+      }
+    }
   }
 
   /** Returns whether the request is small enough to be handled on a network thread. */
   boolean isInline() {
-    return serializedBytes <= MAX_INLINE_BYTES && objectBytes <= MAX_INLINE_OBJECT_BYTES;
+    return compressedContent == null
+        && serializedBytes <= MAX_INLINE_BYTES
+        && objectBytes <= MAX_INLINE_OBJECT_BYTES;
+  }
+
+  boolean hasTimeSlice() {
+    return limits.environment.hasTimeSlice(TIME_SLICE);
+  }
+
+  /** Reserves all memory of a request that must wait for a thread, or returns false. */
+  boolean tryReserveForQueue() {
+    if (!budget.tryReserveBytes(requiredBytes - reservedBytes)) {
+      return false;
+    }
+    reservedBytes = requiredBytes;
+    return true;
   }
 
   /** Returns whether the request needs its memory only until its handler returns. */
@@ -94,6 +132,7 @@ final class LargeRequest implements Closeable {
     if (objectBytes >= 0) {
       return;
     }
+    inflateContent(() -> true);
     long maxObjectBytes =
         Math.min(
             limits.maxObjectBytes, budget.getMaxBytes() + getUnreservedBytes() - requiredBytes);
@@ -121,6 +160,9 @@ final class LargeRequest implements Closeable {
 
   /** Frees the unparsed bytes. */
   void closeContent() {
+    Closeables.closeQuietly(compressedContent);
+    compressedContent = null;
+    inflatedContent = ByteString.EMPTY;
     Closeables.closeQuietly(content);
     content = InputStream.nullInputStream();
   }
@@ -151,7 +193,10 @@ final class LargeRequest implements Closeable {
   private void reserveBytes(long addedBytes) throws StatusException {
     requiredBytes += addedBytes;
     long byteCount = Math.max(0, requiredBytes - getUnreservedBytes()) - reservedBytes;
-    if (byteCount > 0 && !budget.tryReserveBytes(byteCount)) {
+    if (byteCount <= 0) {
+      return;
+    }
+    if (!budget.tryReserveBytes(byteCount)) {
       throw Refusals.createOverloaded(budget + " and lacks requiredBytes=" + byteCount)
           .asException();
     }

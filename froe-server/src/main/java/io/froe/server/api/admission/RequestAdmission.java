@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Executor;
 
 /**
  * Puts a check in front of services: a request is parsed only once its memory is reserved, and is
@@ -37,14 +36,16 @@ public final class RequestAdmission {
 
   private final Environment environment;
   private final MemoryPool memory;
-  private final Executor executor;
+  private final AdmittingListener.Pools pools;
 
   public RequestAdmission(Environment environment, MemoryPool memory) {
     this.environment = environment;
     this.memory = memory;
-    executor =
-        environment.createExecutor(
-            "large-request", Math.max(2, environment.getProcessorCount() / 2));
+    pools =
+        new AdmittingListener.Pools(
+            environment.createExecutor("request", environment.getProcessorCount()),
+            environment.createExecutor(
+                "large-request", Math.max(2, environment.getProcessorCount() / 2)));
   }
 
   public ServerServiceDefinition guardDataService(ServerServiceDefinition service) {
@@ -80,6 +81,7 @@ public final class RequestAdmission {
     PrototypeMarshaller<Q> marshaller = (PrototypeMarshaller<Q>) method.getRequestMarshaller();
     LargeRequest.Limits limits =
         new LargeRequest.Limits(
+            environment,
             memory,
             BATCH_METHODS.contains(method.getBareMethodName()),
             maxSerializedBytes,
@@ -90,7 +92,7 @@ public final class RequestAdmission {
         (call, headers) ->
             new AdmittingListener<>(
                 environment,
-                executor,
+                pools,
                 call,
                 marshaller,
                 definition.getServerCallHandler().startCall((ServerCall<Q, R>) call, headers)));
@@ -111,7 +113,7 @@ public final class RequestAdmission {
         return request;
       } catch (StatusException | IOException | RuntimeException e) {
         if (request != null) {
-          request.releaseMemory();
+          request.close();
         }
         return e;
       }

@@ -22,6 +22,7 @@ import io.froe.storage.row.MemoryShortageException;
 import io.froe.storage.row.ReadAbandonedException;
 import io.froe.storage.row.ReadBudget;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -31,14 +32,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs a request on threads that suit its cost, which is known only as it runs.
  *
- * <p>The first attempt uses the calling thread, with a small {@link ReadBudget}. If that does not
- * suffice, the next runs on the pool for rows or for scans. A large row or a slow filter then moves
- * to a small pool of its own, so that such requests cannot take all processors. Thread-safe.
+ * <p>The first attempt uses the calling thread, with a small {@link ReadBudget} and within that
+ * thread's time slice. If they do not suffice, the next runs on the pool for rows or for scans. A
+ * large row or a slow filter then moves to a small pool of its own, so that such requests cannot
+ * take all processors. Thread-safe.
  */
 final class RequestScheduler {
   // Few threads, because each may hold a 256 MB row or compute for seconds.
   private static final int LARGE_ROW_THREADS = 2;
   private static final int MAX_QUEUED_LARGE_ROWS = 16;
+
+  /** What all first attempts together may add to the latency of a network thread's other calls. */
+  private static final Duration TIME_SLICE = Duration.ofMillis(1);
 
   /** One attempt at a request. It throws {@link WouldBlockException} to get the next mode. */
   interface Attempt {
@@ -50,6 +55,7 @@ final class RequestScheduler {
   private final WorkTracker workTracker;
   private final Function<Rejection, CompletableFuture<RangeResponse>> rejectionHandler;
   private final MemoryPool memory;
+  private final BooleanSupplier lacksTimeSlice;
   private final FairPool rowPool;
   private final FairPool scanPool;
   private final FairPool largeRowPool;
@@ -62,6 +68,7 @@ final class RequestScheduler {
       Function<Rejection, CompletableFuture<RangeResponse>> rejectionHandler) {
     this.environment = environment;
     memory = context.getMemoryPool();
+    lacksTimeSlice = () -> !environment.hasTimeSlice(TIME_SLICE);
     workTracker = context.getWorkTracker();
     this.rejectionHandler = rejectionHandler;
     int threadCount = settings.get(ApiSettings.READ_THREADS);
@@ -85,7 +92,7 @@ final class RequestScheduler {
       boolean allowsLargeRows,
       Attempt attempt) {
     CompletableFuture<RangeResponse> response =
-        tryAttempt(request, attempt, new ReadBudget(ReadMode.CACHED_ONLY, () -> false, memory));
+        tryAttempt(request, attempt, new ReadBudget(ReadMode.CACHED_ONLY, lacksTimeSlice, memory));
     if (response != null) {
       return response;
     }

@@ -1,0 +1,74 @@
+package io.froe.transport;
+
+import io.froe.runtime.network.TimeSlice;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.channel.IoEventLoop;
+import io.grpc.netty.shaded.io.netty.channel.IoHandlerFactory;
+import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.ServerChannel;
+import io.grpc.netty.shaded.io.netty.channel.SingleThreadIoEventLoop;
+import io.grpc.netty.shaded.io.netty.channel.epoll.Epoll;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollIoHandler;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollServerSocketChannel;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollSocketChannel;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import io.grpc.netty.shaded.io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.concurrent.Executor;
+
+/** Network threads that each have a {@link TimeSlice}. A thread starts with its first socket. */
+final class EventLoops extends MultiThreadIoEventLoopGroup {
+  static final Class<? extends Channel> CHANNEL_TYPE =
+      Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+  static final Class<? extends ServerChannel> SERVER_CHANNEL_TYPE =
+      Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+
+  /** By default, Netty runs queued tasks for a second before it polls again. */
+  private static final long TASK_QUANTUM_MILLIS = 2;
+
+  private EventLoops(String name, int threadCount, IoHandlerFactory handlers) {
+    super(threadCount, new DefaultThreadFactory("froe-" + name, /* daemon= */ true), handlers);
+  }
+
+  static EventLoops createBlockingLoops(String name, int threadCount) {
+    return new EventLoops(
+        name,
+        threadCount,
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  /** Creates threads that never block, and so occupy a core each. Only for Linux. */
+  static EventLoops createPollingLoops(int threadCount) {
+    return new EventLoops(
+        "poller",
+        threadCount,
+        EpollIoHandler.newFactory(0, () -> (selectNow, hasTasks) -> selectNow.get()));
+  }
+
+  @Override
+  protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... unused) {
+    return new SingleThreadIoEventLoop(
+        this,
+        executor,
+        handlers,
+        Integer.MAX_VALUE,
+        RejectedExecutionHandlers.reject(),
+        TASK_QUANTUM_MILLIS) {
+      private final TimeSlice slice = new TimeSlice();
+
+      @Override
+      protected void run() {
+        slice.attachThread();
+        super.run();
+      }
+
+      @Override
+      protected int runIo() {
+        slice.resetTime();
+        return super.runIo();
+      }
+    };
+  }
+}
