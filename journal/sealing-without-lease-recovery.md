@@ -28,7 +28,12 @@ HDFS never re-replicates an open file, so its content has to reach a closed one.
 - **A file whose header sync ran on a short pipeline stalled a seal for good** (3 of 60 seeds of `RandomFaultLogTest`). HDFS had recorded a length before Froe's three-replica check failed the sync. The one replica then rebooted, and the sealer waited for a second that never existed. The client now refuses such a block before its first sync.
 - **Abandoned standby files have the same problem, slowly.** They stay open above the current file, so a sealer must fence them, and their disks get replaced one by one. The empty prefix copy marks them as unused.
 - A power loss followed by the loss of two disks now needs `datanode.trust-unverified-replicas` in the simulation too. The real DataNode always did; the old simulated HDFS knew which replica was right.
-- **A corrupt unacknowledged tail blocked a seal for good** (7 of about 53,000 seeds). One disk was gone, two had rebooted, and the longer replica was corrupt in a way that only Froe's checksums see. The first fix (`8c20e97d`) let the shorter one decide, and those seeds passed. The independent review showed its price: if the shorter one is damaged too and the intact third is only late, writes are lost where the seal used to wait. The shorter one is a lone rebooted replica, so it now needs the operator's word like any other. The random simulation does not give that word in this case yet.
+- **A corrupt unacknowledged tail blocked a seal for good** (7 of about 53,000 seeds). One disk was gone, two had rebooted, and the longer replica was corrupt in a way that only Froe's checksums see. The first fix (`8c20e97d`) let the shorter one decide, and those seeds passed. The independent review showed its price: if the shorter one is damaged too and the intact third is only late, writes are lost where the seal used to wait. The shorter one is a lone rebooted replica, so it now needs the operator's word like any other. The random simulation gives that word in exactly this case.
+- **Corruption that HDFS's checksums reveal could still shorten a log** (by review; `waitsForTheIntactReplicaBesideTwoDamagedOnes` reproduces it). A rebooted DataNode scanned its replica and reported only the valid prefix, so the sealer could not tell a corrupt replica from a short one, and two of them outvoted a late third. The scan is gone: a node reports what it stores, and the sealer reads without HDFS's checksums, so that all corruption takes one path. That also saves a cold start the read of every open log on three disks. What no rule can detect is two replicas that both end early with valid checksums: they look exactly like a log whose last sync did not finish.
+
+## Sealing without a tail copy
+
+The copy of the tail needs about ten round trips and five NameNode edits, 0.1 to 0.5 s under load, and was the largest variable part of a warm heal. A note is written after its fsync. So if all three nodes respond, the lowest note is both an upper bound of what was acknowledged and on three disks, and the log can end there with no copy. Logs avoid their writer's host and rack, so this also covers a silent host and a rack. The sealer waits up to 100 ms for the third response, inside the read lease.
 
 ## Removed
 

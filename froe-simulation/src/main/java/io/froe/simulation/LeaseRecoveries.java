@@ -23,7 +23,6 @@ final class LeaseRecoveries {
 
   private final SimulatedHdfs hdfs;
   private final Simulation simulation;
-  double stuckProbability;
   long extraDelayNanos;
 
   LeaseRecoveries(SimulatedHdfs hdfs, Simulation simulation) {
@@ -33,12 +32,6 @@ final class LeaseRecoveries {
 
   /** Starts an attempt, which invalidates the running one. */
   void startAttempt(StoredFile file, boolean isImmediate) {
-    if (!file.isLeaseRevoked && file.hasBlock) {
-      file.isRecoveryStuck =
-          simulation.drawBoolean(stuckProbability)
-              && file.replicas.stream().allMatch(replica -> replica.state == Replica.State.WRITING);
-      file.isRecoveryLost = file.isRecoveryStuck && simulation.drawBoolean(0.5);
-    }
     file.isLeaseRevoked = true;
     long attempt = ++file.recoveryAttempt;
     if (!file.hasBlock) {
@@ -67,9 +60,6 @@ final class LeaseRecoveries {
 
   /** A replica whose fsync is interrupted fails its part of the recovery. */
   private void stopWriter(StoredFile file, List<Replica> candidates) {
-    if (file.isRecoveryStuck && file.isRecoveryLost) {
-      return;
-    }
     if (file.isSyncInProgress) {
       candidates.removeIf(replica -> replica.node.isDiskStalled());
       if (!file.isPipelineBroken
@@ -87,8 +77,6 @@ final class LeaseRecoveries {
     }
     if (attempt != file.recoveryAttempt) {
       simulation.countProbe("hdfs.recovery-preempted");
-    } else if (file.isRecoveryStuck) {
-      simulation.countProbe("hdfs.recovery-stuck");
     } else {
       commitRecovery(file, candidates);
     }

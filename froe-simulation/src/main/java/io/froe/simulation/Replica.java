@@ -1,7 +1,5 @@
 package io.froe.simulation;
 
-import static io.froe.simulation.StoredFile.CHUNK_BYTES;
-
 import io.froe.runtime.filestore.ReplicaReport;
 import java.util.OptionalLong;
 
@@ -55,16 +53,14 @@ final class Replica {
     syncedLength = Math.min(syncedLength, finalLength);
   }
 
-  /** The node verifies checksums only if the replica lacks its noted length. */
   ReplicaReport createReport() {
     OptionalLong noted = state == State.FINALIZED ? OptionalLong.of(length) : notedLength;
-    boolean isScanned = noted.isEmpty() || length < noted.getAsLong();
-    int readableLength =
-        isScanned && !isCorruptionSilent && isCorruptIn(0, length)
-            ? corruptOffset / CHUNK_BYTES * CHUNK_BYTES
-            : length;
     boolean isTrusted = noted.isEmpty() && node.trustsUnverifiedReplicas();
-    return new ReplicaReport(/* isFenced= */ true, readableLength, noted, isTrusted);
+    return new ReplicaReport(/* isFenced= */ true, length, noted, isTrusted);
+  }
+
+  boolean isDamagedBeyond(int offset) {
+    return isCorruptIn(offset, length) || notedLength.orElse(0) > Math.max(offset, length);
   }
 
   boolean isCorruptIn(long start, long end) {

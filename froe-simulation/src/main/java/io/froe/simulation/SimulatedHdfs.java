@@ -145,12 +145,19 @@ public final class SimulatedHdfs {
     return countIntact(file, file.staleReplicas, excludedNodes);
   }
 
-  /** Returns whether the file is open, and its only replica has lost its noted length. */
-  public boolean hasLoneUnverifiedReplica(String path) throws IOException {
+  /**
+   * Returns whether {@code node} has a replica without a noted length that no other can confirm:
+   * one is lost, and the other is lost too or is damaged in bytes that this one lacks.
+   */
+  public boolean hasLoneUnverifiedReplica(String path, StorageNode node) throws IOException {
     StoredFile file = namespace.getFile(path);
+    Replica replica = file.findReplica(node);
     return file.reportedLength > 0
-        && file.replicas.size() == 1
-        && file.replicas.get(0).createReport().notedLength().isEmpty();
+        && replica != null
+        && replica.createReport().notedLength().isEmpty()
+        && file.replicas.size() < REPLICA_COUNT
+        && file.replicas.stream()
+            .allMatch(other -> other == replica || other.isDamagedBeyond(replica.length));
   }
 
   /** While unavailable, only syncs of established pipelines and reads of open files succeed. */
@@ -204,11 +211,6 @@ public final class SimulatedHdfs {
   /** Adds {@code delay} to each lease recovery attempt. */
   public void setLeaseRecoveryDelay(Duration delay) {
     leaseRecoveries.extraDelayNanos = delay.toNanos();
-  }
-
-  /** Makes this fraction of files unclosable by lease recovery, until a replica's node restarts. */
-  public void setStuckRecoveryProbability(double probability) {
-    leaseRecoveries.stuckProbability = probability;
   }
 
   public Cancellable addFaultInjector(FaultInjector injector) {

@@ -94,7 +94,7 @@ final class SimulatedReadableFile implements ReadableFile {
               if (file.isDeleted) {
                 throw new FileNotFoundException("path=" + path + " was deleted");
               }
-              return file.readBytes(source.apply(), path, position, length);
+              return file.readBytes(source.apply(), path, position, length, onlyNode == null);
             });
     System.arraycopy(bytes, 0, buffer, offset, length);
   }
@@ -132,7 +132,7 @@ final class SimulatedReadableFile implements ReadableFile {
     List<Replica> replicas = getReplicas();
     for (int step = 0; step < replicas.size(); step++) {
       Replica replica = replicas.get((preferredIndex + step) % replicas.size());
-      if (file.canServe(replica, start, end)) {
+      if (file.canServe(replica, start, end, onlyNode == null)) {
         return replica;
       }
     }

@@ -42,12 +42,6 @@ final class StoredFile {
   boolean isPipelineBroken;
   boolean isSyncInProgress;
 
-  /** Lease recovery fails until a DataNode of the file restarts. */
-  boolean isRecoveryStuck;
-
-  /** The stuck recovery does not even reach the pipeline, so the writer syncs on. */
-  boolean isRecoveryLost;
-
   long recoveryAttempt;
 
   StoredFile(boolean isDirectory) {
@@ -67,7 +61,6 @@ final class StoredFile {
     if (replica != null && replica.state == Replica.State.WRITING) {
       replica.state = Replica.State.RESTARTED;
       isPipelineBroken = true;
-      isRecoveryStuck = false;
     }
   }
 
@@ -130,14 +123,16 @@ final class StoredFile {
     return running.get(preferredIndex % running.size()).length;
   }
 
-  boolean canServe(Replica replica, long start, long end) {
+  boolean canServe(Replica replica, long start, long end, boolean verifiesChecksums) {
     return replica.node.isResponsive()
         && replica.length >= end
-        && (replica.isCorruptionSilent || !replica.isCorruptIn(start, end));
+        && (!verifiesChecksums || replica.isCorruptionSilent || !replica.isCorruptIn(start, end));
   }
 
-  byte[] readBytes(Replica replica, String path, long position, int length) throws IOException {
-    if (!canServe(replica, position, position + length)) {
+  byte[] readBytes(
+      Replica replica, String path, long position, int length, boolean verifiesChecksums)
+      throws IOException {
+    if (!canServe(replica, position, position + length, verifiesChecksums)) {
       throw new IOException(
           "node=" + replica.node + " cannot serve path=" + path + " at position=" + position);
     }

@@ -29,7 +29,6 @@ final class ReplicaFence {
   private final FsDatasetSpi<?> dataset;
   private final SyncedLengths syncedLengths;
   private final boolean trustsUnverifiedReplicas;
-  private final ReplicaVerifier verifier = new ReplicaVerifier();
   private final Map<ExtendedBlockId, SyncGate> gates = new ConcurrentHashMap<>();
 
   ReplicaFence(
@@ -44,16 +43,11 @@ final class ReplicaFence {
     return gates.computeIfAbsent(blockId, unused -> new SyncGate(blockId, syncedLengths));
   }
 
-  /** Scans the replica unless it has its noted length. */
   ReplicaLengths fenceReplica(ExtendedBlock block) throws IOException {
     if (findReplica(block).getState() == ReplicaState.RBW) {
       getGate(ExtendedBlockId.fromExtendedBlock(block)).rejectSyncs();
     }
     ReplicaLengths.Builder lengths = inspectReplica(block).toBuilder();
-    if (!lengths.hasNotedLength() || lengths.getReadableLength() < lengths.getNotedLength()) {
-      long validLength = verifier.findValidLength(findReplica(block));
-      lengths.setReadableLength(Math.min(lengths.getReadableLength(), validLength));
-    }
     return lengths.setIsTrusted(trustsUnverifiedReplicas && !lengths.hasNotedLength()).build();
   }
 

@@ -15,6 +15,9 @@ public interface LogReplica {
    */
   ReplicaReport fenceReplica() throws IOException;
 
-  /** Opens the first {@code length} bytes of this replica alone. */
+  /**
+   * Opens the first {@code length} bytes of this replica alone. Reads skip the store's checksums,
+   * so that the caller can tell corruption from a failed read.
+   */
   ReadableFile openReplica(long length) throws IOException;
 }

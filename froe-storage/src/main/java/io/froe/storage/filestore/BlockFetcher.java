@@ -14,10 +14,7 @@ import org.apache.hadoop.hdfs.protocol.datatransfer.InvalidEncryptionKeyExceptio
 import org.apache.hadoop.net.NetUtils;
 import org.apache.hadoop.security.UserGroupInformation;
 
-/**
- * Reads from one chosen replica, with HDFS's checksums and with the socket timeout of one client.
- * Thread-safe.
- */
+/** Reads from one chosen replica, with the socket timeout of one client. Thread-safe. */
 final class BlockFetcher {
   private final DFSClient client;
   private final Configuration configuration;
@@ -34,6 +31,7 @@ final class BlockFetcher {
       String path,
       LocatedBlock block,
       boolean isFinalized,
+      boolean verifiesChecksums,
       DatanodeInfo node,
       long position,
       ByteBuffer output)
@@ -50,7 +48,7 @@ final class BlockFetcher {
             .setBlockToken(block.getBlockToken())
             .setStartOffset(position - block.getStartOffset())
             .setLength(output.remaining())
-            .setVerifyChecksum(true)
+            .setVerifyChecksum(verifiesChecksums)
             .setClientName(client.getClientName())
             .setCachingStrategy(client.getDefaultReadCachingStrategy())
             .setAllowShortCircuitLocalReads(isFinalized)

@@ -264,7 +264,14 @@ final class HdfsReadableFile implements ReadableFile {
       throws IOException {
     context
         .fetcher()
-        .fetchBytes(path, block, !locations.isUnderConstruction(), node, position, output);
+        .fetchBytes(
+            path,
+            block,
+            !locations.isUnderConstruction(),
+            /* verifiesChecksums= */ onlyNode == null,
+            node,
+            position,
+            output);
   }
 
   /** Has HDFS replace replicas that failed a checksum where another replica passed it. */

@@ -117,10 +117,6 @@ final class FaultActions {
     boolean canSync = random.nextBoolean();
     Runnable repair = canSync ? cutControlPlane(name) : cutAllButClients(name);
     hdfs.setNameNodeReachable(name, false);
-    if (canSync && random.nextBoolean()) {
-      // Only the expiry of the directory check can then stop the writer.
-      hdfs.setStuckRecoveryProbability(1);
-    }
     fenceServer(name);
     return combineRepairs(List.of(repair, () -> hdfs.setNameNodeReachable(name, true)));
   }

@@ -185,7 +185,6 @@ public final class RandomRun {
 
   private void injectToleratedFaults() {
     for (int count = 1 + random.nextInt(2); count > 0; count--) {
-      cluster.getHdfs().setStuckRecoveryProbability(random.nextInt(4) == 0 ? 0.5 : 0);
       // An earlier fault may have fenced a server since the last wait.
       awaitStableCluster();
       new ToleratedFaults(cluster, actions, workload).injectFault();
@@ -213,7 +212,6 @@ public final class RandomRun {
   private void setBackgroundFaults(boolean isEnabled) {
     simulation.setTaskStallProbability(drawProbability(isEnabled, 0.02));
     cluster.getHdfs().setFaultProbability(drawProbability(isEnabled, 0.05));
-    cluster.getHdfs().setStuckRecoveryProbability(drawProbability(isEnabled, 1.5));
     cluster
         .getHdfs()
         .setLeaseRecoveryDelay(Duration.ofMillis((long) drawProbability(isEnabled, 4000)));

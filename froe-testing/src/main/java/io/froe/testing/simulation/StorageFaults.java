@@ -184,10 +184,7 @@ final class StorageFaults {
   }
 
   private boolean hasLoneReplica(StorageNode node) {
-    return !listFiles(
-            path ->
-                hdfs.hasLoneUnverifiedReplica(path) && hdfs.getReplicaNodes(path).contains(node))
-        .isEmpty();
+    return !listFiles(path -> hdfs.hasLoneUnverifiedReplica(path, node)).isEmpty();
   }
 
   /** Returns all DataNodes, first those of an under-replicated file or else of an open one. */

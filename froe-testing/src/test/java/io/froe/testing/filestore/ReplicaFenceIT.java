@@ -168,7 +168,7 @@ class ReplicaFenceIT {
     assertThat(fenceReplica(path, 0)).isEqualTo(new ReplicaReport(true, 8192, notedLength));
     assertThat(fenceReplica(path, 1)).isEqualTo(new ReplicaReport(true, 4096, notedLength));
     assertThatThrownBy(() -> assertContent(findReplica(path, 2).openReplica(SYNCED_LENGTH)))
-        .hasMessageContaining("Checksum");
+        .isInstanceOf(AssertionError.class);
     assertContent(hdfs.store.openFilePrefix(path, SYNCED_LENGTH));
 
     hdfs.killNodes(getDataNodes());
@@ -181,7 +181,7 @@ class ReplicaFenceIT {
     assertThat(fenceReplica(path, 0))
         .isEqualTo(new ReplicaReport(true, 8192, OptionalLong.empty(), /* isTrusted= */ true));
     assertThat(fenceReplica(path, 2))
-        .isEqualTo(new ReplicaReport(true, 2048, OptionalLong.empty()));
+        .isEqualTo(new ReplicaReport(true, 8192, OptionalLong.empty()));
     hdfs.store.delete(path);
     awaitDeletion(blockFiles);
   }

@@ -27,6 +27,7 @@ class EditOrderFailureTest {
     try (SimulatedCluster cluster =
         SimulatedCluster.createBuilder(1)
             .putSetting("split.replay-memory-fraction", "0.001")
+            .putSetting("standby.group-size", "0")
             .startCluster()) {
       SimulatedTable table = cluster.createTable();
       table.putRows("a", 300);

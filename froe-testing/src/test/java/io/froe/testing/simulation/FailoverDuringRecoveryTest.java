@@ -2,10 +2,13 @@ package io.froe.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.froe.simulation.FileFault;
+import io.froe.simulation.FileOperation;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.Simulation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,6 +30,7 @@ class FailoverDuringRecoveryTest {
         "recovery.fencing-durable",
         "wal.seal-renamed",
         "wal.fence-file",
+        "wal.seal-keeps-tail",
         "wal.seal-copy",
         "recovery.log-sealed",
         "recovery.death-appended",
@@ -57,7 +61,7 @@ class FailoverDuringRecoveryTest {
   @MethodSource("listRecoverySteps")
   void successorFinishesTheRecoveryOfACrashedCoordinator(String probe) throws IOException {
     var reached = simulation.triggerOnProbe(probe, process -> coordinator.crash());
-    cluster.getProcess(VICTIM).crash();
+    crashVictim(probe);
     cluster.runUntil(reached::isDone);
 
     table.verifyRows();
@@ -71,7 +75,7 @@ class FailoverDuringRecoveryTest {
   @MethodSource("listRecoverySteps")
   void pausedCoordinatorResumesAfterItsSuccessorHasFinished(String probe) throws IOException {
     var reached = simulation.triggerOnProbe(probe, process -> coordinator.pause());
-    cluster.getProcess(VICTIM).crash();
+    crashVictim(probe);
     cluster.runUntil(reached::isDone);
     cluster.getAdmin().awaitRecoveriesRetired();
     table.deleteRow("row-5");
@@ -99,5 +103,22 @@ class FailoverDuringRecoveryTest {
 
     assertThat(coordinator.isAlive()).isFalse();
     assertThat(simulation.getProbeCount("split.output-relearned")).isGreaterThanOrEqualTo(3);
+  }
+
+  /** The sealer copies the tail only if a DataNode does not respond. */
+  private void crashVictim(String probe) {
+    if (probe.equals("wal.seal-copy")) {
+      AtomicInteger requestCount = new AtomicInteger();
+      cluster
+          .getHdfs()
+          .addFaultInjector(
+              (process, operation, path) ->
+                  operation == FileOperation.FENCE_REPLICA
+                          && simulation.getProbeCount(probe) == 0
+                          && requestCount.incrementAndGet() % 3 > 0
+                      ? FileFault.FAIL_BEFORE
+                      : null);
+    }
+    cluster.getProcess(VICTIM).crash();
   }
 }

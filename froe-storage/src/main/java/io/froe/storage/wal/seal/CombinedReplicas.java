@@ -3,25 +3,31 @@ package io.froe.storage.wal.seal;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.storage.wal.seal.FenceRound.Response;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads an open log file from replicas of different lengths, each as far as it reaches. All are
- * prefixes of the same bytes, so a short replica can replace a corrupt part of a long one.
+ * Reads an open log file from replicas of different lengths. All are prefixes of the same bytes, so
+ * a short replica can replace a corrupt part of a long one.
  *
- * <p>Thread-safe. Each read opens its replicas anew.
+ * <p>Thread-safe. Each read opens its replica anew.
  */
 final class CombinedReplicas implements ReadableFile {
-  private final List<Response> shortestFirst;
+  static final class UnreadableException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private UnreadableException(long position, @Nullable IOException cause) {
+      super("no replica is readable at position=" + position + ": " + cause, cause);
+    }
+  }
+
+  private final List<Response> responses;
   private final long fileLength;
+  private volatile int preferredIndex;
 
   CombinedReplicas(List<Response> responses, long fileLength) {
+    this.responses = responses;
     this.fileLength = fileLength;
-    shortestFirst =
-        responses.stream()
-            .sorted(Comparator.comparingLong(response -> response.report().readableLength()))
-            .toList();
   }
 
   @Override
@@ -32,41 +38,39 @@ final class CombinedReplicas implements ReadableFile {
   @Override
   public void readFully(long position, byte[] buffer, int offset, int length) throws IOException {
     IOException failure = null;
-    int count = 0;
-    for (Response response : shortestFirst) {
+    int firstIndex = preferredIndex;
+    for (int step = 0; step < responses.size(); step++) {
+      int index = (firstIndex + step) % responses.size();
       try {
-        count += readStoredPart(response, position + count, buffer, offset + count, length - count);
+        if (getReplicaLength(index) >= position + length) {
+          readFullyFromReplica(index, position, buffer, offset, length);
+          preferredIndex = index;
+          return;
+        }
       } catch (IOException e) {
         failure = e;
       }
     }
-    if (count < length) {
-      throw new IOException("no replica is readable at position=" + (position + count), failure);
-    }
+    throw new UnreadableException(position, failure);
   }
 
   /** Keeps the bytes of {@code buffer} that lie beyond the end of the replica. */
   @Override
   public void readFullyFromReplica(
       int replicaIndex, long position, byte[] buffer, int offset, int length) throws IOException {
-    if (replicaIndex >= shortestFirst.size()
-        || readStoredPart(shortestFirst.get(replicaIndex), position, buffer, offset, length) == 0) {
+    long replicaLength = getReplicaLength(replicaIndex);
+    if (replicaLength <= position) {
       throw new IOException("replicaIndex=" + replicaIndex + " has no position=" + position);
+    }
+    try (ReadableFile replica = responses.get(replicaIndex).replica().openReplica(replicaLength)) {
+      replica.readFully(position, buffer, offset, (int) Math.min(length, replicaLength - position));
     }
   }
 
   @Override
   public void close() {}
 
-  private static int readStoredPart(
-      Response response, long position, byte[] buffer, int offset, int length) throws IOException {
-    long replicaLength = response.report().readableLength();
-    int count = (int) Math.max(0, Math.min(length, replicaLength - position));
-    if (count > 0) {
-      try (ReadableFile replica = response.replica().openReplica(replicaLength)) {
-        replica.readFully(position, buffer, offset, count);
-      }
-    }
-    return count;
+  private long getReplicaLength(int index) {
+    return index < responses.size() ? responses.get(index).report().readableLength() : 0;
   }
 }

@@ -2,15 +2,28 @@ package io.froe.storage.wal.seal;
 
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.LogReplica;
+import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.ReplicaReport;
+import io.froe.storage.wal.CorruptLogException;
+import io.froe.storage.wal.format.BatchReader;
+import io.froe.storage.wal.format.Chunks;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One concurrent fence request to each replica of a file. Not thread-safe. */
 final class FenceRound {
+  private static final Logger logger = LoggerFactory.getLogger(FenceRound.class);
+
   record Response(LogReplica replica, ReplicaReport report) {}
 
   private record Request(LogReplica replica, CompletableFuture<ReplicaReport> report) {}
@@ -20,6 +33,8 @@ final class FenceRound {
   private final List<Request> pendingRequests = new ArrayList<>();
   private final List<Response> responses = new ArrayList<>();
   private final List<String> outcomes = new ArrayList<>();
+  private final Map<Response, Long> corruptOffsets = new LinkedHashMap<>();
+  private boolean isVerified;
 
   FenceRound(Environment environment, Executor executor, List<LogReplica> replicas) {
     this.environment = environment;
@@ -47,19 +62,56 @@ final class FenceRound {
     return List.copyOf(responses);
   }
 
+  OptionalLong findUpperBound(boolean hasWaited) {
+    return SealedLength.findUpperBound(getReports(), corruptOffsets.values(), hasWaited);
+  }
+
+  boolean isBoundSynced() {
+    return SealedLength.isBoundSynced(getReports());
+  }
+
   /** Blocks until another request has ended. Returns false if none was pending. */
   boolean awaitOutcome() throws IOException {
     if (pendingRequests.isEmpty()) {
       return false;
     }
-    environment.await(
-        CompletableFuture.anyOf(
-                pendingRequests.stream().map(Request::report).toArray(CompletableFuture<?>[]::new))
-            .handle((report, failure) -> true));
-    for (Request request : List.copyOf(pendingRequests)) {
-      if (request.report.isDone()) {
-        pendingRequests.remove(request);
-        collectOutcome(request);
+    collectOutcomesAfter(CompletableFuture.anyOf(getPendingReports()));
+    return true;
+  }
+
+  /** Blocks until all requests have ended, or {@code timeout} after they were sent. */
+  void awaitAllOutcomes(Duration timeout) throws IOException {
+    long remainingNanos = startNanos + timeout.toNanos() - environment.getMonotonicNanos();
+    CompletableFuture<Void> end = CompletableFuture.allOf(getPendingReports());
+    environment.schedule(Duration.ofNanos(Math.max(0, remainingNanos)), () -> end.cancel(false));
+    collectOutcomesAfter(end);
+  }
+
+  /**
+   * Reads the replicas whole, if their lengths decide the bound. It notes where each is corrupt,
+   * and treats an unreadable one as if it had not responded.
+   *
+   * @return whether it has read them, which it does once
+   */
+  boolean verifyReplicas(String path) {
+    if (isVerified
+        || getReports().stream()
+            .noneMatch(report -> report.isFenced() && report.notedLength().isEmpty())) {
+      return false;
+    }
+    isVerified = true;
+    environment.reachProbe("wal.seal-verifies-replicas");
+    for (Response response : getResponses()) {
+      long length = response.report().readableLength();
+      AtomicLong validLength = new AtomicLong();
+      try (ReadableFile replica = new CombinedReplicas(List.of(response), length)) {
+        new BatchReader(replica, path, length)
+            .readChunks((bytes, offset, position) -> validLength.addAndGet(Chunks.LENGTH));
+      } catch (CorruptLogException e) {
+        logger.warn("On node={}, {}", response.replica().getNodeName(), e.getMessage());
+        corruptOffsets.put(response, validLength.get());
+      } catch (IOException e) {
+        responses.remove(response);
       }
     }
     return true;
@@ -67,6 +119,27 @@ final class FenceRound {
 
   String describeOutcomes() {
     return String.join("; ", outcomes);
+  }
+
+  private List<ReplicaReport> getReports() {
+    return responses.stream()
+        .filter(response -> !corruptOffsets.containsKey(response))
+        .map(Response::report)
+        .toList();
+  }
+
+  private CompletableFuture<?>[] getPendingReports() {
+    return pendingRequests.stream().map(Request::report).toArray(CompletableFuture<?>[]::new);
+  }
+
+  private void collectOutcomesAfter(CompletableFuture<?> event) throws IOException {
+    environment.await(event.handle((result, failure) -> true));
+    for (Request request : List.copyOf(pendingRequests)) {
+      if (request.report.isDone()) {
+        pendingRequests.remove(request);
+        collectOutcome(request);
+      }
+    }
   }
 
   private void collectOutcome(Request request) {

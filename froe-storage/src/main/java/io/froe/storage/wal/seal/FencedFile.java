@@ -39,6 +39,8 @@ final class FencedFile {
    */
   record Tail(FilePrefix kept, Optional<LogExtent> copy) {}
 
+  private record TailBounds(FilePrefix start, long end) {}
+
   interface FileRead<T> {
     T readFrom(BatchReader reader) throws IOException;
   }
@@ -98,11 +100,28 @@ final class FencedFile {
     return new Preamble(header, link);
   }
 
-  /**
-   * Copies the batches that the file does not itself record as synced. Only an incomplete last
-   * batch is left out.
-   */
+  /** Copies the batches that the file does not itself record as synced. */
   Tail copyTail(BatchReader reader) throws IOException {
+    TailBounds tail = findTail(reader);
+    return new Tail(tail.start, copyRecords(reader, tail.start.length(), tail.end));
+  }
+
+  /** Keeps those batches in the file. All bytes of {@code reader} must be on three disks. */
+  Tail keepTail(BatchReader reader) throws IOException {
+    environment.reachProbe("wal.seal-keeps-tail");
+    TailBounds tail = findTail(reader);
+    reader.setReadAheadEnd(tail.end);
+    FilePrefix kept = tail.start;
+    while (kept.length() < tail.end) {
+      BatchHeader header = reader.readHeader(kept.length());
+      reader.readPayload(kept.length(), header);
+      kept = kept.addBatch(header);
+    }
+    return new Tail(kept, Optional.empty());
+  }
+
+  /** Leaves out only an incomplete last batch. */
+  private TailBounds findTail(BatchReader reader) throws IOException {
     if (reader.getLength() == 0) {
       throw new CorruptLogException(path, 0, "its synced header has disappeared");
     }
@@ -113,8 +132,7 @@ final class FencedFile {
       environment.reachProbe("wal.seal-torn-tail");
       end = lastStart;
     }
-    FilePrefix kept = last.acknowledged();
-    return new Tail(kept, copyRecords(reader, kept.length(), end));
+    return new TailBounds(last.acknowledged(), end);
   }
 
   /** Copies the records in the first {@code length} bytes. */

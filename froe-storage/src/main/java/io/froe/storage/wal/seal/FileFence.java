@@ -14,8 +14,6 @@ import io.froe.storage.wal.seal.FenceRound.Response;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +35,9 @@ final class FileFence {
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
 
+  /** Below the read lease, which runs out meanwhile, and below the time of a copy under load. */
+  private static final Duration ALL_RESPONSES_TIMEOUT = Duration.ofMillis(100);
+
   private final SealContext context;
   private final Environment environment;
   private final FencedFile file;
@@ -47,6 +48,7 @@ final class FileFence {
   private OptionalLong waitStartNanos = OptionalLong.empty();
   private boolean hasStockReplica;
   private boolean awaitsCheckExpiry;
+  private boolean isLengthSynced;
 
   /**
    * Sends the fence requests.
@@ -71,6 +73,16 @@ final class FileFence {
   /** Returns whether a DataNode's restart or an expired lease could make a replica unusable. */
   boolean hasStockReplica() {
     return hasStockReplica;
+  }
+
+  /** Waits briefly for the remaining responses, which {@link #isLengthSynced} needs. */
+  void awaitAllResponses() throws IOException {
+    awaitRound().awaitAllOutcomes(ALL_RESPONSES_TIMEOUT);
+  }
+
+  /** Returns whether three nodes have fsynced all that the running {@link #readFile} reads. */
+  boolean isLengthSynced() {
+    return isLengthSynced;
   }
 
   /**
@@ -138,98 +150,67 @@ final class FileFence {
     }
   }
 
-  /** Returns empty if no replica qualifies, and throws if the read fails on all that do. */
+  /** Returns empty if no replica is complete, and throws if the read fails on all that are. */
   private <T> Optional<T> readCompleteReplica(
       FenceRound current, OptionalLong linkedLength, FencedFile.FileRead<T> read)
       throws IOException {
-    List<Response> failedResponses = new ArrayList<>();
     IOException failure = null;
-    boolean areAllCorrupt = true;
     do {
-      OptionalLong bound = linkedLength.isPresent() ? linkedLength : findUpperBound(current);
-      for (Response response : current.getResponses()) {
-        hasStockReplica |= !response.report().isFenced();
-        try {
-          if (!failedResponses.contains(response) && isComplete(current, response, bound)) {
-            return Optional.of(readReplica(response, read));
-          }
-        } catch (IOException e) {
-          environment.reachProbe("wal.seal-next-replica");
-          failedResponses.add(response);
-          failure = e;
-          areAllCorrupt &= e instanceof CorruptLogException;
+      try {
+        OptionalLong length = findCompleteLength(current, linkedLength);
+        if (length.isPresent()) {
+          isLengthSynced = current.isBoundSynced();
+          return Optional.of(readReplicas(current, length.getAsLong(), read));
         }
+      } catch (CorruptLogException | CombinedReplicas.UnreadableException e) {
+        environment.reachProbe("wal.seal-next-replica");
+        failure = e;
       }
-    } while (current.awaitOutcome());
-    if (failure == null) {
-      return Optional.empty();
-    }
-    // A stock replica can fail in the read of its header, before it is known to be complete.
-    if (hasStockReplica) {
+    } while (current.awaitOutcome() || (failure != null && current.verifyReplicas(file.getPath())));
+    if (failure != null) {
       throw failure;
     }
-    environment.reachProbe("wal.seal-combines-replicas");
-    try {
-      return Optional.of(
-          readCombined(current, failedResponses.get(0).report().readableLength(), read));
-    } catch (IOException e) {
-      failure.addSuppressed(e);
-      areAllCorrupt &= e instanceof CorruptLogException;
-    }
-    OptionalLong intactLength =
-        SealedLength.findIntactLength(
-            getReports(current.getResponses()), getReports(failedResponses));
-    if (!areAllCorrupt || linkedLength.isPresent() || intactLength.orElse(0) < Chunks.LENGTH) {
-      throw failure;
-    }
-    environment.reachProbe("wal.seal-drops-corrupt-tail");
-    logger.warn(
-        "Sealing logFile={} at length={}, because its longer replicas are corrupt",
-        file.getPath(),
-        intactLength.getAsLong());
-    return Optional.of(readCombined(current, intactLength.getAsLong(), read));
+    return Optional.empty();
   }
 
-  private <T> T readCombined(FenceRound current, long length, FencedFile.FileRead<T> read)
+  /** Returns a length that includes every acknowledged byte, and that some replica has. */
+  private OptionalLong findCompleteLength(FenceRound current, OptionalLong linkedLength)
       throws IOException {
-    try (ReadableFile replicas = new CombinedReplicas(current.getResponses(), length)) {
-      return read.readFrom(new BatchReader(replicas, file.getPath(), length));
+    long longestLength = 0;
+    long stockLength = 0;
+    for (Response response : current.getResponses()) {
+      ReplicaReport report = response.report();
+      longestLength = Math.max(longestLength, report.readableLength());
+      if (!report.isFenced()) {
+        hasStockReplica = true;
+        stockLength = Math.max(stockLength, report.readableLength());
+      }
     }
-  }
-
-  private static List<ReplicaReport> getReports(List<Response> responses) {
-    return responses.stream().map(Response::report).toList();
+    OptionalLong bound = linkedLength.isPresent() ? linkedLength : findUpperBound(current);
+    // The header has been synced, so a shorter replica is damaged or unreadable.
+    long length = Math.max(Chunks.LENGTH, bound.orElse(Long.MAX_VALUE));
+    if (longestLength >= length) {
+      return OptionalLong.of(length);
+    }
+    if (stockLength < Chunks.LENGTH) {
+      return OptionalLong.empty();
+    }
+    Duration validity =
+        readReplicas(current, stockLength, file::readHeader).directoryCheckValidity();
+    if (current.getStartNanos() - renameNanos < addClockMargin(validity).toNanos()) {
+      awaitsCheckExpiry = true;
+      return OptionalLong.empty();
+    }
+    environment.reachProbe("wal.seal-timed-fallback");
+    return OptionalLong.of(stockLength);
   }
 
   private OptionalLong findUpperBound(FenceRound current) {
-    List<ReplicaReport> reports = getReports(current.getResponses());
-    OptionalLong bound = SealedLength.findUpperBound(reports, /* hasWaited= */ false);
-    OptionalLong boundAfterWait = SealedLength.findUpperBound(reports, /* hasWaited= */ true);
+    OptionalLong bound = current.findUpperBound(/* hasWaited= */ false);
+    OptionalLong boundAfterWait = current.findUpperBound(/* hasWaited= */ true);
     return !bound.equals(boundAfterWait) && hasWaitedForLastReplica(current)
         ? boundAfterWait
         : bound;
-  }
-
-  private boolean isComplete(FenceRound current, Response response, OptionalLong bound)
-      throws IOException {
-    long length = response.report().readableLength();
-    // The header has been synced, so a shorter replica is damaged or unreadable.
-    if (length < Chunks.LENGTH) {
-      return false;
-    }
-    if (bound.isPresent() && length >= bound.getAsLong()) {
-      return true;
-    }
-    if (response.report().isFenced()) {
-      return false;
-    }
-    Duration validity = readReplica(response, file::readHeader).directoryCheckValidity();
-    if (current.getStartNanos() - renameNanos < addClockMargin(validity).toNanos()) {
-      awaitsCheckExpiry = true;
-      return false;
-    }
-    environment.reachProbe("wal.seal-timed-fallback");
-    return true;
   }
 
   private boolean needsLeaseRecovery(FenceRound current) {
@@ -249,10 +230,10 @@ final class FileFence {
             && context.lastReplicaWait().hasExpired(waitStartNanos.getAsLong()));
   }
 
-  private <T> T readReplica(Response response, FencedFile.FileRead<T> read) throws IOException {
-    long length = response.report().readableLength();
-    try (ReadableFile replica = response.replica().openReplica(length)) {
-      return read.readFrom(new BatchReader(replica, file.getPath(), length));
+  private <T> T readReplicas(FenceRound current, long length, FencedFile.FileRead<T> read)
+      throws IOException {
+    try (ReadableFile replicas = new CombinedReplicas(current.getResponses(), length)) {
+      return read.readFrom(new BatchReader(replicas, file.getPath(), length));
     }
   }
 

@@ -204,14 +204,20 @@ final class SealAttempt {
   /** Replaces the bytes that may not be on three disks by a copy. */
   private List<LogExtent> sealLastFile(long number) throws IOException {
     FencedFile file = getFile(number);
+    FileFence fence = fencesByFileNumber.get(number);
+    if (fence != null) {
+      fence.awaitAllResponses();
+    }
     FencedFile.Tail tail =
         readFile(
                 number,
                 OptionalLong.empty(),
                 reader ->
-                    environment.await(
-                        Environment.submitTask(
-                            context.copyExecutor(), () -> file.copyTail(reader))))
+                    fence != null && fence.isLengthSynced()
+                        ? file.keepTail(reader)
+                        : environment.await(
+                            Environment.submitTask(
+                                context.copyExecutor(), () -> file.copyTail(reader))))
             .orElseThrow(
                 () ->
                     new CorruptLogException(

@@ -5,6 +5,7 @@ import io.froe.runtime.filestore.ReplicaReport;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /** The rule of model/replica_fence.pml that decides where an open log file may be cut. */
 final class SealedLength {
@@ -19,44 +20,33 @@ final class SealedLength {
    * second one, but yields to a longer one: the operator trusts a whole node for the sake of one
    * file.
    *
+   * @param reports of the replicas in which no corruption has been found
+   * @param corruptOffsets the offset of the first corrupt chunk of each other replica
    * @param hasWaited whether the missing replicas have had enough time to respond
    */
-  static OptionalLong findUpperBound(Collection<ReplicaReport> reports, boolean hasWaited) {
+  static OptionalLong findUpperBound(
+      Collection<ReplicaReport> reports, Collection<Long> corruptOffsets, boolean hasWaited) {
     List<ReplicaReport> fenced = reports.stream().filter(ReplicaReport::isFenced).toList();
     OptionalLong notedBound =
         fenced.stream().flatMapToLong(report -> report.notedLength().stream()).min();
     long rebootedCount = fenced.stream().filter(report -> report.notedLength().isEmpty()).count();
     boolean hasIntactReplica =
-        fenced.size() >= FileStore.REPLICA_COUNT
+        fenced.size() + corruptOffsets.size() >= FileStore.REPLICA_COUNT
             ? rebootedCount > 0
             : hasWaited
                 && (rebootedCount == 2 || fenced.stream().anyMatch(ReplicaReport::isTrusted));
     if (!hasIntactReplica) {
       return notedBound;
     }
-    long longest = fenced.stream().mapToLong(ReplicaReport::readableLength).max().orElseThrow();
+    long longest =
+        Stream.concat(fenced.stream().map(ReplicaReport::readableLength), corruptOffsets.stream())
+            .reduce(0L, Math::max);
     return OptionalLong.of(Math.min(longest, notedBound.orElse(longest)));
   }
 
-  /**
-   * Returns the length of the longest replica that is not in {@code corruptReports}, if all three
-   * have responded, or the operator trusts one that is left. Otherwise the missing replica could be
-   * the only intact one.
-   */
-  static OptionalLong findIntactLength(
-      Collection<ReplicaReport> reports, Collection<ReplicaReport> corruptReports) {
-    List<ReplicaReport> rebooted =
-        reports.stream().filter(report -> report.notedLength().isEmpty()).toList();
-    boolean hasTrustedReplica =
-        rebooted.stream()
-            .anyMatch(report -> report.isTrusted() && !corruptReports.contains(report));
-    if (corruptReports.containsAll(rebooted)
-        || (!hasTrustedReplica && reports.size() < FileStore.REPLICA_COUNT)) {
-      return OptionalLong.empty();
-    }
-    return reports.stream()
-        .filter(report -> !corruptReports.contains(report))
-        .mapToLong(ReplicaReport::readableLength)
-        .max();
+  /** Returns whether all three nodes have fsynced the file up to the bound of {@code reports}. */
+  static boolean isBoundSynced(Collection<ReplicaReport> reports) {
+    return reports.size() == FileStore.REPLICA_COUNT
+        && reports.stream().allMatch(report -> report.notedLength().isPresent());
   }
 }

@@ -154,27 +154,29 @@ class LogSealerTest {
 
   @Test
   void keepsAnUnsyncedTailThroughAPowerLossAfterSealing() throws IOException {
-    int recoveredTailCount = 0;
     for (int seed = 0; seed < 10; seed++) {
       try (LogFixture other = new LogFixture(seed)) {
         other.startWriter();
         other.writeRecords(5, 100);
-        other.hdfs.getNodes().forEach(node -> node.setDiskDelay(ofMillis(100)));
+        List<StorageNode> nodes = other.getCurrentFileNodes();
+        nodes.subList(1, 3).forEach(node -> node.setDiskStalled(true));
         other.submitRecords(500, 100);
-        other.simulation.runFor(ofMillis(50));
+        other.simulation.runFor(ofMillis(20));
+        nodes.subList(1, 3).forEach(StorageNode::pause);
+
         SealedLog sealed = other.crashAndSeal();
         List<ByteBuffer> records = other.readRecords(sealed);
         other.hdfs.getNodes().forEach(StorageNode::cutPower);
+        nodes.get(0).destroyDisk();
+        nodes.forEach(node -> node.setDiskStalled(false));
         other.hdfs.getNodes().forEach(StorageNode::restart);
 
         other.assertRecovered(sealed);
-        assertThat(other.readRecords(sealed)).isEqualTo(records);
-        recoveredTailCount += records.size() > 5 ? 1 : 0;
+        assertThat(other.readRecords(sealed)).hasSizeGreaterThan(5).isEqualTo(records);
         // A coordinator that died before it recorded the first result seals again.
         other.assertRecovered(other.sealLog());
       }
     }
-    assertThat(recoveredTailCount).isPositive();
   }
 
   @Test
@@ -275,6 +277,7 @@ class LogSealerTest {
   @ValueSource(strings = {"wal.seal-renamed", "wal.seal-listed", "wal.fence-file", "wal.seal-copy"})
   void sealsEverythingAfterANameNodeOutageAtAStep(String probe) throws IOException {
     writeThreeFiles();
+    log.hdfs.getReplicaNodes(getPath(3)).get(0).kill();
     log.simulation.triggerOnProbe(
         probe,
         process -> {
@@ -295,7 +298,7 @@ class LogSealerTest {
     SealWarmUp.scheduleWarmUp(process, log.hdfs.connect(process), log.settings, "host:9000");
     log.simulation.runFor(ofSeconds(30));
 
-    assertThat(log.simulation.getProbeCount("wal.seal-copy")).isPositive();
+    assertThat(log.simulation.getProbeCount("wal.seal-keeps-tail")).isPositive();
     assertThat(log.hdfs.listFiles("/")).isEmpty();
   }
 

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** I11 for one log: any one disk of three holds every acknowledged record. Times are virtual. */
@@ -106,21 +107,54 @@ class ReplicaLossTest {
 
   @Test
   void dropsACorruptTailOnlyBesideAReplicaThatMustBeIntact() {
-    ReplicaReport corrupt = new ReplicaReport(true, 1536, OptionalLong.empty());
-    ReplicaReport noted = new ReplicaReport(true, 1536, OptionalLong.of(1536));
     ReplicaReport truncated = new ReplicaReport(true, 512, OptionalLong.of(1536));
-    ReplicaReport shorter = new ReplicaReport(true, 512, OptionalLong.empty());
+    ReplicaReport rebooted = new ReplicaReport(true, 512, OptionalLong.empty());
 
-    assertThat(SealedLength.findIntactLength(List.of(corrupt, shorter), List.of(corrupt)))
-        .isEmpty();
-    assertThat(
-            SealedLength.findIntactLength(List.of(corrupt, truncated, shorter), List.of(corrupt)))
-        .hasValue(512);
-    assertThat(SealedLength.findIntactLength(List.of(noted, shorter), List.of(noted))).isEmpty();
-    assertThat(
-            SealedLength.findIntactLength(
-                List.of(corrupt, noted, truncated), List.of(corrupt, noted)))
-        .isEmpty();
+    assertThat(SealedLength.findUpperBound(List.of(rebooted), List.of(1024L), true)).isEmpty();
+    assertThat(SealedLength.findUpperBound(List.of(truncated, rebooted), List.of(1024L), false))
+        .hasValue(1024);
+    assertThat(SealedLength.findUpperBound(List.of(truncated), List.of(512L, 1024L), true))
+        .hasValue(1536);
+    assertThat(SealedLength.findUpperBound(List.of(), List.of(512L, 512L, 512L), true)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void waitsForTheIntactReplicaBesideTwoDamagedOnes(boolean isSilent, boolean isSecondTruncated)
+      throws IOException {
+    List<StorageNode> nodes = writeRecords();
+    log.writerProcess.crash();
+    String path = LogFixture.getPath(1);
+    int offset = log.hdfs.getFileBytes(path).length - 600;
+    log.hdfs.corruptReplica(path, 0, offset, isSilent);
+    if (isSecondTruncated) {
+      log.hdfs.truncateReplica(path, 1, offset);
+    } else {
+      log.hdfs.corruptReplica(path, 1, offset, isSilent);
+    }
+    nodes.forEach(StorageNode::cutPower);
+    nodes.subList(0, 2).forEach(StorageNode::restart);
+    assertThatThrownBy(log::sealLog).isInstanceOf(CorruptLogException.class);
+
+    nodes.get(2).restart();
+    log.assertRecovered(log.sealLog());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void keepsInPlaceOnlyWhatAllThreeNodesHaveSynced(int intactIndex) throws IOException {
+    List<StorageNode> nodes = writeRecords();
+    nodes.get(2).setDiskStalled(true);
+    log.submitRecords(1, 100);
+    log.simulation.runFor(ofMillis(10));
+    SealedLog sealed = log.crashAndSeal();
+    assertThat(log.simulation.getProbeCount("wal.seal-copy")).isZero();
+
+    nodes.forEach(StorageNode::cutPower);
+    nodes.remove(intactIndex).restart();
+    nodes.forEach(StorageNode::destroyDisk);
+
+    log.assertRecovered(sealed);
   }
 
   @Test
@@ -169,7 +203,6 @@ class ReplicaLossTest {
     nodes.get(2).restart();
 
     log.assertRecovered(log.sealLog());
-    assertThat(log.simulation.getProbeCount("wal.seal-combines-replicas")).isPositive();
   }
 
   @Test
@@ -190,7 +223,7 @@ class ReplicaLossTest {
 
     nodes.get(2).setTrustsUnverifiedReplicas(true);
     log.assertRecovered(log.sealLog());
-    assertThat(log.simulation.getProbeCount("wal.seal-drops-corrupt-tail")).isPositive();
+    assertThat(log.simulation.getProbeCount("wal.seal-verifies-replicas")).isPositive();
   }
 
   @Test
@@ -235,13 +268,18 @@ class ReplicaLossTest {
     ReplicaReport rebooted = new ReplicaReport(true, 1536, OptionalLong.empty());
     ReplicaReport stock = new ReplicaReport(false, 1536, OptionalLong.empty());
 
-    assertThat(SealedLength.findUpperBound(List.of(truncated, oldImage), true)).hasValue(2048);
-    assertThat(SealedLength.findUpperBound(List.of(truncated, truncated, truncated), true))
+    assertThat(SealedLength.findUpperBound(List.of(truncated, oldImage), List.of(), true))
         .hasValue(2048);
-    assertThat(SealedLength.findUpperBound(List.of(oldImage, stock), true)).isEmpty();
-    assertThat(SealedLength.findUpperBound(List.of(oldImage, rebooted), false)).isEmpty();
-    assertThat(SealedLength.findUpperBound(List.of(oldImage, rebooted), true)).hasValue(1536);
-    assertThat(SealedLength.findUpperBound(List.of(truncated, oldImage, rebooted), false))
+    assertThat(
+            SealedLength.findUpperBound(List.of(truncated, truncated, truncated), List.of(), true))
+        .hasValue(2048);
+    assertThat(SealedLength.findUpperBound(List.of(oldImage, stock), List.of(), true)).isEmpty();
+    assertThat(SealedLength.findUpperBound(List.of(oldImage, rebooted), List.of(), false))
+        .isEmpty();
+    assertThat(SealedLength.findUpperBound(List.of(oldImage, rebooted), List.of(), true))
+        .hasValue(1536);
+    assertThat(
+            SealedLength.findUpperBound(List.of(truncated, oldImage, rebooted), List.of(), false))
         .hasValue(1536);
   }
 
