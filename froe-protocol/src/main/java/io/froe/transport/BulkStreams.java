@@ -2,6 +2,7 @@ package io.froe.transport;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /** Large transfers between nodes, each one request and a response of frames. Thread-safe. */
 public interface BulkStreams {
@@ -18,7 +19,13 @@ public interface BulkStreams {
    * Passes the frames of the response to {@code consumer}, and returns only after the last. Blocks.
    *
    * @param timeout the longest wait for the connection, and for each read
+   * @param cancellation makes the call fail at once when it completes
    */
-  void readResponse(String endpoint, byte[] request, Duration timeout, FrameConsumer consumer)
+  void readResponse(
+      String endpoint,
+      byte[] request,
+      Duration timeout,
+      CompletableFuture<?> cancellation,
+      FrameConsumer consumer)
       throws IOException;
 }

@@ -17,6 +17,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
@@ -98,11 +99,16 @@ final class SocketBulkStreams implements BulkStreams, Closeable {
 
   @Override
   public void readResponse(
-      String endpoint, byte[] request, Duration timeout, FrameConsumer consumer)
+      String endpoint,
+      byte[] request,
+      Duration timeout,
+      CompletableFuture<?> cancellation,
+      FrameConsumer consumer)
       throws IOException {
     HostAndPort address = HostAndPort.fromString(endpoint);
     int timeoutMillis = (int) Math.max(1, timeout.toMillis());
     try (Socket plainSocket = new Socket()) {
+      cancellation.thenRun(() -> closeQuietly(plainSocket));
       plainSocket.connect(
           new InetSocketAddress(address.getHost(), address.getPort()), timeoutMillis);
       plainSocket.setSoTimeout(timeoutMillis);

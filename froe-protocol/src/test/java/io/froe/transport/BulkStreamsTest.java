@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +24,7 @@ class BulkStreamsTest {
 
   private final GrpcTransport transport = GrpcTransport.create(Settings.DEFAULTS);
   private final List<byte[]> frames = new ArrayList<>();
+  private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
 
   @AfterEach
   void closeTransport() {
@@ -94,6 +96,17 @@ class BulkStreamsTest {
     }
   }
 
+  @Test
+  void stopsWaitingForASilentPeerWhenCancelled() throws IOException {
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      cancellation.completeOnTimeout(null, 50, TimeUnit.MILLISECONDS);
+
+      assertThatIOException()
+          .isThrownBy(() -> readResponse("127.0.0.1:" + listener.getLocalPort(), TIMEOUT))
+          .withMessageContaining("closed");
+    }
+  }
+
   static String startListener(GrpcTransport transport, BulkStreams.Handler handler)
       throws IOException {
     String endpoint;
@@ -111,6 +124,7 @@ class BulkStreamsTest {
             endpoint,
             new byte[] {7},
             timeout,
+            cancellation,
             (buffer, offset, length) ->
                 frames.add(Arrays.copyOfRange(buffer, offset, offset + length)));
   }

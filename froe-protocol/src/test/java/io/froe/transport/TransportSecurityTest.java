@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import okhttp3.tls.HeldCertificate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -191,6 +192,7 @@ class TransportSecurityTest {
               bulkEndpoint,
               new byte[1],
               Duration.ofSeconds(30),
+              new CompletableFuture<>(),
               (buffer, offset, length) -> frameCount[0]++);
     }
     return frameCount[0];

@@ -61,10 +61,15 @@ final class SimulatedBulkStreams implements BulkStreams {
 
   @Override
   public void readResponse(
-      String endpoint, byte[] request, Duration timeout, FrameConsumer consumer)
+      String endpoint,
+      byte[] request,
+      Duration timeout,
+      CompletableFuture<?> cancellation,
+      FrameConsumer consumer)
       throws IOException {
     FrameReader reader = new FrameReader(endpoint, timeout);
     reader.sendRequest(request);
+    cancellation.thenRun(() -> reader.call.cancel("the reader was cancelled", null));
     try {
       for (ByteString frame = reader.readFrame(); !frame.isEmpty(); frame = reader.readFrame()) {
         consumer.acceptFrame(frame.toByteArray(), 0, frame.size());

@@ -92,6 +92,7 @@ final class AssignmentApplier {
     message
         .getExpectedRangesList()
         .forEach(range -> replayer.prepareReplay(range, message.getSealedLogsMap()));
+    message.getRouting().getRemovedServersList().forEach(replayer::removeWorker);
     replayer.startReplays();
     if (hasTableChange || !revokedEpochs.isEmpty() || message.getAssignmentsCount() > 0) {
 

@@ -23,6 +23,9 @@ public interface Replayer {
   /** Starts the queued replays together, so that they share each fetch. */
   void startReplays();
 
+  /** Stops waiting for the pieces on a server that the coordinator has fenced. */
+  void removeWorker(long incarnation);
+
   void prioritizeReplay(Range range);
 
   void cancelReplay(Range range);

@@ -43,6 +43,7 @@ final class LogFetcher {
   private final FetchPlanner<Subscription> planner;
   private final Map<RunAssembler, Subscription> subscriptionsByRun = new LinkedHashMap<>();
   private final Deque<PieceFetcher> idleFetchers = new ArrayDeque<>();
+  private final Map<Long, CompletableFuture<Void>> removalsByWorker = new HashMap<>();
   private final long startNanos;
 
   private WatchOutputsRequest watchRequest;
@@ -80,6 +81,15 @@ final class LogFetcher {
   /** Moves the watch to a new coordinator. */
   void restartWatch() {
     watchLoop.restartLoop();
+  }
+
+  /** Fails the running and all later fetches from {@code worker}. */
+  void removeWorker(long worker) {
+    awaitRemoval(worker).complete(null);
+  }
+
+  private synchronized CompletableFuture<Void> awaitRemoval(long worker) {
+    return removalsByWorker.computeIfAbsent(worker, key -> new CompletableFuture<>());
   }
 
   /** Starts to fetch for the runs that were added since the last call. */
@@ -220,7 +230,11 @@ final class LogFetcher {
       return fetcher.splitLocally(task.build(), consumer);
     }
     environment.reachProbe("replay.fetch-started");
-    return fetcher.fetchPieces(source.output(), task.build(), consumer);
+    return fetcher.fetchPieces(
+        source.output(),
+        task.build(),
+        awaitRemoval(source.output().getWorker().getIncarnation()),
+        consumer);
   }
 
   private void finishFetch(Fetch<Subscription> fetch, long byteCount) {

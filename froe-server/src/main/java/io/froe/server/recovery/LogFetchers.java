@@ -67,6 +67,10 @@ final class LogFetchers {
     getFetchers().forEach(LogFetcher::startFetches);
   }
 
+  void removeWorker(long worker) {
+    getFetchers().forEach(fetcher -> fetcher.removeWorker(worker));
+  }
+
   synchronized void removeRun(RunAssembler run) {
     fetchers.values().forEach(fetcher -> fetcher.removeRun(run));
     removeUnusedFetchers();

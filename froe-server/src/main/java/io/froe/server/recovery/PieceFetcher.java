@@ -16,6 +16,7 @@ import io.froe.transport.FrameConsumer;
 import io.froe.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads and decodes the blocks of some epochs from an output: directly if it is on this server,
@@ -42,11 +43,13 @@ final class PieceFetcher {
 
   /** Runs {@code task} on this server and the calling thread, and passes on its blocks. */
   long splitLocally(SplitTask task, BlockConsumer consumer) throws IOException {
-    return fetchPieces(localWorker.runTask(task), task, consumer);
+    return fetchPieces(localWorker.runTask(task), task, new CompletableFuture<>(), consumer);
   }
 
   /** Returns the number of bytes, after it has passed on every block that {@code task} asks for. */
-  long fetchPieces(TaskOutput output, SplitTask task, BlockConsumer consumer) throws IOException {
+  long fetchPieces(
+      TaskOutput output, SplitTask task, CompletableFuture<?> cancellation, BlockConsumer consumer)
+      throws IOException {
     boolean isLocal =
         output.getWorker().getIncarnation() == localWorker.getAddress().getIncarnation();
     FetchBlocksRequest request =
@@ -77,7 +80,12 @@ final class PieceFetcher {
       } else {
         transport
             .getBulkStreams()
-            .readResponse(output.getBulkEndpoint(), request.toByteArray(), fetchTimeout, frames);
+            .readResponse(
+                output.getBulkEndpoint(),
+                request.toByteArray(),
+                fetchTimeout,
+                cancellation,
+                frames);
       }
       receiver.checkComplete();
     }

@@ -148,6 +148,11 @@ public final class RangeReplayer implements Replayer {
   }
 
   @Override
+  public void removeWorker(long incarnation) {
+    fetchers.removeWorker(incarnation);
+  }
+
+  @Override
   public synchronized void prioritizeReplay(Range range) {
     findReplay(range).ifPresent(replay -> replay.isAwaited = true);
   }

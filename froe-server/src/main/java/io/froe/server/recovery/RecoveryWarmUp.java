@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -191,6 +192,7 @@ public final class RecoveryWarmUp {
       fetcher.fetchPieces(
           output.build(),
           task.build(),
+          new CompletableFuture<>(),
           block -> requireNonNull(runsByEpoch.get(block.getEpoch())).addBlock(block));
     }
     for (Map.Entry<Long, RunAssembler> entry : runsByEpoch.entrySet()) {

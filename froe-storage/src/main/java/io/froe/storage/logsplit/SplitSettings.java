@@ -59,7 +59,7 @@ public final class SplitSettings {
       Setting.defineDuration(
           "split.fetch-timeout",
           "2s",
-          "Time after which an owner abandons a fetch and has the task run by another worker.");
+          "Time after which an owner abandons a fetch from a worker that is not fenced, and has the task run by another.");
   public static final Setting<Duration> RETRY_DELAY =
       Setting.defineDuration(
           "split.retry-delay",

@@ -1,0 +1,33 @@
+package io.froe.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class HungWorkerTest extends StandbyTestBase {
+  @Test
+  void fetchEndsWhenItsWorkerIsFencedAndNotAtItsTimeout() throws IOException {
+    startCluster(
+        createBuilder()
+            .putSetting("standby.group-size", "0")
+            .putSetting("split.fetch-timeout", "40s"));
+    table.putRows("row", 200);
+    var unused =
+        simulation.triggerOnProbe(
+            "hosting.opened-with-pending-log",
+            owner ->
+                cluster
+                    .getProcess(owner.getName().equals("server-1") ? "server-2" : "server-1")
+                    .pause());
+    long startNanos = simulation.getNowNanos();
+
+    cluster.getProcess(OWNER).crash();
+    table.verifyRows();
+
+    assertThat(countProbe("replay.fetch-failed")).isPositive();
+    assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(10));
+  }
+}
