@@ -48,8 +48,10 @@ class MonitorIT {
                   "--split=" + KEYS.get(2),
                   endpoint))
           .isZero();
-      assertThat(Main.runCommand("set", "t", "!", "f:q=1", endpoint)).isZero();
-      assertThat(Main.runCommand("set", "t", "z", "f:q=1", endpoint)).isZero();
+      // One row in each range, because the owners depend on which server registered first.
+      for (String rowKey : List.of("!", "a", "h", "n", "z")) {
+        assertThat(Main.runCommand("set", "t", rowKey, "f:q=1", endpoint)).isZero();
+      }
       String fencedEndpoint = "--endpoint=" + cluster.getNode("server-0").getEndpoint();
       assertThat(Main.runCommand("admin", "fence", "server-0", fencedEndpoint)).isZero();
       assertThat(Main.runCommand("read", "t", "!", "z", endpoint)).isZero();
