@@ -33,11 +33,9 @@ import io.froe.protocol.RecoveryStatus;
 import io.froe.protocol.ServerList;
 import io.froe.protocol.ServerState;
 import io.froe.protocol.ServerStatus;
-import io.froe.protocol.TableDescriptor;
 import io.froe.protocol.TableUsage;
 import io.froe.protocol.TableUsageList;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -146,25 +144,42 @@ public final class StatusQueries {
     };
   }
 
-  /** Like {@link #captureRanges}, for the totals of each table. */
+  /** Visits no range. The result adds up the latest reports, and may do so on any thread. */
   Supplier<TableUsageList> captureTableUsage() {
     Map<Long, String> namesByLiveOwner = getNamesByLiveOwner();
-    List<Supplier<TableUsage>> tables = new ArrayList<>();
-    for (TableDescriptor table : catalog.listVisibleTables()) {
-      List<CapturedRange> ranges =
-          catalog.getTable(table.getId()).getRanges().stream().map(this::captureRange).toList();
-      tables.add(() -> createTableUsage(table, ranges, namesByLiveOwner));
-    }
-    return () ->
-        TableUsageList.newBuilder()
-            .addAllTables(
-                tables.stream()
-                    .map(Supplier::get)
-                    .sorted(
-                        Comparator.comparingLong(
-                            table -> -table.getFileBytes() - table.getUnflushedBytes()))
-                    .toList())
-            .build();
+    List<TableUsage.Builder> tables =
+        catalog.listVisibleTables().stream()
+            .map(
+                table ->
+                    TableUsage.newBuilder()
+                        .setTableId(table.getId())
+                        .setName(table.getName())
+                        .setRangeCount(catalog.getTable(table.getId()).getRanges().size()))
+            .toList();
+    return () -> {
+      Map<Long, List<CapturedRange>> rangesByTableId =
+          loads.getLoads().stream()
+              .map(
+                  load ->
+                      new CapturedRange(
+                          load.getReportedRange(), load.getReport(), load.getOperationsPerSecond()))
+              .filter(range -> range.report.getEpoch() == range.descriptor.getEpoch())
+              .collect(Collectors.groupingBy(range -> range.descriptor.getTableId()));
+      return TableUsageList.newBuilder()
+          .addAllTables(
+              tables.stream()
+                  .map(
+                      table ->
+                          createTableUsage(
+                              table,
+                              rangesByTableId.getOrDefault(table.getTableId(), List.of()),
+                              namesByLiveOwner))
+                  .sorted(
+                      Comparator.comparingLong(
+                          table -> -table.getFileBytes() - table.getUnflushedBytes()))
+                  .toList())
+          .build();
+    };
   }
 
   Duration getUnavailableDuration() {
@@ -207,19 +222,31 @@ public final class StatusQueries {
           .filter(range -> !query.getIsUnavailable() || unavailableIds.contains(range.getId()));
     }
     if (query.getIsUnavailable()) {
-      return unavailableIds.stream()
-          .map(catalog::getRange)
-          .filter(
-              range ->
-                  query.getTable().isEmpty()
-                      || tables.contains(catalog.getTable(range.getTableId())))
-          .sorted(
-              Comparator.comparingLong(RangeDescriptor::getTableId)
-                  .thenComparing(
-                      RangeDescriptor::getStartKey,
-                      ByteString.unsignedLexicographicalComparator()));
+      return sortRanges(unavailableIds.stream(), query, tables);
+    }
+    if (!query.getServer().isEmpty()) {
+      return sortRanges(
+          catalog.getServers().stream()
+              .filter(server -> server.getAddress().getName().equals(query.getServer()))
+              .flatMap(server -> server.getRangeIds().stream()),
+          query,
+          tables);
     }
     return tables.stream().flatMap(table -> table.getRanges().stream());
+  }
+
+  /** Returns those of {@code rangeIds} that are in the queried tables, in key order. */
+  private Stream<RangeDescriptor> sortRanges(
+      Stream<Long> rangeIds, RangeQuery query, Collection<CatalogTable> tables) {
+    return rangeIds
+        .map(catalog::getRange)
+        .filter(
+            range ->
+                query.getTable().isEmpty() || tables.contains(catalog.getTable(range.getTableId())))
+        .sorted(
+            Comparator.comparingLong(RangeDescriptor::getTableId)
+                .thenComparing(
+                    RangeDescriptor::getStartKey, ByteString.unsignedLexicographicalComparator()));
   }
 
   private CapturedRange captureRange(RangeDescriptor range) {
@@ -236,7 +263,7 @@ public final class StatusQueries {
   }
 
   private static TableUsage createTableUsage(
-      TableDescriptor table, List<CapturedRange> ranges, Map<Long, String> namesByLiveOwner) {
+      TableUsage.Builder table, List<CapturedRange> ranges, Map<Long, String> namesByLiveOwner) {
     List<CapturedRange> hottestRanges =
         ranges.stream()
             .filter(range -> range.operationsPerSecond >= MIN_HOT_RANGE_RATE)
@@ -244,14 +271,13 @@ public final class StatusQueries {
                 Comparators.greatest(
                     HOTTEST_RANGE_COUNT,
                     Comparator.comparingDouble(CapturedRange::operationsPerSecond)));
-    return TableUsage.newBuilder()
-        .setTableId(table.getId())
-        .setName(table.getName())
-        .setRangeCount(ranges.size())
+    return table
         .setServingRangeCount(
             (int)
                 ranges.stream()
                     .filter(range -> range.report.getState() == RangeState.SERVING)
+                    // A split may have followed the count of ranges.
+                    .limit(table.getRangeCount())
                     .count())
         .setFileBytes(ranges.stream().mapToLong(range -> range.report.getFileBytes()).sum())
         .setUnflushedBytes(

@@ -14,11 +14,13 @@ import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 
 /**
@@ -31,7 +33,7 @@ public final class LoadTracker implements CatalogListener, SessionListener {
   private final Environment environment;
   private final Catalog catalog;
   private final long windowNanos;
-  private final Map<Long, RangeLoad> loadsByRangeId = new HashMap<>();
+  private final Map<Long, RangeLoad> loadsByRangeId = new ConcurrentHashMap<>();
   private final Map<Long, Double> ratesByIncarnation = new HashMap<>();
   // When each range that does not serve was created or last served, oldest first.
   private final Map<Long, Long> unavailableNanosByRangeId = new LinkedHashMap<>();
@@ -56,6 +58,11 @@ public final class LoadTracker implements CatalogListener, SessionListener {
   /** Requires a range that is in the catalog. */
   public RangeLoad getLoad(long rangeId) {
     return loadsByRangeId.computeIfAbsent(rangeId, this::createLoad);
+  }
+
+  /** Returns a live view of all loads, over which any thread may iterate. */
+  public Collection<RangeLoad> getLoads() {
+    return loadsByRangeId.values();
   }
 
   public double getServerRate(long incarnation) {
@@ -93,6 +100,7 @@ public final class LoadTracker implements CatalogListener, SessionListener {
           && range.getEpoch() == report.getEpoch()) {
         RangeLoad load = getLoad(range.getId());
         double previousRate = load.operationsPerSecond;
+        load.reportedRange = range;
         applyReport(load, report, now);
         rateChange += load.operationsPerSecond - previousRate;
         reportListeners.forEach(listener -> listener.accept(range, load));
@@ -150,7 +158,8 @@ public final class LoadTracker implements CatalogListener, SessionListener {
       }
       double rate = (countOperations(report) - countOperations(load.baseline)) * 1e9 / elapsedNanos;
       double weight = load.isMeasured ? elapsedNanos / (double) (elapsedNanos + windowNanos) : 1;
-      load.operationsPerSecond += weight * (rate - load.operationsPerSecond);
+      double previousRate = load.operationsPerSecond;
+      load.operationsPerSecond = previousRate + weight * (rate - previousRate);
       load.isMeasured = true;
     }
     load.baseline = report;

@@ -1,17 +1,22 @@
 package io.froe.coordinator.assignment;
 
+import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeReport;
 import io.froe.protocol.RangeState;
 import org.jspecify.annotations.Nullable;
 
-/** What the heartbeats have shown of one range, across its epochs. Confined to the event loop. */
+/**
+ * What the heartbeats have shown of one range, across its epochs. Only the event loop changes it;
+ * any thread may call its public methods.
+ */
 public final class RangeLoad {
   // The last report in the current epoch.
-  @Nullable RangeReport report;
+  volatile @Nullable RangeReport report;
+  volatile RangeDescriptor reportedRange = RangeDescriptor.getDefaultInstance();
   // The report and the time from which the next rate is measured.
   @Nullable RangeReport baseline;
   long baselineNanos;
-  double operationsPerSecond;
+  volatile double operationsPerSecond;
   // False while the rate is zero by default, or inherited from a parent.
   boolean isMeasured;
   // Outlives the epoch: it estimates the range's part of a dead owner's log.
@@ -38,6 +43,11 @@ public final class RangeLoad {
   /** Returns the last report in the current epoch, or the empty one. */
   public RangeReport getReport() {
     return report == null ? RangeReport.getDefaultInstance() : report;
+  }
+
+  /** Returns the range as of its last report in any epoch, or the empty descriptor. */
+  public RangeDescriptor getReportedRange() {
+    return reportedRange;
   }
 
   public double getOperationsPerSecond() {
