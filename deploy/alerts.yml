@@ -153,6 +153,10 @@ groups:
         expr: max(froe_coordinator_replica_deficit_age_seconds) > 300
         labels: {severity: warning}
         annotations: {summary: "A file has lacked a replica for {{ $value }} s; see `froe admin check`"}
+      - alert: FroeCatalogCopyStale
+        expr: froe_coordinator_catalog_copy_age_seconds > 300
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot update its copy of the catalog"}
       - alert: FroeReplicaScanStale
         expr: max(froe_coordinator_replica_scan_age_seconds) > 900
         labels: {severity: warning}

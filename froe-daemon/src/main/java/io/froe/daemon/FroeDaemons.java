@@ -110,6 +110,7 @@ final class FroeDaemons {
         lockService,
         CoordinatorVerdictSource.startProbes(
             environment, settings, fileStore, lockService, coordinator));
+    new LocalMirrorUpdater(environment, settings, fileStore).startUpdates();
     TableGauges.startRefreshes(environment, settings, transport);
     new Monitor(environment, settings, registry).start(transport, tracker);
     Thread.currentThread().join();

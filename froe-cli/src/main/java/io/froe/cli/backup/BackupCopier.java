@@ -42,7 +42,6 @@ import java.util.regex.Pattern;
 /** Copies a backup between a cluster's file store and a {@link BackupDirectory}. Blocks. */
 final class BackupCopier {
   private static final int FORMAT_VERSION = 1;
-  private static final int READ_BYTES = 4 << 20;
   private static final Pattern FILE_NAME = Pattern.compile("files/[0-9]+/[0-9]+-[0-9a-f]+\\.sst");
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
 
@@ -180,18 +179,17 @@ final class BackupCopier {
             && !checksum.equals(directory.readFile(name, (bytes, offset, length) -> {})))) {
       try (ReadableFile source =
           fileStore.openFile(StorePaths.getDataFile(id.getIncarnation(), id.getNumber()))) {
-        checksum =
-            directory.writeFile(
-                name,
-                target -> {
-                  byte[] buffer = new byte[(int) Math.min(READ_BYTES, file.getLength())];
-                  for (long position = 0; position < file.getLength(); position += buffer.length) {
-                    int length = (int) Math.min(buffer.length, file.getLength() - position);
-                    source.readFully(position, buffer, 0, length);
-                    target.acceptChunk(buffer, 0, length);
-                    copiedBytes.addAndGet(length);
-                  }
-                });
+        if (source.getLength() != file.getLength()) {
+          throw new IOException(
+              "the source of "
+                  + directory.describeFile(name)
+                  + " has length="
+                  + source.getLength()
+                  + ", expected "
+                  + file.getLength());
+        }
+        checksum = directory.writeFile(name, source::readChunks);
+        copiedBytes.addAndGet(file.getLength());
       }
       copiedFileCount.incrementAndGet();
     }
@@ -222,7 +220,7 @@ final class BackupCopier {
   }
 
   private void readVerified(
-      String name, String expectedChecksum, BackupDirectory.ChunkConsumer consumer)
+      String name, String expectedChecksum, ReadableFile.ChunkConsumer consumer)
       throws IOException {
     String checksum = directory.readFile(name, consumer);
     if (!checksum.equals(expectedChecksum)) {

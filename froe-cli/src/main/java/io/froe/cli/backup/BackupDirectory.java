@@ -6,12 +6,14 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.ReadableFile.ChunkConsumer;
 import io.froe.storage.filestore.HdfsDefaults;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileSystem;
@@ -27,12 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class BackupDirectory implements AutoCloseable {
   private static final String CHECKSUM_SUFFIX = ".sha256";
   private static final int CHECKSUM_LENGTH = 64;
+  private static final Pattern URI_START = Pattern.compile("[a-zA-Z][-+.a-zA-Z0-9]*:/");
   private static final int BUFFER_BYTES = 1 << 20;
-
-  /** Receives a file's content in order. */
-  interface ChunkConsumer {
-    void acceptChunk(byte[] bytes, int offset, int length) throws IOException;
-  }
 
   /** Delivers a file's content in order. */
   interface ChunkSource {
@@ -45,12 +43,26 @@ final class BackupDirectory implements AutoCloseable {
   /** Opens {@code location}, which is a URI or a local path. */
   BackupDirectory(String location, Settings settings) throws IOException {
     root =
-        new Path(location).toUri().getScheme() == null
-            ? new Path(new File(location).toURI())
-            : new Path(location);
+        URI_START.matcher(location).lookingAt()
+            ? new Path(location)
+            : new Path(new File(location).toURI());
     Configuration configuration = HdfsDefaults.createConfiguration(settings);
     FsPermission.setUMask(configuration, new FsPermission("077"));
-    fileSystem = FileSystem.newInstance(root.toUri(), configuration);
+    // The file store's clients have the default context, with other socket settings.
+    configuration.set("dfs.client.context", "backup");
+    try {
+      fileSystem = FileSystem.newInstance(root.toUri(), configuration);
+    } catch (RuntimeException e) {
+      if (e.getCause() instanceof ClassNotFoundException) {
+        throw new IOException(
+            "the connector for directory="
+                + location
+                + " is not in lib/: "
+                + e.getCause().getMessage(),
+            e);
+      }
+      throw e;
+    }
     // Affects only file systems that would add checksum files of their own.
     fileSystem.setWriteChecksum(false);
   }

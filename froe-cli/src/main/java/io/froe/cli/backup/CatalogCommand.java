@@ -1,15 +1,22 @@
 package io.froe.cli.backup;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.froe.cli.command.FileStores;
 import io.froe.cli.command.OutputOptions;
 import io.froe.cli.command.Report;
 import io.froe.cli.command.SettingsOptions;
 import io.froe.coordinator.store.CatalogRestorer;
+import io.froe.coordinator.store.LocalMirror;
 import io.froe.coordinator.store.LostEdits;
 import io.froe.runtime.SystemEnvironment;
 import io.froe.storage.filestore.HdfsFileStore;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,12 +38,27 @@ public final class CatalogCommand {
   void restoreCatalog(
       @Option(names = "--confirm", description = "Restore, and lose what is listed.")
           boolean isConfirmed,
+      @Option(
+              names = "--copy",
+              paramLabel = "DIRECTORY",
+              description =
+                  "Take the files that the mirror has lost from here: `mirror` in a coordinator's node.directory. Repeatable.")
+          @Nullable List<Path> copyDirectories,
       @Mixin SettingsOptions settings,
       @Mixin OutputOptions output)
       throws IOException {
+    List<LocalMirror> copies = new ArrayList<>();
+    for (Path directory : Objects.requireNonNullElse(copyDirectories, List.<Path>of())) {
+      LocalMirror copy = new LocalMirror(directory);
+      checkArgument(
+          Files.isDirectory(directory) && !copy.listNames().isEmpty(),
+          "--copy %s has no file of a catalog: expected `mirror` in a coordinator's node.directory",
+          directory);
+      copies.add(copy);
+    }
     try (HdfsFileStore fileStore = FileStores.connectToCluster(settings.readSettings());
         SystemEnvironment environment = SystemEnvironment.createEmbedded()) {
-      CatalogRestorer restorer = new CatalogRestorer(environment, fileStore);
+      CatalogRestorer restorer = new CatalogRestorer(environment, fileStore, copies);
       String evidenceDirectory = isConfirmed ? restorer.createEvidencePath() : null;
       printPlan(
           evidenceDirectory == null

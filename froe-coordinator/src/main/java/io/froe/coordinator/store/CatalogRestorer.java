@@ -2,6 +2,7 @@ package io.froe.coordinator.store;
 
 import com.google.common.collect.Sets;
 import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.catalog.CatalogSnapshot;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.runtime.Environment;
@@ -10,12 +11,16 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.runtime.filestore.WritableFile;
+import io.froe.storage.wal.LogFileNames;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /**
  * Replaces a damaged catalog by its mirror. The cluster then recovers every range from its log, as
@@ -24,7 +29,6 @@ import java.util.concurrent.Executor;
 public final class CatalogRestorer {
   private static final String EVIDENCE_ROOT = "/lost+found";
   private static final int SCAN_THREAD_COUNT = 16;
-  private static final int COPY_BYTES = 1 << 20;
 
   /**
    * What a restore yields and loses.
@@ -52,10 +56,11 @@ public final class CatalogRestorer {
   private final MirrorDirectory mirror;
   private final Executor executor;
 
-  public CatalogRestorer(Environment environment, FileStore fileStore) {
+  /** {@code copies} supply the files of the mirror that {@code fileStore} has lost. */
+  public CatalogRestorer(Environment environment, FileStore fileStore, List<LocalMirror> copies) {
     this.environment = environment;
     this.fileStore = fileStore;
-    mirror = new MirrorDirectory(fileStore);
+    mirror = new MirrorDirectory(fileStore, copies);
     executor = environment.createExecutor("log-scan", SCAN_THREAD_COUNT);
   }
 
@@ -66,6 +71,7 @@ public final class CatalogRestorer {
     CatalogSnapshot snapshot = catalog.createSnapshot();
     LostEdits lostEdits = new LostEdits(fileStore, snapshot.header().getNextEpoch(), problems::add);
     lostEdits.scanLogs(environment, executor, catalog);
+    checkLogStarts(catalog, problems);
     Set<String> storedFiles = listDataFiles();
     Set<String> referencedFiles = new TreeSet<>();
     for (RangeDescriptor range : snapshot.listAllRanges()) {
@@ -138,6 +144,34 @@ public final class CatalogRestorer {
     fileStore.rename(stagedRoot, CatalogDirectory.ROOT);
   }
 
+  /** A log that was trimmed or retired beyond {@code catalog} proves that a flush is lost. */
+  private void checkLogStarts(Catalog catalog, Set<String> problems) throws IOException {
+    Map<Long, Long> firstNumbersByIncarnation = new TreeMap<>();
+    for (FileEntry entry : fileStore.listIfPresent(StorePaths.DATA_ROOT)) {
+      long incarnation = StorePaths.parseIncarnation(entry.name()).orElse(0);
+      if (incarnation >= catalog.getNextIncarnation()) {
+        firstNumbersByIncarnation.put(incarnation, LogFileNames.FIRST_FILE_NUMBER);
+      }
+    }
+    for (CatalogServer server : catalog.getServers()) {
+      if (!server.isRetired()) {
+        firstNumbersByIncarnation.put(
+            server.getIncarnation(),
+            Math.max(server.getFirstLogFileNumber(), LogFileNames.FIRST_FILE_NUMBER));
+      }
+    }
+    for (Map.Entry<Long, Long> log : firstNumbersByIncarnation.entrySet()) {
+      if (Stream.concat(
+              fileStore.listIfPresent(StorePaths.getLogDirectory(log.getKey())).stream(),
+              fileStore.listIfPresent(StorePaths.getSealedLogDirectory(log.getKey())).stream())
+          .noneMatch(file -> LogFileNames.isTrimmed(file.name(), log.getValue() + 1))) {
+        problems.add(
+            "the log of incarnation=%s lacks fileNumber=%s, so edits that were flushed after mirror_index may be lost"
+                .formatted(log.getKey(), log.getValue()));
+      }
+    }
+  }
+
   private Set<String> listDataFiles() throws IOException {
     Set<String> paths = new TreeSet<>();
     for (FileEntry entry : fileStore.listIfPresent(StorePaths.DATA_ROOT)) {
@@ -155,12 +189,7 @@ public final class CatalogRestorer {
   private void copyFile(String sourcePath, String targetPath) throws IOException {
     WritableFile target = fileStore.createDataFile(targetPath);
     try (ReadableFile source = fileStore.openFile(sourcePath)) {
-      byte[] buffer = new byte[COPY_BYTES];
-      for (long position = 0; position < source.getLength(); position += COPY_BYTES) {
-        int length = (int) Math.min(COPY_BYTES, source.getLength() - position);
-        source.readFully(position, buffer, 0, length);
-        target.write(buffer, 0, length);
-      }
+      source.readChunks(target::write);
       target.close();
     } catch (IOException e) {
       target.abort();

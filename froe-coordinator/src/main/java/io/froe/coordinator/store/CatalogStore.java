@@ -237,7 +237,9 @@ public final class CatalogStore {
       standby = null;
       CatalogSnapshot snapshot = CatalogSnapshot.EMPTY;
       if (snapshotIndex > 0) {
-        snapshot = SnapshotFile.readSnapshot(fileStore, directory.getSnapshotFile(snapshotIndex));
+        snapshot =
+            SnapshotFile.readSnapshot(
+                fileStore::openFile, directory.getSnapshotFile(snapshotIndex));
         environment.reachProbe("catalog.snapshot-loaded");
       }
       standby = new StandbyCatalog(new Catalog(snapshot));
@@ -251,7 +253,7 @@ public final class CatalogStore {
     SnapshotHeader header =
         index == 0
             ? CatalogSnapshot.EMPTY.header()
-            : SnapshotFile.readHeader(fileStore, directory.getSnapshotFile(index));
+            : SnapshotFile.readHeader(fileStore::openFile, directory.getSnapshotFile(index));
     Catalog catalog = loadSnapshotIfAhead(directory, index).getCatalog();
     // The takeover applies records that are not durable before its own first record is.
     standby = null;

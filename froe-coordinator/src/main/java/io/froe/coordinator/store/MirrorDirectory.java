@@ -1,6 +1,7 @@
 package io.froe.coordinator.store;
 
 import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.catalog.CatalogSnapshot;
 import io.froe.protocol.CatalogRecord;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileEntry;
@@ -8,11 +9,14 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * The files of the catalog's mirror: the state at some index, and the records after it. Each name
@@ -23,19 +27,29 @@ final class MirrorDirectory {
   static final String STATE_PREFIX = "state-";
   static final String RECORDS_PREFIX = "records-";
 
-  private static final Pattern NAME = Pattern.compile("[a-z]+-([0-9]{1,18})(\\.tmp-.*)?");
+  private static final Pattern NAME =
+      Pattern.compile("(?:state|records)-([0-9]{1,18})(\\.tmp-.*)?");
+
+  private interface Parser<T> {
+    T parseFile(SnapshotFile.Source source, String path) throws IOException;
+  }
 
   private final FileStore fileStore;
+  private final List<LocalMirror> copies;
 
   MirrorDirectory(FileStore fileStore) {
+    this(fileStore, List.of());
+  }
+
+  /** {@code copies} supply the files that {@code fileStore} lacks or cannot read. */
+  MirrorDirectory(FileStore fileStore, List<LocalMirror> copies) {
     this.fileStore = fileStore;
+    this.copies = copies;
   }
 
   /** Returns the highest index that any name proves durable, also that of an unfinished file. */
   long findLastIndex() throws IOException {
-    return fileStore.listIfPresent(ROOT).stream()
-        .mapToLong(MirrorDirectory::parseIndex)
-        .reduce(0, Math::max);
+    return listNames().stream().mapToLong(MirrorDirectory::parseIndex).reduce(0, Math::max);
   }
 
   /**
@@ -72,19 +86,11 @@ final class MirrorDirectory {
 
   /** Returns the catalog up to the first record that is missing or unreadable. */
   Catalog loadCatalog(Consumer<String> onProblem) throws IOException {
-    List<FileEntry> entries = fileStore.listIfPresent(ROOT);
-    NavigableSet<Long> stateIndexes = CatalogDirectory.parseNumbers(entries, STATE_PREFIX);
-    if (stateIndexes.isEmpty()) {
-      throw new FileNotFoundException("directory=" + ROOT + " has no copy of the catalog");
-    }
-    Catalog catalog =
-        new Catalog(
-            SnapshotFile.readSnapshot(fileStore, getPath(STATE_PREFIX, stateIndexes.last())));
-    for (long lastIndex :
-        CatalogDirectory.parseNumbers(entries, RECORDS_PREFIX).tailSet(catalog.getIndex(), false)) {
+    Catalog catalog = new Catalog(readNewestState(onProblem));
+    for (long lastIndex : listIndexes(RECORDS_PREFIX).tailSet(catalog.getIndex(), false)) {
       String path = getPath(RECORDS_PREFIX, lastIndex);
       try {
-        List<CatalogRecord> records = SnapshotFile.readRecords(fileStore, path);
+        List<CatalogRecord> records = readAnyCopy(path, SnapshotFile::readRecords);
         if (records.get(0).getIndex() != catalog.getIndex() + 1) {
           throw new FileNotFoundException("the file before " + path + " is missing");
         }
@@ -101,7 +107,7 @@ final class MirrorDirectory {
   /** Deletes what the state at {@code index} supersedes. */
   void deleteOlderFiles(long index) throws IOException {
     for (FileEntry entry : fileStore.listDirectory(ROOT)) {
-      if (parseIndex(entry) < index) {
+      if (parseIndex(entry.name()) < index) {
         fileStore.delete(ROOT + "/" + entry.name());
       }
     }
@@ -111,8 +117,62 @@ final class MirrorDirectory {
     return ROOT + "/" + prefix + index;
   }
 
-  private static long parseIndex(FileEntry entry) {
-    Matcher matcher = NAME.matcher(entry.name());
+  static boolean isComplete(String name) {
+    Matcher matcher = NAME.matcher(name);
+    return matcher.matches() && matcher.group(2) == null;
+  }
+
+  static long parseIndex(String name) {
+    Matcher matcher = NAME.matcher(name);
     return matcher.matches() ? Long.parseLong(matcher.group(1)) : 0;
+  }
+
+  private CatalogSnapshot readNewestState(Consumer<String> onProblem) throws IOException {
+    String cause = "";
+    for (long index : listIndexes(STATE_PREFIX).descendingSet()) {
+      try {
+        return readAnyCopy(getPath(STATE_PREFIX, index), SnapshotFile::readSnapshot);
+      } catch (IOException e) {
+        cause = " (" + e.getMessage() + ")";
+        onProblem.accept("the mirror is unreadable at index=" + index + cause);
+      }
+    }
+    throw new FileNotFoundException(
+        "directory="
+            + ROOT
+            + " has no copy of the catalog"
+            + cause
+            + "; pass a coordinator's with --copy");
+  }
+
+  private <T> T readAnyCopy(String path, Parser<T> parser) throws IOException {
+    try {
+      return parser.parseFile(fileStore::openFile, path);
+    } catch (IOException failure) {
+      for (LocalMirror copy : copies) {
+        try {
+          return parser.parseFile(copy::openFile, path);
+        } catch (IOException e) {
+          failure.addSuppressed(e);
+        }
+      }
+      throw failure;
+    }
+  }
+
+  private NavigableSet<Long> listIndexes(String prefix) throws IOException {
+    return listNames().stream()
+        .filter(name -> name.startsWith(prefix) && isComplete(name))
+        .map(MirrorDirectory::parseIndex)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private List<String> listNames() throws IOException {
+    List<String> names = new ArrayList<>();
+    fileStore.listIfPresent(ROOT).forEach(entry -> names.add(entry.name()));
+    for (LocalMirror copy : copies) {
+      names.addAll(copy.listNames());
+    }
+    return names;
   }
 }

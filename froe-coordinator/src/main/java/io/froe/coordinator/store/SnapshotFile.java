@@ -25,6 +25,10 @@ final class SnapshotFile {
   private static final int CHECKSUM_BYTES = Integer.BYTES;
   private static final int ENTRIES_PER_CHUNK = 1000;
 
+  interface Source {
+    ReadableFile openFile(String path) throws IOException;
+  }
+
   private SnapshotFile() {}
 
   /** Returns the length of the file, which is synced and closed. */
@@ -48,8 +52,8 @@ final class SnapshotFile {
     return writeChunks(fileStore, path, chunks);
   }
 
-  static List<CatalogRecord> readRecords(FileStore fileStore, String path) throws IOException {
-    return readChunks(fileStore, path, Integer.MAX_VALUE).stream()
+  static List<CatalogRecord> readRecords(Source source, String path) throws IOException {
+    return readChunks(source, path, Integer.MAX_VALUE).stream()
         .flatMap(chunk -> chunk.getRecordsList().stream())
         .toList();
   }
@@ -79,12 +83,12 @@ final class SnapshotFile {
     }
   }
 
-  static SnapshotHeader readHeader(FileStore fileStore, String path) throws IOException {
-    return readChunks(fileStore, path, 1).get(0).getHeader();
+  static SnapshotHeader readHeader(Source source, String path) throws IOException {
+    return readChunks(source, path, 1).get(0).getHeader();
   }
 
-  static CatalogSnapshot readSnapshot(FileStore fileStore, String path) throws IOException {
-    List<SnapshotChunk> chunks = readChunks(fileStore, path, Integer.MAX_VALUE);
+  static CatalogSnapshot readSnapshot(Source source, String path) throws IOException {
+    List<SnapshotChunk> chunks = readChunks(source, path, Integer.MAX_VALUE);
     return new CatalogSnapshot(
         chunks.get(0).getHeader(),
         chunks.stream().flatMap(chunk -> chunk.getServersList().stream()).toList(),
@@ -94,10 +98,10 @@ final class SnapshotFile {
         chunks.stream().flatMap(chunk -> chunk.getSavedRangesList().stream()).toList());
   }
 
-  private static List<SnapshotChunk> readChunks(FileStore fileStore, String path, int maxCount)
+  private static List<SnapshotChunk> readChunks(Source source, String path, int maxCount)
       throws IOException {
     List<SnapshotChunk> chunks = new ArrayList<>();
-    try (ReadableFile file = fileStore.openFile(path)) {
+    try (ReadableFile file = source.openFile(path)) {
       long position = 0;
       while (chunks.isEmpty()
           || (chunks.size() < maxCount && !chunks.get(chunks.size() - 1).getIsLast())) {

@@ -5,6 +5,11 @@ import java.io.IOException;
 
 /** A file opened for positional reads. Thread-safe; reads block. */
 public interface ReadableFile extends Closeable {
+  /** Receives a file's content in order. */
+  interface ChunkConsumer {
+    void acceptChunk(byte[] bytes, int offset, int length) throws IOException;
+  }
+
   /** Returns the length that was visible when the file was opened. */
   long getLength();
 
@@ -26,6 +31,16 @@ public interface ReadableFile extends Closeable {
    */
   default long findLongestReplicaLength() throws IOException {
     return getLength();
+  }
+
+  /** Reads the whole file, in chunks of at most 4 MB that share one buffer. */
+  default void readChunks(ChunkConsumer consumer) throws IOException {
+    byte[] buffer = new byte[(int) Math.min(4 << 20, getLength())];
+    for (long position = 0; position < getLength(); position += buffer.length) {
+      int length = (int) Math.min(buffer.length, getLength() - position);
+      readFully(position, buffer, 0, length);
+      consumer.acceptChunk(buffer, 0, length);
+    }
   }
 
   @Override

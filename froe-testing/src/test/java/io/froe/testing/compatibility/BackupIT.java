@@ -10,6 +10,7 @@ import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.cli.command.ExitCodes;
 import io.froe.daemon.config.Role;
+import io.froe.runtime.process.Polling;
 import io.froe.storage.filestore.HdfsDefaults;
 import io.froe.storage.filestore.HdfsFileStore;
 import io.froe.testing.cluster.TestClusters;
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups and undeletion on real processes, with Google's admin client and the command line. */
 @Tag("full")
@@ -139,8 +142,9 @@ final class BackupIT {
     runCommand(0, "admin check");
   }
 
-  @Test
-  void restoresADeletedCatalogFromItsMirror() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresADeletedCatalog(boolean isMirrorLost) throws IOException {
     runCommand(0, "table create events --family f");
     runCommand(0, "set events a f:q=flushed");
     runCommand(0, "backup create events before-loss");
@@ -150,14 +154,24 @@ final class BackupIT {
             .flatMap(role -> cluster.getNodes(role).stream())
             .map(node -> node.name())
             .toList();
-    cluster.killNodes(names);
+    Path copy = cluster.getNode("coordinator-0").dataDirectory().resolve("mirror");
     try (HdfsFileStore fileStore = HdfsFileStore.connect(cluster.getSettings())) {
+      Polling.waitUntil(
+          "the coordinator has copied the mirror",
+          LocalCluster.START_TIMEOUT,
+          () ->
+              fileStore.listDirectory("/mirror").stream()
+                  .allMatch(file -> Files.exists(copy.resolve(file.name()))));
+      cluster.killNodes(names);
       fileStore.delete("/catalog");
+      if (isMirrorLost) {
+        fileStore.delete("/mirror");
+      }
     }
+    String restore = "catalog restore" + (isMirrorLost ? " --copy " + copy : "");
 
-    assertThat(runCommand(0, "catalog restore")).contains("No lost edits", "Nothing has changed");
-    assertThat(runCommand(0, "catalog restore --confirm --json"))
-        .contains("\"keeps_all_edits\":true");
+    assertThat(runCommand(0, restore)).contains("No lost edits", "Nothing has changed");
+    assertThat(runCommand(0, restore + " --confirm --json")).contains("\"keeps_all_edits\":true");
     for (String name : names) {
       cluster.startNode(name);
     }
@@ -165,6 +179,8 @@ final class BackupIT {
 
     assertThat(runCommand(0, "read events")).contains("flushed", "logged");
     runCommand(0, "backup delete before-loss --yes");
+    runCommand(0, "table delete events --yes");
+    runCommand(0, "table purge events --yes");
   }
 
   private static Path findDataFile(Path archive) throws IOException {

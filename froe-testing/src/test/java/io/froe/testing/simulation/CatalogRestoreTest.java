@@ -4,18 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.froe.coordinator.store.CatalogRestorer;
+import io.froe.coordinator.store.LocalMirror;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.simulation.FileOperation;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.Simulation;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -131,6 +135,61 @@ final class CatalogRestoreTest {
   }
 
   @Test
+  void combinesDamagedLocalCopiesAfterTheCatalogAndTheMirrorAreLost(@TempDir Path directory)
+      throws IOException {
+    LocalMirror first = new LocalMirror(directory.resolve("first"));
+    LocalMirror second = new LocalMirror(directory.resolve("second"));
+    second.updateFrom(store);
+    table.compactRanges("");
+    table.putRows("a", 5);
+    simulation.runFor(Duration.ofSeconds(20));
+    first.updateFrom(store);
+    for (String name : second.listNames()) {
+      Files.write(directory.resolve("first").resolve(name), new byte[100]);
+    }
+    stopNodes();
+    store.delete("/catalog");
+    store.delete("/mirror");
+    // As a coordinator that restarts after the loss does.
+    new LocalMirror(directory.resolve("second")).updateFrom(store);
+
+    assertThat(restoreCatalog(first, second).keepsAllEdits()).isTrue();
+    table.verifyRowsAcrossPowerLoss();
+  }
+
+  @Test
+  void localCopyDropsSupersededFilesAndThoseOfAnotherCluster(@TempDir Path directory)
+      throws IOException {
+    Files.write(directory.resolve("state-999999"), new byte[1]);
+    LocalMirror copy = new LocalMirror(directory);
+    copy.updateFrom(store);
+    List<String> earlierNames = copy.listNames();
+    table.verifyRowsAcrossPowerLoss();
+    simulation.runFor(Duration.ofSeconds(20));
+    copy.updateFrom(store);
+
+    assertThat(copy.listNames()).isNotEmpty().doesNotContainAnyElementsOf(earlierNames);
+  }
+
+  @Test
+  void reportsALogThatWasTrimmedAfterTheLastSurvivingRecord() throws IOException {
+    List<String> earlierFiles = cluster.getHdfs().listFiles("/mirror/");
+    table.putRows("b", 400);
+    table.flushRanges("");
+    simulation.runFor(Duration.ofSeconds(20));
+    stopNodes();
+    for (String path : cluster.getHdfs().listFiles("/mirror/")) {
+      if (!earlierFiles.contains(path)) {
+        store.delete(path);
+      }
+    }
+
+    assertThat(restoreCatalog().problems())
+        .anyMatch(problem -> problem.contains("lacks fileNumber"));
+    assertThat(cluster.getHdfs().listFiles(EVIDENCE + "/data/")).isNotEmpty();
+  }
+
+  @Test
   void changesNothingWithoutAMirror() throws IOException {
     stopNodes();
     store.delete("/mirror");
@@ -145,9 +204,10 @@ final class CatalogRestoreTest {
     cluster.getNodeNames().forEach(name -> cluster.getProcess(name).crash());
   }
 
-  private CatalogRestorer.Plan restoreCatalog() throws IOException {
+  private CatalogRestorer.Plan restoreCatalog(LocalMirror... copies) throws IOException {
     SimulatedProcess tool = simulation.createProcess("tool");
-    CatalogRestorer restorer = new CatalogRestorer(tool, cluster.getHdfs().connect(tool));
+    CatalogRestorer restorer =
+        new CatalogRestorer(tool, cluster.getHdfs().connect(tool), List.of(copies));
     CatalogRestorer.Plan plan =
         simulation.await(
             Environment.submitTask(

@@ -1,0 +1,118 @@
+package io.froe.coordinator.store;
+
+import io.froe.runtime.filestore.FileEntry;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.ReadableFile;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * A copy of the {@link MirrorDirectory} on a local disk, which outlasts the loss of the mirror's
+ * replicas or names. Not thread-safe; blocks.
+ */
+public final class LocalMirror {
+  private static final String TEMPORARY_NAME = "download.tmp";
+
+  private record LoadedFile(byte[] content) implements ReadableFile {
+    @Override
+    public long getLength() {
+      return content.length;
+    }
+
+    @Override
+    public void readFully(long position, byte[] buffer, int offset, int length) {
+      System.arraycopy(content, (int) position, buffer, offset, length);
+    }
+
+    @Override
+    public void readFullyFromReplica(
+        int replicaIndex, long position, byte[] buffer, int offset, int length) {
+      readFully(position, buffer, offset, length);
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private final Path directory;
+  // Omits the files of earlier processes, which may be those of another cluster.
+  private final Set<String> copiedNames = new HashSet<>();
+  private long firstSeenIndex = -1;
+
+  public LocalMirror(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Copies the mirror's new files, and deletes the superseded ones. */
+  public void updateFrom(FileStore fileStore) throws IOException {
+    // The catalog has row keys.
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    List<String> names =
+        fileStore.listIfPresent(MirrorDirectory.ROOT).stream()
+            .map(FileEntry::name)
+            .filter(MirrorDirectory::isComplete)
+            .toList();
+    long lastIndex = findLastIndex(names, "");
+    if (firstSeenIndex < 0) {
+      firstSeenIndex = lastIndex;
+    }
+    for (String name : names) {
+      if (!copiedNames.contains(name) || !Files.exists(directory.resolve(name))) {
+        copyFile(fileStore, name);
+        copiedNames.add(name);
+      }
+    }
+    // Until the mirror advances, the catalog may be lost, and a restore may need any earlier file.
+    if (lastIndex > firstSeenIndex) {
+      long stateIndex = findLastIndex(names, MirrorDirectory.STATE_PREFIX);
+      copiedNames.removeIf(name -> MirrorDirectory.parseIndex(name) < stateIndex);
+      for (String name : listNames()) {
+        if (!copiedNames.contains(name)) {
+          Files.delete(directory.resolve(name));
+        }
+      }
+    }
+  }
+
+  /** Returns the names of the complete files. */
+  public List<String> listNames() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(MirrorDirectory::isComplete)
+          .toList();
+    }
+  }
+
+  /** Opens the copy of the file store's {@code path}. */
+  ReadableFile openFile(String path) throws IOException {
+    return new LoadedFile(Files.readAllBytes(directory.resolve(Path.of(path).getFileName())));
+  }
+
+  private void copyFile(FileStore fileStore, String name) throws IOException {
+    Path temporaryFile = directory.resolve(TEMPORARY_NAME);
+    try (ReadableFile source = fileStore.openFile(MirrorDirectory.ROOT + "/" + name);
+        FileOutputStream target = new FileOutputStream(temporaryFile.toFile())) {
+      source.readChunks(target::write);
+      target.getFD().sync();
+    }
+    Files.move(temporaryFile, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static long findLastIndex(List<String> names, String prefix) {
+    return names.stream()
+        .filter(name -> name.startsWith(prefix))
+        .mapToLong(MirrorDirectory::parseIndex)
+        .reduce(0, Math::max);
+  }
+}
