@@ -4,6 +4,7 @@ import com.google.bigtable.v2.CheckAndMutateRowRequest;
 import com.google.bigtable.v2.MutateRowsRequest;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.WriteRowsRequest;
+import io.froe.protocol.cells.CompactCellReader;
 
 /**
  * Estimates the heap that a parsed request and its bookkeeping occupy. With small values that is
@@ -16,7 +17,8 @@ public final class HeapSizes {
   private HeapSizes() {}
 
   public static long estimateBytes(WriteRowsRequest request) {
-    return request.getEntriesList().stream().mapToLong(HeapSizes::estimateBytes).sum();
+    return request.getEntriesList().stream().mapToLong(HeapSizes::estimateBytes).sum()
+        + (long) CompactCellReader.MAX_EXPANSION * request.getCompactCells().size();
   }
 
   public static long estimateBytes(RangeRequest request) {

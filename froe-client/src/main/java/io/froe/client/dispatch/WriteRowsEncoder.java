@@ -2,6 +2,7 @@ package io.froe.client.dispatch;
 
 import io.froe.protocol.TokenRun;
 import io.froe.protocol.WriteRowsRequest;
+import io.froe.protocol.cells.CompactCellWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +38,9 @@ final class WriteRowsEncoder {
     TokenRun.@Nullable Builder run = null;
     TokenSession.@Nullable Block runBlock = null;
     int nextTokenIndex = 0;
+    CompactCellWriter cells = new CompactCellWriter(entries.size());
     for (WriteCall.Entry entry : entries) {
-      request.addEntries(entry.message);
+      request.addEntries(cells.addEntry(entry.message));
       TokenSession.Block block = entry.tokenBlock;
       if (run == null
           || block != runBlock
@@ -55,6 +57,6 @@ final class WriteRowsEncoder {
     if (run != null && (runBlock != null || request.getTokensCount() > 0)) {
       request.addTokens(run);
     }
-    return request.build();
+    return request.setCompactCells(cells.getCells()).build();
   }
 }

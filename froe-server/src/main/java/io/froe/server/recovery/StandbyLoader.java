@@ -139,7 +139,7 @@ final class StandbyLoader {
         };
     try (BlockReceiver receiver =
         new BlockReceiver(largeRecordBudget, new BlockDecoder(), consumer)) {
-      chunk.readBlocks(receiver::addBlock);
+      chunk.readBlocks(new SpoolChunk.Buffers(), receiver::addBlock);
     }
   }
 

@@ -45,6 +45,10 @@ public final class Entries {
     return Bytes.getUnsignedShort(buffer, offset + ROW_LENGTH_OFFSET);
   }
 
+  public static EntryType getType(byte[] buffer, int offset) {
+    return EntryType.forCode(buffer[offset + ROW_OFFSET + getRowLength(buffer, offset)]);
+  }
+
   /** Returns the entry's length without its value. */
   public static int getKeyLength(byte[] buffer, int offset) {
     int position = getTimestampOffset(buffer, offset) + Long.BYTES;

@@ -117,6 +117,14 @@ public final class Entry {
     return getRowLength() == 0;
   }
 
+  /**
+   * Returns whether this entry holds all cells of one edit. It is a put without a family, which
+   * occurs only in memtables and standby runs, and which their readers never see.
+   */
+  public boolean isPacked() {
+    return getFamilyId() == 0 && getType() == EntryType.PUT;
+  }
+
   private int getRowEnd() {
     if (rowEnd == 0) {
       rowEnd = getRowOffset() + getRowLength();

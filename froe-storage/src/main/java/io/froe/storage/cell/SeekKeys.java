@@ -21,6 +21,13 @@ public final class SeekKeys {
     return createKey(row, 0, row.length, 0, EMPTY, EntryType.DROP_ROW_RANGE, Long.MAX_VALUE);
   }
 
+  /**
+   * Returns the target before the packed entry, and so before all cells, of {@code entry}'s row.
+   */
+  public static Entry beforePackedEntry(Entry entry) {
+    return createKeyInRow(entry, 0, EMPTY, EntryType.PUT, Long.MAX_VALUE);
+  }
+
   /** Returns the target after all entries of {@code entry}'s row. */
   public static Entry afterRow(Entry entry) {
     // Family ids are not negative and compare as unsigned.

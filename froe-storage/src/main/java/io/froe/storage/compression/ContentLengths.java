@@ -17,6 +17,11 @@ public final class ContentLengths {
 
   private ContentLengths() {}
 
+  /** Returns an output size that suffices for every codec to compress {@code length} bytes. */
+  public static int getMaxCompressedLength(int length) {
+    return length + length / 128 + 128;
+  }
+
   public static long getLz4Bound(int length) {
     return (long) MAX_LZ4_EXPANSION * length;
   }

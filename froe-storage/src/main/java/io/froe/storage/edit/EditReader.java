@@ -6,9 +6,12 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.Entries;
+import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.EntryEncoder;
 import io.froe.storage.cell.EntryType;
+import io.froe.storage.cell.Sequence;
 import io.froe.storage.token.TokenTable;
+import java.util.Arrays;
 
 /**
  * Turns log records into entries, with no allocation. The write path and recovery both use it, so a
@@ -23,6 +26,9 @@ import io.froe.storage.token.TokenTable;
 public final class EditReader {
   /** The length below which the static accessors must not be used. */
   public static final int MIN_RECORD_LENGTH = EditFormat.HEADER_LENGTH + 1;
+
+  /** A read of one cell unpacks its whole edit, which must cost no more than a data block. */
+  private static final int MAX_UNPACKED_BYTES = 16 << 10;
 
   private static final EntryType[] TYPES_BY_CODE = indexTypesByCode();
 
@@ -107,6 +113,10 @@ public final class EditReader {
     return rowLength;
   }
 
+  public byte[] copyRow() {
+    return Arrays.copyOfRange(buffer, rowOffset, rowOffset + rowLength);
+  }
+
   public boolean hasToken() {
     return (flags & EditFormat.HAS_TOKEN) != 0;
   }
@@ -181,6 +191,58 @@ public final class EditReader {
             buffer,
             valueOffset,
             valueLength);
+  }
+
+  /** Returns whether the edit, of which no mutation has been read, is several small puts. */
+  public boolean isPackable() {
+    return countPackableCells() > 1;
+  }
+
+  /**
+   * Appends one entry for all mutations of a packable edit, and returns its offset. Its value is
+   * the mutations as the record has them, its timestamp is the server's, and its mutation index is
+   * their number.
+   */
+  @CanIgnoreReturnValue
+  public int addPackedEntry(EntryEncoder output) {
+    output.setRow(buffer, rowOffset, rowLength).setSequence(epoch, counter, countPackableCells());
+    int start = position;
+    position = end;
+    return output.addEntry(
+        EntryType.PUT, 0, buffer, 0, 0, serverTimestamp, buffer, start, end - start);
+  }
+
+  /** Moves to the first mutation of a packed entry, and returns the number of its mutations. */
+  int resetToPackedEntry(Entry packed) {
+    Sequence sequence = packed.getSequence();
+    buffer = packed.getBuffer();
+    position = packed.getValueOffset();
+    end = packed.getOffset() + packed.getLength();
+    flags = 0;
+    epoch = sequence.epoch();
+    counter = sequence.counter();
+    serverTimestamp = packed.getTimestamp();
+    rowOffset = packed.getRowOffset();
+    rowLength = packed.getRowLength();
+    mutationIndex = 0;
+    return sequence.mutationIndex();
+  }
+
+  /** Returns 0 if a mutation is not a put, or if the entries are too large together. */
+  private int countPackableCells() {
+    int start = position;
+    int cellCount = 0;
+    int freeBytes = MAX_UNPACKED_BYTES - (end - start);
+    while (hasNextEntry()
+        && freeBytes >= 0
+        && (buffer[position] & ~EditFormat.USES_SERVER_TIMESTAMP) == EntryType.PUT.getCode()) {
+      skipNextEntry();
+      cellCount++;
+      freeBytes -= Entries.FIXED_LENGTH + rowLength;
+    }
+    boolean isComplete = !hasNextEntry() && freeBytes >= 0;
+    position = start;
+    return isComplete ? cellCount : 0;
   }
 
   private int readVarint() {

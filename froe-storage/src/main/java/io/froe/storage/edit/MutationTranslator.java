@@ -9,11 +9,13 @@ import com.google.bigtable.v2.Value;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
+import io.froe.protocol.cells.CompactCellReader;
 import io.froe.runtime.ClusterClock;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.EntryType;
 import io.froe.storage.row.Family;
 import io.froe.storage.row.TableSchema;
+import java.io.IOException;
 import java.util.List;
 
 /** Validates Bigtable mutations against a schema, and adds them to an edit. Thread-safe. */
@@ -57,6 +59,27 @@ public final class MutationTranslator {
     }
   }
 
+  /** Like {@link #addMutations}, for a result of {@link CompactCellReader#readEntry}. */
+  public void addCompactCells(ByteString cells, int rowKeyLength, EditEncoder edit)
+      throws InvalidRequestException {
+    edit.setMaxStoredBytes(maxEditBytes);
+    try {
+      CompactCellReader.readCells(
+          cells,
+          rowKeyLength,
+          (familyName, qualifier, timestampMicros, isGenerated, value) ->
+              addCell(familyName, qualifier, timestampMicros, isGenerated, value, edit));
+    } catch (IOException e) {
+      throw convertParseFailure(e);
+    }
+    ApiLimits.checkMutationCount("mutations", edit.getMutationCount());
+  }
+
+  public static InvalidRequestException convertParseFailure(IOException failure) {
+    return formatInvalidArgument(
+        "cannot parse compact_cells: %s", String.valueOf(failure.getMessage()));
+  }
+
   /** Returns the family {@code name}, which must not be an aggregate family. */
   public Family getPlainFamily(String name) throws InvalidRequestException {
     Family family = getFamily(name);
@@ -84,14 +107,13 @@ public final class MutationTranslator {
     switch (mutation.getMutationCase()) {
       case SET_CELL -> {
         Mutation.SetCell cell = mutation.getSetCell();
-        int familyId = getPlainFamily(cell.getFamilyName()).id();
-        ByteString qualifier = cell.getColumnQualifier();
-        if (cell.getTimestampMicros() == SERVER_TIME) {
-          edit.addCellAtServerTime(EntryType.PUT, familyId, qualifier, cell.getValue());
-        } else {
-          long timestampMicros = alignTimestamp(cell.getTimestampMicros(), mutation);
-          edit.addMutation(EntryType.PUT, familyId, qualifier, timestampMicros, cell.getValue());
-        }
+        addCell(
+            cell.getFamilyName(),
+            cell.getColumnQualifier(),
+            cell.getTimestampMicros(),
+            isTimestampGenerated(mutation),
+            cell.getValue(),
+            edit);
       }
       case ADD_TO_CELL -> {
         Mutation.AddToCell cell = mutation.getAddToCell();
@@ -121,6 +143,23 @@ public final class MutationTranslator {
       case DELETE_FROM_ROW ->
           edit.addMutation(EntryType.DELETE_ROW, 0, ByteString.EMPTY, 0, ByteString.EMPTY);
       case MUTATION_NOT_SET -> throw formatInvalidArgument("a mutation has no type set");
+    }
+  }
+
+  private void addCell(
+      String familyName,
+      ByteString qualifier,
+      long timestampMicros,
+      boolean isTimestampGenerated,
+      ByteString value,
+      EditEncoder edit)
+      throws InvalidRequestException {
+    int familyId = getPlainFamily(familyName).id();
+    if (timestampMicros == SERVER_TIME) {
+      edit.addCellAtServerTime(EntryType.PUT, familyId, qualifier, value);
+    } else {
+      long alignedMicros = alignTimestamp(timestampMicros, isTimestampGenerated);
+      edit.addMutation(EntryType.PUT, familyId, qualifier, alignedMicros, value);
     }
   }
 
@@ -171,7 +210,8 @@ public final class MutationTranslator {
               + " RAW_TIMESTAMP_MICROS",
           qualifier.getKindCase(), timestamp.getKindCase());
     }
-    long timestampMicros = alignTimestamp(timestamp.getRawTimestampMicros(), mutation);
+    long timestampMicros =
+        alignTimestamp(timestamp.getRawTimestampMicros(), isTimestampGenerated(mutation));
     if (mutation.hasMergeToCell() && input.getKindCase() == Value.KindCase.KIND_NOT_SET) {
       return;
     }
@@ -190,7 +230,11 @@ public final class MutationTranslator {
         EntryType.AGGREGATE_INPUT, family.id(), qualifier.getRawValue(), timestampMicros, operand);
   }
 
-  private long alignTimestamp(long timestampMicros, Mutation mutation)
+  private static boolean isTimestampGenerated(Mutation mutation) {
+    return mutation.getTimestampOrigin() == Mutation.TimestampOrigin.CLIENT_AUTO_GENERATED;
+  }
+
+  private long alignTimestamp(long timestampMicros, boolean isTimestampGenerated)
       throws InvalidRequestException {
     if (timestampMicros < 0 || timestampMicros == Long.MAX_VALUE) {
       throw formatInvalidArgument(
@@ -198,8 +242,7 @@ public final class MutationTranslator {
           timestampMicros);
     }
     long remainder = granularityMicros == 1 ? 0 : timestampMicros % 1000;
-    if (remainder != 0
-        && mutation.getTimestampOrigin() != Mutation.TimestampOrigin.CLIENT_AUTO_GENERATED) {
+    if (remainder != 0 && !isTimestampGenerated) {
       throw formatInvalidArgument(
           "timestamp_micros=%d is not a multiple of 1000, and table=%s has granularity=MILLIS",
           timestampMicros, schema.getTableName());

@@ -10,16 +10,14 @@ import java.io.IOException;
 
 /** Sorts one interval of an epoch's edits in memory. It removes no entry. Not thread-safe. */
 public final class IntervalSorter {
-  /** Gives slabs of one block's size, so that hundreds of small intervals waste little. */
-  private static final long SLAB_BUDGET = 4 << 20;
-
-  private final Segment segment = new Segment(SLAB_BUDGET);
+  private final Segment segment;
   private final RangeSet<Long> counters = TreeRangeSet.create();
   private final TokenTable tokens = new TokenTable();
   private final long lastCounter;
   private long maxServerTimestamp;
 
-  public IntervalSorter(long firstCounter, long lastCounter) {
+  public IntervalSorter(SlabAllocator allocator, long firstCounter, long lastCounter) {
+    segment = new Segment(allocator);
     this.lastCounter = lastCounter;
     counters.add(Range.closedOpen(0L, firstCounter));
   }

@@ -27,7 +27,11 @@ public final class Segment {
   private record Batch(Sequence lastSequence, Slice slice) {}
 
   Segment(long memoryBudget) {
-    allocator = new SlabAllocator(memoryBudget);
+    this(new SlabAllocator(memoryBudget));
+  }
+
+  Segment(SlabAllocator allocator) {
+    this.allocator = allocator;
   }
 
   void addEntries(BlockDecoder decoder) {

@@ -1,5 +1,10 @@
 package io.froe.storage.logsplit;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
 /**
  * Hands out parts of a few large arrays, which are freed together.
  *
@@ -7,7 +12,7 @@ package io.froe.storage.logsplit;
  * Such a slab can start a collection, which the little that a standby replays must not. Not
  * thread-safe.
  */
-final class SlabAllocator {
+public final class SlabAllocator {
   private static final int MAX_SLAB_BYTES = 8 << 20;
 
   /** With its header a large slab is a power of two, and so fills whole G1 regions. */
@@ -18,6 +23,8 @@ final class SlabAllocator {
   private static final int MIN_SLABS_PER_BUDGET = 64;
 
   private final int maxSlabLength;
+  private final List<byte[]> usedSlabs = new ArrayList<>();
+  private final Deque<byte[]> freeSlabs = new ArrayDeque<>();
   private byte[] slab = {};
   private int usedLength;
   private long allocatedBytes;
@@ -26,7 +33,7 @@ final class SlabAllocator {
   record Slice(byte[] slab, int offset, int length) {}
 
   /** Creates an allocator whose slabs are small in relation to {@code memoryBudget}. */
-  SlabAllocator(long memoryBudget) {
+  public SlabAllocator(long memoryBudget) {
     long limit = Math.min(MAX_SLAB_BYTES, memoryBudget / MIN_SLABS_PER_BUDGET);
     maxSlabLength =
         (int)
@@ -51,20 +58,46 @@ final class SlabAllocator {
   }
 
   Slice allocateSlice(int length) {
+    if (length > slab.length - usedLength
+        && !freeSlabs.isEmpty()
+        && length <= freeSlabs.getFirst().length) {
+      startSlab(freeSlabs.removeFirst());
+    }
     int growth = getGrowth(length);
     allocatedBytes += growth;
     if (growth == length) {
       return new Slice(new byte[length], 0, length);
     }
     if (growth > 0) {
-      slab = new byte[growth];
-      usedLength = 0;
+      startSlab(new byte[growth]);
     }
     usedLength += length;
     return new Slice(slab, usedLength - length, length);
   }
 
-  long getAllocatedBytes() {
+  /** Invalidates all slices, and keeps at most {@code maxBytes} of their slabs for later ones. */
+  public void reuseSlabs(long maxBytes) {
+    usedSlabs.addAll(freeSlabs);
+    freeSlabs.clear();
+    allocatedBytes = 0;
+    for (byte[] usedSlab : usedSlabs) {
+      if (usedSlab.length == maxSlabLength && allocatedBytes + maxSlabLength <= maxBytes) {
+        freeSlabs.add(usedSlab);
+        allocatedBytes += maxSlabLength;
+      }
+    }
+    usedSlabs.clear();
+    slab = new byte[0];
+    usedLength = 0;
+  }
+
+  public long getAllocatedBytes() {
     return allocatedBytes;
+  }
+
+  private void startSlab(byte[] emptySlab) {
+    usedSlabs.add(emptySlab);
+    slab = emptySlab;
+    usedLength = 0;
   }
 }

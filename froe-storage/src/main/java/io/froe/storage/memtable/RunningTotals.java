@@ -4,6 +4,7 @@ import io.froe.storage.cell.AggregateInputs;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.Entries;
 import io.froe.storage.cell.Entry;
+import io.froe.storage.cell.EntryType;
 import io.froe.storage.row.Aggregator;
 import io.froe.storage.row.Family;
 import io.froe.storage.row.TableSchema;
@@ -37,13 +38,18 @@ public final class RunningTotals {
 
   /** Copies the entry at {@code offset} into the memtable. */
   public void addEntry(byte[] buffer, int offset, TableSchema schema) {
-    switch (entry.wrap(buffer, offset).getType()) {
-      case PUT -> memtable.add(buffer, offset);
-      case AGGREGATE_INPUT -> addInput(schema.findFamily(entry.getFamilyId()));
-      default -> {
-        endTotals();
-        memtable.add(buffer, offset);
-      }
+    EntryType type = Entries.getType(buffer, offset);
+    if (type == EntryType.PUT) {
+      // A store to the long-lived view would cost a cache miss and a collector barrier.
+      memtable.add(buffer, offset);
+      return;
+    }
+    entry.wrap(buffer, offset);
+    if (type == EntryType.AGGREGATE_INPUT) {
+      addInput(schema.findFamily(entry.getFamilyId()));
+    } else {
+      endTotals();
+      memtable.add(buffer, offset);
     }
     // The caller's buffer can be large, and must not stay reachable.
     memtable.wrapLastEntry(entry);

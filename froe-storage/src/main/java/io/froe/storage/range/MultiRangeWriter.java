@@ -46,10 +46,21 @@ public final class MultiRangeWriter {
   public WriteOutcome add(
       Range range, ByteString rowKey, List<Mutation> mutations, @Nullable WriteToken token)
       throws InvalidRequestException {
+    return add(range, rowKey, mutations, ByteString.EMPTY, token);
+  }
+
+  /** Applies {@code compactCells} in place of {@code mutations}, unless they are empty. */
+  public WriteOutcome add(
+      Range range,
+      ByteString rowKey,
+      List<Mutation> mutations,
+      ByteString compactCells,
+      @Nullable WriteToken token)
+      throws InvalidRequestException {
     if (token != null) {
       RangeTokens.validateToken(context, token, nowMicros);
     }
-    WriteOutcome outcome = range.writer.writeRow(workspace, rowKey, mutations, token);
+    WriteOutcome outcome = range.writer.writeRow(workspace, rowKey, mutations, compactCells, token);
     if (outcome == WriteOutcome.ACCEPTED) {
       lastLogPosition = Math.max(lastLogPosition, workspace.getLogPosition());
       if (rangeCount == 0 || ranges[rangeCount - 1] != range.core) {

@@ -4,24 +4,18 @@ import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.compression.ContentLengths;
+import io.froe.storage.compression.Lz4;
 import io.froe.storage.compression.Zstandard;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
-import net.jpountz.lz4.LZ4Factory;
-import net.jpountz.lz4.LZ4SafeDecompressor;
 
 /** The compression of a block. */
 public enum Codec {
   NONE(0),
   LZ4(1),
   ZSTD(2);
-
-  private static final LZ4Compressor LZ4_COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
-  private static final LZ4SafeDecompressor LZ4_DECOMPRESSOR =
-      LZ4Factory.fastestInstance().safeDecompressor();
 
   private final int code;
 
@@ -44,7 +38,7 @@ public enum Codec {
 
   /** Returns an output size that suffices for every codec. */
   static int getMaxCompressedLength(int length) {
-    return length + length / 128 + 128;
+    return ContentLengths.getMaxCompressedLength(length);
   }
 
   /** Writes to the start of {@code output} and returns the compressed length. */
@@ -54,7 +48,7 @@ public enum Codec {
         System.arraycopy(input, offset, output, 0, length);
         yield length;
       }
-      case LZ4 -> LZ4_COMPRESSOR.compress(input, offset, length, output, 0, output.length);
+      case LZ4 -> Lz4.compressBytes(input, offset, length, output, 0);
       case ZSTD -> Zstandard.compressBytes(Zstandard.FAST_LEVEL, input, offset, length, output, 0);
     };
   }
@@ -107,8 +101,7 @@ public enum Codec {
               System.arraycopy(input, offset, output, 0, Math.min(length, output.length));
               yield length;
             }
-            case LZ4 ->
-                LZ4_DECOMPRESSOR.decompress(input, offset, length, output, 0, output.length);
+            case LZ4 -> Lz4.decompressBytes(input, offset, length, output, output.length);
             case ZSTD -> Zstandard.decompressBytes(input, offset, length, output, output.length);
           };
     } catch (LZ4Exception | ZstdException e) {

@@ -1,30 +1,33 @@
 package io.froe.storage.standby;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.compression.ContentLengths;
-import io.froe.storage.compression.Zstandard;
+import io.froe.storage.compression.Lz4;
 import io.froe.storage.wal.RecordConsumer;
 import java.io.IOException;
 import java.util.Arrays;
+import net.jpountz.lz4.LZ4Exception;
 
 /**
  * Piece blocks of several ranges, compressed together. The blocks' own checksums cover the round
  * trip. Integers are little-endian. Not thread-safe.
  *
  * <pre>
- * u32 length of the bundle, u32 length of its content, a Zstandard frame
+ * u32 length of the bundle, u32 length of its content, an LZ4 block
  * content: for each block, u32 length and the block
  * </pre>
  */
 public final class BlockBundle {
   private static final int HEADER_LENGTH = 2 * Integer.BYTES;
 
+  /** The buffers shrink after this many. A timer cuts one round short at any write rate. */
+  private static final int MAX_SMALL_BUNDLES = 4;
+
   private byte[] content = {};
   private byte[] bundle = {};
   private int contentLength;
+  private int smallBundleCount;
 
   public void addBlock(byte[] block, int length) {
     int end = contentLength + Integer.BYTES + length;
@@ -40,18 +43,17 @@ public final class BlockBundle {
   public ByteString finishBundle() {
     ByteString stored = ByteString.EMPTY;
     if (contentLength > 0) {
-      if (bundle.length < HEADER_LENGTH + Zstd.compressBound(contentLength)) {
-        bundle = new byte[HEADER_LENGTH + (int) Zstd.compressBound(content.length)];
+      if (bundle.length < HEADER_LENGTH + ContentLengths.getMaxCompressedLength(contentLength)) {
+        bundle = new byte[HEADER_LENGTH + ContentLengths.getMaxCompressedLength(content.length)];
       }
       int length =
-          HEADER_LENGTH
-              + Zstandard.compressBytes(
-                  Zstandard.FAST_LEVEL, content, 0, contentLength, bundle, HEADER_LENGTH);
+          HEADER_LENGTH + Lz4.compressBytes(content, 0, contentLength, bundle, HEADER_LENGTH);
       Bytes.putInt(bundle, 0, length);
       Bytes.putInt(bundle, Integer.BYTES, contentLength);
       stored = ByteString.copyFrom(bundle, 0, length);
     }
-    if (contentLength < content.length / 4) {
+    smallBundleCount = contentLength < content.length / 4 ? smallBundleCount + 1 : 0;
+    if (smallBundleCount == MAX_SMALL_BUNDLES) {
       content = new byte[0];
       bundle = content;
     }
@@ -60,25 +62,25 @@ public final class BlockBundle {
   }
 
   /** Returns 0 if the header is corrupt, so that a read of the bundle allocates nothing. */
-  static int getContentLength(byte[] bundle) {
-    int length = bundle.length < HEADER_LENGTH ? 0 : Bytes.getInt(bundle, Integer.BYTES);
-    long maxLength =
-        ContentLengths.getZstandardBound(bundle, HEADER_LENGTH, bundle.length - HEADER_LENGTH);
-    return length < 0 || length > maxLength ? 0 : length;
+  static int getContentLength(ByteString bundle) {
+    int length =
+        bundle.size() < HEADER_LENGTH
+            ? 0
+            : Bytes.getInt(bundle.substring(0, HEADER_LENGTH).toByteArray(), Integer.BYTES);
+    return length < 0 || length > ContentLengths.getLz4Bound(bundle.size()) ? 0 : length;
   }
 
-  /** Passes on the blocks of adjacent bundles, none of which exceeds {@code maxContentLength}. */
-  static void readBlocks(byte[] bundles, int maxContentLength, RecordConsumer consumer)
+  /** Passes on the blocks of the bundles in {@code [0, totalLength)}, by way of {@code blocks}. */
+  static void readBlocks(byte[] bundles, int totalLength, byte[] blocks, RecordConsumer consumer)
       throws IOException {
-    byte[] blocks = new byte[maxContentLength];
-    for (int offset = 0; offset < bundles.length; ) {
-      int length = readLength(bundles, offset, HEADER_LENGTH, bundles.length - offset);
+    for (int offset = 0; offset < totalLength; ) {
+      int length = readLength(bundles, offset, HEADER_LENGTH, totalLength - offset);
       int end;
       try {
         end =
-            Zstandard.decompressBytes(
+            Lz4.decompressBytes(
                 bundles, offset + HEADER_LENGTH, length - HEADER_LENGTH, blocks, blocks.length);
-      } catch (ZstdException e) {
+      } catch (LZ4Exception e) {
         throw new IOException("cannot decompress a bundle of blocks: " + e.getMessage(), e);
       }
       for (int position = 0; position < end; ) {

@@ -11,19 +11,21 @@ import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.SeekKeys;
 import io.froe.storage.logsplit.BlockDecoder;
 import io.froe.storage.logsplit.IntervalSorter;
+import io.froe.storage.logsplit.SlabAllocator;
 import io.froe.storage.sstable.SsTableSettings;
 import io.froe.storage.sstable.SsTableWriter;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts one spool into one run for each range, all in one scratch file. Blocks; not thread-safe.
+ * Sorts one spool into one run for each range, in scratch files of about {@code sstable.sync-size}.
+ * Blocks; not thread-safe.
  */
 final class RunWriter implements WritableFile {
   private static final int BUFFER_LENGTH = 64 << 10;
@@ -32,47 +34,36 @@ final class RunWriter implements WritableFile {
   private static final int MAX_UNRESERVED_EXPANSION = 4;
 
   private final Settings tableSettings;
-  private final SharedFile file;
-  private final OutputStream output;
-  private final long writeBackBytes;
+  private final FileFactory fileFactory;
+  private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_LENGTH);
+  private @Nullable SharedFile file;
   private long fileLength;
-  private long writtenBackLength;
 
-  private RunWriter(Settings tableSettings, SharedFile file) {
-    this.tableSettings = tableSettings;
-    this.file = file;
-    writeBackBytes = tableSettings.get(SsTableSettings.SYNC_SIZE);
-    output =
-        new BufferedOutputStream(
-            new OutputStream() {
-              @Override
-              public void write(int value) throws IOException {
-                write(new byte[] {(byte) value}, 0, 1);
-              }
-
-              @Override
-              public void write(byte[] bytes, int offset, int length) throws IOException {
-                file.file.append(bytes, offset, length);
-              }
-            },
-            BUFFER_LENGTH);
+  /** Creates empty files, which its owner releases. */
+  interface FileFactory {
+    SharedFile createFile() throws IOException;
   }
 
-  /** Returns runs in the empty {@code file}, which hold no reference to it yet. */
-  static List<StandbyRun> writeRuns(
-      Settings tableSettings,
-      StandbyLog.SortTask task,
-      SharedFile file,
-      MemoryReservation reservation)
+  RunWriter(Settings tableSettings, FileFactory fileFactory) {
+    this.tableSettings = tableSettings;
+    this.fileFactory = fileFactory;
+  }
+
+  /** Returns runs that hold no reference to their files yet. */
+  List<StandbyRun> writeRuns(
+      StandbyLog.SortTask task, SlabAllocator slabs, MemoryReservation reservation)
       throws IOException {
     Map<Long, IntervalSorter> sortersByEpoch = new HashMap<>();
     for (CounterInterval interval : task.intervals()) {
       sortersByEpoch.put(
-          interval.epoch(), new IntervalSorter(interval.firstCounter(), interval.lastCounter()));
+          interval.epoch(),
+          new IntervalSorter(slabs, interval.firstCounter(), interval.lastCounter()));
     }
-    BlockDecoder decoder = new BlockDecoder();
+    BlockDecoder decoder = BlockDecoder.createPackingDecoder();
+    SpoolChunk.Buffers buffers = new SpoolChunk.Buffers();
     for (SpoolChunk chunk : sortersByEpoch.isEmpty() ? List.<SpoolChunk>of() : task.chunks()) {
       chunk.readBlocks(
+          buffers,
           (block, offset, length) -> {
             if (!decoder.tryDecodeBlock(block, offset, length, MAX_UNRESERVED_EXPANSION * length)) {
               long entryBytes = BlockDecoder.estimateEntryBytes(block, offset, length);
@@ -88,12 +79,12 @@ final class RunWriter implements WritableFile {
             }
           });
     }
-    RunWriter writer = new RunWriter(tableSettings, file);
+
     List<StandbyRun> runs = new ArrayList<>();
     for (CounterInterval interval : task.intervals()) {
-      runs.add(writer.writeRun(interval, requireNonNull(sortersByEpoch.remove(interval.epoch()))));
+      runs.add(writeRun(interval, requireNonNull(sortersByEpoch.remove(interval.epoch()))));
     }
-    writer.output.flush();
+    flushBuffer();
     return runs;
   }
 
@@ -102,6 +93,12 @@ final class RunWriter implements WritableFile {
    * nothing.
    */
   private StandbyRun writeRun(CounterInterval interval, IntervalSorter sorter) throws IOException {
+    if (file == null || fileLength >= tableSettings.get(SsTableSettings.SYNC_SIZE)) {
+      flushBuffer();
+      file = fileFactory.createFile();
+      fileLength = 0;
+    }
+    SharedFile runFile = file;
     long offset = fileLength;
     SsTableWriter table = new SsTableWriter(tableSettings, this);
     try (CellCursor entries = sorter.sortEntries().openCursor(ReadMode.SEQUENTIAL)) {
@@ -112,17 +109,25 @@ final class RunWriter implements WritableFile {
       }
     }
     long length = table.finish(sorter.getTokens().toByteString().toByteArray());
-    return new StandbyRun(interval, sorter.getMaxServerTimestamp(), file, offset, length);
+    return new StandbyRun(interval, sorter.getMaxServerTimestamp(), runFile, offset, length);
   }
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
-    output.write(bytes, offset, length);
+    for (int start = offset; start < offset + length; ) {
+      int partLength = Math.min(buffer.remaining(), offset + length - start);
+      if (!buffer.put(bytes, start, partLength).hasRemaining()) {
+        flushBuffer();
+      }
+      start += partLength;
+    }
     fileLength += length;
-    if (fileLength - writtenBackLength >= writeBackBytes) {
-      // Log syncs on the same disk wait behind whatever is written back at once.
-      file.file.writeBack();
-      writtenBackLength = fileLength;
+  }
+
+  private void flushBuffer() throws IOException {
+    if (buffer.position() > 0) {
+      requireNonNull(file).file.append(buffer.array(), 0, buffer.position());
+      buffer.clear();
     }
   }
 

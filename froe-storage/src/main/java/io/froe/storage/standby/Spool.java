@@ -1,5 +1,6 @@
 package io.froe.storage.standby;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -22,15 +23,15 @@ final class Spool {
   }
 
   /** Records a bundle that has been appended to the file. */
-  void addBundle(byte[] bundle) {
+  void addBundle(ByteString bundle) {
     int bundleContentLength = BlockBundle.getContentLength(bundle);
-    SpoolChunk chunk = new SpoolChunk(file, fileLength, bundle.length, bundleContentLength);
+    SpoolChunk chunk = new SpoolChunk(file, fileLength, bundle.size(), bundleContentLength);
     SpoolChunk merged = chunks.isEmpty() ? null : chunks.getLast().tryMerge(chunk);
     if (merged != null) {
       chunks.removeLast();
     }
     chunks.add(merged == null ? chunk : merged);
-    fileLength += bundle.length;
+    fileLength += bundle.size();
     contentLength += bundleContentLength;
   }
 }

@@ -13,6 +13,12 @@ public final class SpoolChunk {
   private final int length;
   private final int contentLength;
 
+  /** The memory that one thread reuses for its reads. */
+  public static final class Buffers {
+    private byte[] bundles = {};
+    private byte[] blocks = {};
+  }
+
   SpoolChunk(SharedFile file, long offset, int length, int contentLength) {
     this.file = file;
     this.offset = offset;
@@ -28,9 +34,12 @@ public final class SpoolChunk {
   }
 
   /** Blocks. The consumer must check each piece block. */
-  public void readBlocks(RecordConsumer consumer) throws IOException {
-    byte[] bundles = new byte[length];
-    file.file.readFully(offset, bundles, 0, length);
-    BlockBundle.readBlocks(bundles, contentLength, consumer);
+  public void readBlocks(Buffers buffers, RecordConsumer consumer) throws IOException {
+    if (buffers.bundles.length < length || buffers.blocks.length < contentLength) {
+      buffers.bundles = new byte[Math.max(buffers.bundles.length, length + length / 8)];
+      buffers.blocks = new byte[Math.max(buffers.blocks.length, contentLength + contentLength / 8)];
+    }
+    file.file.readFully(offset, buffers.bundles, 0, length);
+    BlockBundle.readBlocks(buffers.bundles, length, buffers.blocks, consumer);
   }
 }

@@ -2,6 +2,7 @@ package io.froe.storage.standby;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import io.froe.protocol.LogPosition;
 import io.froe.protocol.StandbyRange;
 import io.froe.protocol.StandbyReport;
@@ -76,7 +77,7 @@ final class StandbyLog {
    *
    * @return whether the update adds or removes a range
    */
-  synchronized boolean applyUpdate(StandbyUpdate update, byte[] bundle, long sortBytes) {
+  synchronized boolean applyUpdate(StandbyUpdate update, ByteString bundle, long sortBytes) {
     position = update.getPosition();
     Map<Long, RangeCopy> removedRanges = new TreeMap<>(rangesByEpoch);
     boolean hasNewRange = false;
@@ -89,7 +90,7 @@ final class StandbyLog {
     }
     rangesByEpoch.keySet().removeAll(removedRanges.keySet());
     removedRanges.values().forEach(copy -> copy.releaseRunsThrough(Long.MAX_VALUE));
-    if (bundle.length > 0) {
+    if (!bundle.isEmpty()) {
       Spool spool = spools.getLast();
       spool.addBundle(bundle);
       if (spool.contentLength >= sortBytes) {

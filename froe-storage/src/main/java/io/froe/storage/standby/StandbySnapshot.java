@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.froe.protocol.LogPosition;
+import io.froe.storage.cell.CellSource;
+import io.froe.storage.edit.UnpackingSource;
 import io.froe.storage.logsplit.RunAssembler;
 import io.froe.storage.sstable.BlockCache;
 import io.froe.storage.sstable.SsTable;
@@ -74,18 +76,17 @@ public final class StandbySnapshot {
     List<SsTable> tables = new ArrayList<>();
     for (StandbyRun run : runs) {
       CounterInterval interval = run.interval();
-      // The interval determines the bytes, so it is a valid key of the block cache.
-      String path =
-          "standby/" + epoch + "/" + interval.firstCounter() + "-" + interval.lastCounter();
+      String path = "standby/" + run.file().id + "/" + run.offset();
       SsTable table = new SsTable(cache, () -> new RunFile(run, onDamage), path, run.length());
       tables.add(table);
+      CellSource source = new UnpackingSource(table);
       assembler.addSortedSource(
           epoch,
           interval.firstCounter(),
           interval.lastCounter(),
           interval.firstCounter() > flushedCounter
-              ? table
-              : new UnflushedSource(table, flushedCounter));
+              ? source
+              : new UnflushedSource(source, flushedCounter));
     }
     return () -> {
       // Newest first, so that its watermarks spare the merge most older tokens.

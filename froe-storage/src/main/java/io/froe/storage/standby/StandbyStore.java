@@ -1,5 +1,6 @@
 package io.froe.storage.standby;
 
+import com.google.protobuf.ByteString;
 import io.froe.protocol.StandbyReport;
 import io.froe.protocol.StandbyUpdate;
 import io.froe.runtime.Environment;
@@ -9,16 +10,19 @@ import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryPool;
 import io.froe.runtime.memory.MemoryReservation;
 import io.froe.runtime.memory.MemoryUse;
+import io.froe.storage.logsplit.SlabAllocator;
 import io.froe.storage.sstable.SsTableSettings;
 import io.froe.storage.wal.LogPositions;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +43,13 @@ public final class StandbyStore {
   public static final Duration STREAM_EXPIRY = Duration.ofMinutes(3);
 
   private static final int EXPIRY_CHECK_COUNT = 6;
+  private static final int APPEND_BUFFER_LENGTH = 128 << 10;
+
+  /**
+   * After 30 s Linux writes dirty pages back in bursts, behind which log syncs wait. A run that is
+   * flushed before this delay never reaches the disk.
+   */
+  private static final Duration WRITE_BACK_DELAY = Duration.ofSeconds(25);
 
   private final Environment environment;
   private final Settings tableSettings;
@@ -48,6 +59,13 @@ public final class StandbyStore {
   private final long sortBytes;
   private final Executor appendThread;
   private final Executor sortThread;
+  private final AtomicLong lastFileId = new AtomicLong();
+
+  /** Confined to the append thread. */
+  private final byte[] appendBuffer = new byte[APPEND_BUFFER_LENGTH];
+
+  /** Confined to the sort thread. The slabs that it keeps between sorts count in the budget. */
+  private final SlabAllocator slabs;
 
   /** Changed only on the append thread. */
   private final Map<Long, StandbyLog> logsByOwner = new ConcurrentSkipListMap<>();
@@ -65,6 +83,7 @@ public final class StandbyStore {
     tableSettings = settings.withValues(Map.of(SsTableSettings.CODEC.key(), "lz4"));
     sortBytes =
         Math.min(settings.get(StandbySettings.SORT_SIZE), StandbySettings.getMaxUnitBytes(budget));
+    slabs = new SlabAllocator(budget.getMaxBytes() / 4);
     appendThread = environment.createExecutor("standby-append", 1);
     sortThread = environment.createBackgroundExecutor("standby-sort", 1);
     environment.scheduleRepeatedly(
@@ -104,14 +123,14 @@ public final class StandbyStore {
     if (update.getUpdateIndex() < log.nextUpdateIndex) {
       return false;
     }
-    byte[] bundle = update.getBundle().toByteArray();
-    if (bundle.length > 0) {
+    ByteString bundle = update.getBundle();
+    if (!bundle.isEmpty()) {
       writeBundle(log, bundle);
     }
     log.nextUpdateIndex++;
     log.lastUpdateNanos = environment.getMonotonicNanos();
     boolean hasRangeChange = log.applyUpdate(update, bundle, sortBytes);
-    if (bundle.length > 0 && log.findOpenFile() == null) {
+    if (!bundle.isEmpty() && log.findOpenFile() == null) {
       sortThread.execute(() -> sortSpool(log));
     }
     return hasRangeChange;
@@ -138,7 +157,7 @@ public final class StandbyStore {
     return log;
   }
 
-  private void writeBundle(StandbyLog log, byte[] bundle) throws IOException {
+  private void writeBundle(StandbyLog log, ByteString bundle) throws IOException {
     try {
       SharedFile file = log.findOpenFile();
       if (file == null) {
@@ -146,7 +165,12 @@ public final class StandbyStore {
         log.addSpool(file);
       }
       environment.reachProbe("standby.bundle-received");
-      file.file.append(bundle, 0, bundle.length);
+      for (int start = 0; start < bundle.size(); start += appendBuffer.length) {
+        ByteString part =
+            bundle.substring(start, Math.min(bundle.size(), start + appendBuffer.length));
+        part.copyTo(appendBuffer, 0);
+        file.file.append(appendBuffer, 0, part.size());
+      }
     } catch (IOException e) {
       discardFailedLog(log, e);
       throw e;
@@ -158,26 +182,48 @@ public final class StandbyStore {
     if (task == null) {
       return;
     }
-    SharedFile file = null;
-    budget.addUsedBytes(task.contentLength());
+    List<SharedFile> files = new ArrayList<>();
+    long usedBytes = Math.max(slabs.getAllocatedBytes(), task.contentLength());
+    budget.addUsedBytes(usedBytes - slabs.getAllocatedBytes());
     try (MemoryReservation reservation = new MemoryReservation(largeRecordBudget)) {
       environment.reachProbe("standby.sort-started");
-      file = createFile();
-      log.finishSort(RunWriter.writeRuns(tableSettings, task, file, reservation));
+      RunWriter writer =
+          new RunWriter(
+              tableSettings,
+              () -> {
+                SharedFile file = createFile();
+                files.add(file);
+                return file;
+              });
+      log.finishSort(writer.writeRuns(task, slabs, reservation));
+      files.forEach(
+          file ->
+              environment.schedule(
+                  WRITE_BACK_DELAY, () -> sortThread.execute(() -> writeBackFile(log, file))));
       environment.reachProbe("standby.sort-finished");
     } catch (IOException e) {
       appendThread.execute(() -> discardFailedLog(log, e));
     } finally {
-      budget.releaseBytes(task.contentLength());
+      slabs.reuseSlabs(sortBytes);
+      budget.releaseBytes(usedBytes - slabs.getAllocatedBytes());
       task.file().releaseFile();
-      if (file != null) {
-        file.releaseFile();
+      files.forEach(SharedFile::releaseFile);
+    }
+  }
+
+  private void writeBackFile(StandbyLog log, SharedFile file) {
+    try {
+      // Deletions run on this thread too.
+      if (!file.isReleased()) {
+        file.file.writeBack();
       }
+    } catch (IOException e) {
+      appendThread.execute(() -> discardFailedLog(log, e));
     }
   }
 
   private SharedFile createFile() throws IOException {
-    return new SharedFile(scratchStore.createFile(), sortThread);
+    return new SharedFile(lastFileId.incrementAndGet(), scratchStore.createFile(), sortThread);
   }
 
   private void discardExpiredLogs() {

@@ -3,6 +3,7 @@ package io.froe.storage.standby;
 import io.froe.storage.cell.CellCursor;
 import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.Entry;
+import io.froe.storage.cell.ForwardingSource;
 import io.froe.storage.cell.RangeEdits;
 import io.froe.storage.cell.ReadMode;
 import java.io.IOException;
@@ -12,21 +13,10 @@ import org.jspecify.annotations.Nullable;
  * The entries of one epoch's run whose counters exceed {@code flushedCounter}. A compaction may
  * have summed or removed the others, so they must not appear again. Thread-safe.
  */
-record UnflushedSource(CellSource source, long flushedCounter) implements CellSource {
+record UnflushedSource(CellSource source, long flushedCounter) implements ForwardingSource {
   @Override
   public CellCursor openCursor(ReadMode readMode) {
     return new Cursor(source.openCursor(readMode));
-  }
-
-  @Override
-  public boolean mayContainRow(byte[] row, ReadMode readMode) throws IOException {
-    return source.mayContainRow(row, readMode);
-  }
-
-  @Override
-  public boolean mayContainRows(byte[] startKey, byte[] endKey, ReadMode readMode)
-      throws IOException {
-    return source.mayContainRows(startKey, endKey, readMode);
   }
 
   @Override

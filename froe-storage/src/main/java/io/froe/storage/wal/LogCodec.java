@@ -1,12 +1,11 @@
 package io.froe.storage.wal;
 
-import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.froe.storage.compression.ContentLengths;
+import io.froe.storage.compression.Lz4;
 import io.froe.storage.compression.Zstandard;
 import java.util.Arrays;
 import net.jpountz.lz4.LZ4Exception;
-import net.jpountz.lz4.LZ4Factory;
 import org.jspecify.annotations.Nullable;
 
 /** The compression of a batch's payload. */
@@ -15,7 +14,12 @@ public enum LogCodec {
   LZ4(1),
   ZSTD(2);
 
-  private static final LZ4Factory LZ4_FACTORY = LZ4Factory.fastestInstance();
+  /** Holds the output for a batch of the default size. */
+  private static final int SCRATCH_LENGTH = 132 << 10;
+
+  /** A buffer carries nothing from one call to the next. */
+  private static final ThreadLocal<byte[]> SCRATCH_BUFFERS =
+      ThreadLocal.withInitial(() -> new byte[SCRATCH_LENGTH]);
 
   private final byte storedId;
 
@@ -35,16 +39,16 @@ public enum LogCodec {
   }
 
   public byte[] compressBytes(byte[] source) {
-    return switch (this) {
-      case NONE -> source;
-      case LZ4 -> LZ4_FACTORY.fastCompressor().compress(source);
-      case ZSTD -> {
-        byte[] output = new byte[Math.toIntExact(Zstd.compressBound(source.length))];
-        yield Arrays.copyOf(
-            output,
-            Zstandard.compressBytes(Zstandard.FAST_LEVEL, source, 0, source.length, output, 0));
-      }
-    };
+    if (this == NONE) {
+      return source;
+    }
+    int maxLength = ContentLengths.getMaxCompressedLength(source.length);
+    byte[] output = maxLength <= SCRATCH_LENGTH ? SCRATCH_BUFFERS.get() : new byte[maxLength];
+    return Arrays.copyOf(
+        output,
+        this == LZ4
+            ? Lz4.compressBytes(source, 0, source.length, output, 0)
+            : Zstandard.compressBytes(Zstandard.FAST_LEVEL, source, 0, source.length, output, 0));
   }
 
   /** Returns an upper bound on the result of {@link #decompressBytes}. */
@@ -64,10 +68,7 @@ public enum LogCodec {
           System.arraycopy(source, 0, output, 0, Math.min(sourceLength, maxOutputLength));
           yield sourceLength;
         }
-        case LZ4 ->
-            LZ4_FACTORY
-                .safeDecompressor()
-                .decompress(source, 0, sourceLength, output, 0, maxOutputLength);
+        case LZ4 -> Lz4.decompressBytes(source, 0, sourceLength, output, maxOutputLength);
         case ZSTD -> Zstandard.decompressBytes(source, 0, sourceLength, output, maxOutputLength);
       };
     } catch (LZ4Exception | ZstdException e) {

@@ -121,7 +121,8 @@ public final class SmallCellBenchmark {
     for (int round = 0; round < ROUND_COUNT; round++) {
       long startNanos = getCpuNanos();
       for (int i = 0; i < RANGE_COUNT; i++) {
-        IntervalSorter sorter = new IntervalSorter(1, rangeRecords.size());
+        IntervalSorter sorter =
+            new IntervalSorter(new SlabAllocator(4 << 20), 1, rangeRecords.size());
         for (byte[] block : blocks) {
           decoder.decodeBlock(block, 0, block.length);
           sorter.addBlock(decoder);

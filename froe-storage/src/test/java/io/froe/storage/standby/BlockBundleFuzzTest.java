@@ -2,6 +2,7 @@ package io.froe.storage.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.froe.simulation.Fuzzer;
 import java.io.IOException;
 import java.util.Random;
@@ -24,7 +25,8 @@ class BlockBundleFuzzTest {
           return () ->
               BlockBundle.readBlocks(
                   bundle,
-                  BlockBundle.getContentLength(bundle),
+                  bundle.length,
+                  new byte[BlockBundle.getContentLength(ByteString.copyFrom(bundle))],
                   (bytes, offset, length) ->
                       assertThat(length).isBetween(1, bytes.length - offset));
         });

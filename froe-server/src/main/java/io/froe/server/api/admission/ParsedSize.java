@@ -6,6 +6,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
+import io.froe.protocol.cells.CompactCellReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
@@ -40,14 +41,14 @@ final class ParsedSize {
   private record Field(
       int wireType,
       boolean isRepeated,
-      boolean isPackable,
+      int bytesPerByte,
       boolean isRowKey,
       @Nullable Supplier<MessageType> messageType) {
     Field(FieldDescriptor field) {
       this(
           field.getLiteType().getWireType(),
           field.isRepeated(),
-          field.getLiteType().isPackable(),
+          getBytesPerByte(field),
           field.getName().equals("row_key"),
           field.getType() == FieldDescriptor.Type.MESSAGE
               ? Suppliers.memoize(() -> getMessageType(field.getMessageType()))
@@ -70,6 +71,13 @@ final class ParsedSize {
     @Nullable Field findField(int number) {
       return number < fieldsByNumber.length ? fieldsByNumber[number] : null;
     }
+  }
+
+  private static int getBytesPerByte(FieldDescriptor field) {
+    if (field.getName().equals("compact_cells")) {
+      return CompactCellReader.MAX_EXPANSION;
+    }
+    return field.getLiteType().isPackable() ? BYTES_PER_PACKED_BYTE : 0;
   }
 
   private static MessageType getMessageType(Descriptor type) {
@@ -112,7 +120,7 @@ final class ParsedSize {
         input.popLimit(outerLimit);
       } else {
         input.skipRawBytes(length);
-        totalBytes += STRING_BYTES + (field.isPackable ? (long) BYTES_PER_PACKED_BYTE * length : 0);
+        totalBytes += STRING_BYTES + (long) field.bytesPerByte * length;
         rowKeyBytes = field.isRowKey ? length : rowKeyBytes;
       }
     }

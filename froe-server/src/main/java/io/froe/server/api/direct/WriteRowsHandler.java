@@ -1,18 +1,22 @@
 package io.froe.server.api.direct;
 
 import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.protobuf.ByteString;
 import io.froe.protocol.RejectedEntries;
 import io.froe.protocol.Rejection;
 import io.froe.protocol.TokenRun;
 import io.froe.protocol.WriteRowsRequest;
 import io.froe.protocol.WriteRowsResponse;
+import io.froe.protocol.cells.CompactCellReader;
 import io.froe.server.hosting.RangeHost;
 import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.edit.MutationTranslator;
 import io.froe.storage.range.MultiRangeWriter;
 import io.froe.storage.range.Range;
 import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.WriteToken;
+import java.io.IOException;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -47,13 +51,14 @@ final class WriteRowsHandler {
     Iterator<TokenRun> runs = request.getTokensList().iterator();
     TokenRun run = TokenRun.getDefaultInstance();
     int runStartIndex = 0;
+    CompactCellReader cells = new CompactCellReader(request.getCompactCells());
     for (int index = 0; index < entryCount; index++) {
       if (index - runStartIndex == run.getEpochsCount() && runs.hasNext()) {
         run = runs.next();
         runStartIndex = index;
       }
       WriteToken token = WriteTokens.findToken(run, index - runStartIndex);
-      Rejection rejection = addEntry(batch, table, request.getEntries(index), token);
+      Rejection rejection = addEntry(batch, table, request.getEntries(index), cells, token);
       if (rejection != null) {
         rejectEntry(index, rejection);
       }
@@ -104,19 +109,26 @@ final class WriteRowsHandler {
       MultiRangeWriter batch,
       TableSchema table,
       MutateRowsRequest.Entry entry,
+      CompactCellReader cells,
       @Nullable WriteToken clientToken) {
-    Range range = host.findRange(table.getTableId(), entry.getRowKey());
-    if (range == null) {
-      return Rejections.WRONG_OWNER;
-    }
     try {
+      ByteString compactCells =
+          entry.getMutationsCount() == 0 ? cells.readEntry() : ByteString.EMPTY;
+      Range range = host.findRange(table.getTableId(), entry.getRowKey());
+      if (range == null) {
+        return Rejections.WRONG_OWNER;
+      }
       // The caller's token covers its own retries as well as those of the forwarder.
       WriteToken token =
           entry.getIdempotency().getToken().isEmpty()
               ? clientToken
               : WriteTokens.convertExternalToken(entry, nowMicros);
-      WriteOutcome outcome = batch.add(range, entry.getRowKey(), entry.getMutationsList(), token);
+      WriteOutcome outcome =
+          batch.add(range, entry.getRowKey(), entry.getMutationsList(), compactCells, token);
       return outcome == WriteOutcome.ACCEPTED ? null : Rejections.convertOutcome(outcome);
+    } catch (IOException e) {
+      return Rejections.convertException(
+          MutationTranslator.convertParseFailure(e), /* isWrite= */ true);
     } catch (InvalidRequestException | RuntimeException e) {
       return e instanceof InvalidRequestException refusal
               && !entry.getIdempotency().getToken().isEmpty()

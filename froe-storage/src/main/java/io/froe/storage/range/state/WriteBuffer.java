@@ -2,7 +2,9 @@ package io.froe.storage.range.state;
 
 import io.froe.runtime.memory.MemoryPlan;
 import io.froe.storage.cell.CellSource;
+import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.EditEncoder;
+import io.froe.storage.edit.UnpackingSource;
 import io.froe.storage.memtable.Memtable;
 import io.froe.storage.memtable.RunningTotals;
 import io.froe.storage.row.TableSchema;
@@ -15,6 +17,7 @@ public final class WriteBuffer {
   private static final int MIN_PADDED_ENTRY_BYTES = 64 << 10;
 
   private final Memtable memtable = new Memtable();
+  private final CellSource source = new UnpackingSource(memtable);
   private final RunningTotals totals = new RunningTotals(memtable);
   private final long previousCounter;
   private long paddingBytes;
@@ -31,7 +34,7 @@ public final class WriteBuffer {
   }
 
   public CellSource getSource() {
-    return memtable;
+    return source;
   }
 
   public long getLastCounter() {
@@ -88,6 +91,12 @@ public final class WriteBuffer {
 
   /** Adds the entries of {@code workspace.reader}, and returns the growth in bytes of memory. */
   long addEdit(EditWorkspace workspace, EditEncoder edit, TableSchema schema, MemoryPlan plan) {
+    if (workspace.reader.isPackable()
+        && !memtable.mayContainRow(workspace.reader.copyRow(), ReadMode.CACHED_ONLY)) {
+      workspace.entries.clear();
+      int offset = workspace.reader.addPackedEntry(workspace.entries);
+      totals.addEntry(workspace.entries.getBuffer(), offset, schema);
+    }
     while (workspace.reader.hasNextEntry()) {
       workspace.entries.clear();
       int offset = workspace.reader.addNextEntry(workspace.entries);

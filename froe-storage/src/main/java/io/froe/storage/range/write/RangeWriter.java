@@ -36,15 +36,21 @@ public final class RangeWriter {
       EditWorkspace workspace,
       ByteString rowKey,
       List<Mutation> mutations,
+      ByteString compactCells,
       @Nullable WriteToken token)
       throws InvalidRequestException {
     ApiLimits.checkRowKey(rowKey);
-    ApiLimits.checkMutationCount("mutations", mutations.size());
+
     EditEncoder edit = workspace.getEdit();
     edit.beginEdit(rowKey, token, ByteString.EMPTY);
     // Read first, because the encoding of a time-range delete records the time.
     boolean lacksTime = core.lacksTime();
-    core.getTranslator().addMutations(mutations, edit);
+    if (compactCells.isEmpty()) {
+      ApiLimits.checkMutationCount("mutations", mutations.size());
+      core.getTranslator().addMutations(mutations, edit);
+    } else {
+      core.getTranslator().addCompactCells(compactCells, rowKey.size(), edit);
+    }
     if (!core.getBounds().containsKey(edit.getBuffer(), edit.getRowOffset(), rowKey.size())) {
       return WriteOutcome.NOT_OWNED;
     }
