@@ -160,8 +160,9 @@ public final class Dispatcher implements AutoCloseable {
               "invalid filter: it is nested deeper than the limit of " + FilterDepth.MAX_DEPTH));
     }
     RangeCall call = new RangeCall(deadlineTracker, request, deadlineNanos);
+    CompletableFuture<RangeResponse> result = call.getResult();
     startCall(call, List.of(call.operation));
-    return call.result;
+    return result;
   }
 
   /** Returns the routes of a table, which may have been created a moment ago. */

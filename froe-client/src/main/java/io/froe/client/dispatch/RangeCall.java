@@ -1,5 +1,7 @@
 package io.froe.client.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.rpc.Status;
 import io.froe.client.routing.TableRoutes;
 import io.froe.client.status.FroeException;
@@ -11,8 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A read, a conditional write or a drop of rows, which has an RPC of its own. */
 final class RangeCall extends Call {
-  final CompletableFuture<RangeResponse> result = createFuture();
   final Request operation;
+
+  /** Null after a success: a list of retried operations must not retain their pages. */
+  private volatile @Nullable CompletableFuture<RangeResponse> result = createFuture();
 
   private final DeadlineTracker deadlineTracker;
   private volatile @Nullable CompletableFuture<RangeResponse> activeRpc;
@@ -23,11 +27,21 @@ final class RangeCall extends Call {
     operation = new Request(request);
   }
 
+  /** Must be called before the call succeeds. */
+  CompletableFuture<RangeResponse> getResult() {
+    return requireNonNull(result);
+  }
+
+  private boolean isCancelled() {
+    CompletableFuture<RangeResponse> future = result;
+    return future != null && future.isCancelled();
+  }
+
   @Override
   void abortOperations(String cause) {
     operation.abort(cause);
     CompletableFuture<RangeResponse> rpc = activeRpc;
-    if (rpc != null && result.isCancelled()) {
+    if (rpc != null && isCancelled()) {
       rpc.cancel(false);
     }
   }
@@ -65,7 +79,7 @@ final class RangeCall extends Call {
     /** Records the RPC of the current attempt, which is cancelled with the call. */
     CompletableFuture<RangeResponse> setActiveRpc(CompletableFuture<RangeResponse> rpc) {
       activeRpc = rpc;
-      if (result.isCancelled()) {
+      if (isCancelled()) {
         rpc.cancel(false);
       }
       return rpc;
@@ -99,13 +113,16 @@ final class RangeCall extends Call {
     @Override
     void deliverFailure(Status status) {
       deadlineTracker.removeCall(RangeCall.this);
-      result.completeExceptionally(new FroeException(status));
+      getResult().completeExceptionally(new FroeException(status));
     }
 
     void succeed(RangeResponse response) {
+      activeRpc = null;
       if (markSucceeded()) {
         deadlineTracker.removeCall(RangeCall.this);
-        result.complete(response);
+        CompletableFuture<RangeResponse> future = getResult();
+        result = null;
+        future.complete(response);
       }
     }
   }

@@ -201,6 +201,16 @@ public final class MemoryPlan {
     return (int) Longs.constrainToRange(heapBytes / 2048, 64 << 10, 2 << 20);
   }
 
+  /** Returns the number of scans whose buffers, and pages of {@code pageBytes}, fit the plan. */
+  public int getMaxScanThreadCount(long pageBytes) {
+    return (int)
+        Math.max(
+            2,
+            getMaxBytes(MemoryUse.THREAD_BUFFERS)
+                / (3L * getThreadBufferBytes() + 2 * pageBytes)
+                / 2);
+  }
+
   /**
    * Returns the size of G1's regions. An array of half a region or more gets whole regions, and on
    * Java 17 is never moved, so many long-lived ones leave no contiguous space for a large one.
@@ -209,12 +219,15 @@ public final class MemoryPlan {
     return LongMath.ceilingPowerOfTwo(Longs.constrainToRange(heapBytes / 2048, 1 << 20, 32 << 20));
   }
 
-  /** Returns the part of its regions that an array of {@code length} bytes leaves unusable. */
+  /**
+   * Returns the heap that a long-lived array of {@code length} bytes makes unusable: the rest of
+   * its regions and, if it has several, a gap of its own size.
+   */
   public long getArrayPaddingBytes(int length) {
     long regionBytes = getRegionBytes();
     long arrayBytes = (long) length + ARRAY_HEADER_BYTES;
     return arrayBytes >= regionBytes / 2
-        ? Math.floorMod(-arrayBytes, regionBytes)
+        ? Math.floorMod(-arrayBytes, regionBytes) + (arrayBytes > 2 * regionBytes ? length : 0)
         : regionBytes % arrayBytes / (regionBytes / arrayBytes);
   }
 

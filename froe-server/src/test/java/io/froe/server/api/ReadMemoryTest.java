@@ -13,6 +13,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import io.froe.client.FroeClient;
 import io.froe.client.scan.KeyIntervals;
+import io.froe.protocol.KeyInterval;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.ScanRequest;
 import io.froe.runtime.memory.MemoryBudget;
@@ -61,9 +62,9 @@ final class ReadMemoryTest {
 
   @Test
   void refusesRowAboveTheBudgetButServesItsCells() throws IOException {
+    // As after the flushes that a real server starts to make room. Each value counts twice.
+    getBudget(0, MemoryUse.MEMTABLES).releaseBytes(2 * 7L * VALUE_BYTES);
     writeCells("b", 7, VALUE_BYTES);
-    // As after the flush that a real server starts to make room.
-    getBudget(0, MemoryUse.MEMTABLES).releaseBytes(7L * VALUE_BYTES);
 
     assertThatThrownBy(() -> cluster.simulation.await(startScan("")))
         .hasMessageContainingAll("FAILED_PRECONDITION", "rowKeyHex=62", "maxReadBytes=");
@@ -128,22 +129,47 @@ final class ReadMemoryTest {
   @Test
   void releasesAPageThatIsCancelledWhileItAwaitsTheLease() {
     ApiCluster.Server server = cluster.servers.get(0);
-    LocalOwner owner =
-        new LocalOwner(
-            server.process,
-            server.context.getSettings(),
-            server,
-            new StalledScans(server.process, server.context.getMemoryPool()));
-    ScanRequest.Builder scan =
-        ScanRequest.newBuilder().addIntervals(KeyIntervals.createSingleRow(toBytes("a")));
+
     cluster.simulation.runUntil(
         () -> !server.context.getLog().hasReadLease(), Duration.ofMinutes(1));
 
-    CompletableFuture<?> read =
-        owner.executeRequest(RangeRequest.newBuilder().setTableName(TABLE).setScan(scan).build());
+    CompletableFuture<?> read = startLocalRead(KeyIntervals.createSingleRow(toBytes("a")));
 
     assertThat(getBudget(0, MemoryUse.WAITING_READS).getUsedBytes()).isPositive();
     read.cancel(false);
+  }
+
+  @Test
+  void keepsARowReservedWhileItsResponseIsHandled() throws IOException {
+    writeCells("b", 1, VALUE_BYTES);
+    cluster.simulation.await(cluster.servers.get(0).context.getLog().awaitReadLease());
+
+    CompletableFuture<Long> reservedBytes =
+        startLocalRead(KeyIntervals.createSingleRow(toBytes("b")))
+            .thenApply(unused -> getBudget(0, MemoryUse.LARGE_ROWS).getUsedBytes());
+
+    assertThat(cluster.simulation.await(reservedBytes)).isGreaterThan(VALUE_BYTES);
+  }
+
+  @Test
+  void countsACancelledPageUntilItLeavesItsQueue() throws IOException {
+    writeCells("a", 1, 10_000);
+    writeCells("b", 1, VALUE_BYTES);
+
+    startLocalRead(KeyInterval.getDefaultInstance()).cancel(false);
+
+    assertThat(getBudget(0, MemoryUse.PREFETCHED_PAGES).getUsedBytes()).isGreaterThan(10_000);
+  }
+
+  private CompletableFuture<?> startLocalRead(KeyInterval interval) {
+    ApiCluster.Server server = cluster.servers.get(0);
+    StalledScans stalledScans = new StalledScans(server.process, server.context.getMemoryPool());
+    return new LocalOwner(server.process, server.context.getSettings(), server, stalledScans)
+        .executeRequest(
+            RangeRequest.newBuilder()
+                .setTableName(TABLE)
+                .setScan(ScanRequest.newBuilder().addIntervals(interval))
+                .build());
   }
 
   private MemoryBudget getBudget(int serverIndex, MemoryUse use) {

@@ -52,8 +52,12 @@ final class BlockReader {
     return cache.getReadAheadBytes();
   }
 
+  @Nullable CachedBlock findCachedBlock(BlockHandle handle) {
+    return cache.findBlock(path, handle.offset());
+  }
+
   @Nullable EntryBlock findCachedEntries(BlockHandle handle) {
-    return cache.findBlock(path, handle.offset()) instanceof EntryBlock block ? block : null;
+    return findCachedBlock(handle) instanceof EntryBlock block ? block : null;
   }
 
   void cacheBlock(BlockHandle handle, CachedBlock block) {

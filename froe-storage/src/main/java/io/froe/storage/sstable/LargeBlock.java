@@ -21,6 +21,16 @@ final class LargeBlock implements DeferredValue {
 
   private static final int COPY_BUFFER_BYTES = 256 << 10;
 
+  /**
+   * Stands for the block in the cache, because finding it out costs as much as a hundred blocks.
+   */
+  record EntryLength(int byteCount) implements CachedBlock {
+    @Override
+    public int getMemoryBytes() {
+      return Integer.BYTES;
+    }
+  }
+
   private final BlockReader reader;
   private final BlockHandle handle;
   private final ReadMode readMode;
@@ -28,11 +38,13 @@ final class LargeBlock implements DeferredValue {
   /** The entry without its value, but with its full length. */
   private final byte[] key;
 
-  private LargeBlock(BlockReader reader, BlockHandle handle, ReadMode readMode, byte[] key) {
+  private LargeBlock(
+      BlockReader reader, BlockHandle handle, ReadMode readMode, Entry lastKey, int entryLength) {
     this.reader = reader;
     this.handle = handle;
     this.readMode = readMode;
-    this.key = key;
+    key = Entries.copyKey(lastKey.getBuffer(), lastKey.getOffset());
+    Bytes.putInt(key, 0, entryLength);
   }
 
   /**
@@ -43,6 +55,9 @@ final class LargeBlock implements DeferredValue {
    */
   static @Nullable LargeBlock findSingleEntry(
       BlockReader reader, BlockHandle handle, Entry lastKey, ReadMode readMode) throws IOException {
+    if (reader.findCachedBlock(handle) instanceof EntryLength length) {
+      return new LargeBlock(reader, handle, readMode, lastKey, length.byteCount);
+    }
     int payloadLength = handle.length() - BlockFormat.TRAILER_LENGTH;
     byte[] trailer = new byte[BlockFormat.TRAILER_LENGTH];
     for (int replica = BlockReader.ANY_REPLICA; replica < FileStore.REPLICA_COUNT; replica++) {
@@ -59,11 +74,11 @@ final class LargeBlock implements DeferredValue {
             new byte[Math.min(payloadLength, codec == Codec.NONE ? Integer.BYTES : HEAD_BYTES)];
         reader.readBytes(replica, handle.offset(), head, head.length);
         if (codec.decodeFirstInt(head) == contentLength) {
-          byte[] key = Entries.copyKey(lastKey.getBuffer(), lastKey.getOffset());
+          LargeBlock block = new LargeBlock(reader, handle, readMode, lastKey, contentLength);
           // Two zeroed fields are equal too.
-          if (contentLength >= Math.max(key.length, payloadLength / 2)) {
-            Bytes.putInt(key, 0, contentLength);
-            return new LargeBlock(reader, handle, readMode, key);
+          if (contentLength >= Math.max(block.key.length, payloadLength / 2)) {
+            reader.cacheBlock(handle, new EntryLength(contentLength));
+            return block;
           }
         } else if (Math.max(contentLength, payloadLength) <= SsTableWriter.MAX_BLOCK_BYTES) {
           return null;

@@ -23,7 +23,7 @@ public final class ApiSettings {
           "api.read-threads",
           32,
           1,
-          "Threads for single-row requests that miss the cache. Scans have half as many.");
+          "Threads for single-row requests that miss the cache. Scans have half as many, and fewer on small heaps.");
   public static final Setting<Integer> MAX_QUEUED_READS =
       Setting.defineInteger(
           "api.max-queued-reads",

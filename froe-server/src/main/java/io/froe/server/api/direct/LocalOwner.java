@@ -186,21 +186,27 @@ public final class LocalOwner implements OwnerConnection {
           budget -> measureInterval(range, first, budget));
     }
     PageReader reader = new PageReader(environment, pageLimits, range, scan);
-    CompletableFuture<RangeResponse> response =
-        scheduler.runRequest(
-            range,
-            request,
-            isCancelled,
-            readsLargeRows,
-            budget -> {
-              if (budget.getMode() == ReadMode.BLOCKING) {
-                stalledScans.awaitCapacity();
-              }
-              return checkReadLease(
-                  RangeResponse.newBuilder().setPage(reader.readPage(budget)).build());
-            });
-    reader.releaseMemoryAfter(response);
-    return response;
+    return scheduler.runRequest(
+        range,
+        request,
+        isCancelled,
+        readsLargeRows,
+        new RequestScheduler.Attempt() {
+          @Override
+          public CompletableFuture<RangeResponse> execute(ReadBudget budget)
+              throws InvalidRequestException, RangeUnavailableException, IOException {
+            if (budget.getMode() == ReadMode.BLOCKING) {
+              stalledScans.awaitCapacity();
+            }
+            return checkReadLease(
+                RangeResponse.newBuilder().setPage(reader.readPage(budget)).build());
+          }
+
+          @Override
+          public void releaseMemory() {
+            reader.releaseMemory();
+          }
+        });
   }
 
   private static CompletableFuture<RangeResponse> measureInterval(

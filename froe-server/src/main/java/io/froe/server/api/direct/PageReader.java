@@ -27,7 +27,6 @@ import io.froe.storage.row.Row;
 import io.froe.storage.row.RowCursor;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,9 +89,11 @@ final class PageReader {
       if (budget.getFilterBytes() > MAX_UNRESERVED_BYTES) {
         compiledFilter = null;
       }
-      if (budget.getMode() == ReadMode.CACHED_ONLY
-          && writer.getTotalBytes() > MAX_UNRESERVED_BYTES) {
-        if (!limits.queueBudget.tryReserveBytes(writer.getTotalBytes())) {
+      copyLastKey();
+      if (writer.getTotalBytes() > MAX_UNRESERVED_BYTES) {
+        // Finished rows do not wait for a large one, which their client may never ask for.
+        if (budget.getMode() != ReadMode.CACHED_ONLY
+            || !limits.queueBudget.tryReserveBytes(writer.getTotalBytes())) {
           return createPage(getRemainderBound());
         }
         queuedBytes = writer.getTotalBytes();
@@ -101,10 +102,20 @@ final class PageReader {
     }
   }
 
-  /** Must be called on the thread of the first attempt. */
-  void releaseMemoryAfter(CompletableFuture<?> response) {
+  /**
+   * Must be called when no queue holds this reader any more, which can be long after a
+   * cancellation.
+   */
+  void releaseMemory() {
     if (queuedBytes > 0) {
-      response.whenComplete((unused, failure) -> limits.queueBudget.releaseBytes(queuedBytes));
+      limits.queueBudget.releaseBytes(queuedBytes);
+    }
+  }
+
+  /** The key is a view that would retain its whole block. */
+  private void copyLastKey() {
+    if (lastKey != null) {
+      lastKey = ByteString.copyFrom(lastKey.asReadOnlyByteBuffer());
     }
   }
 
@@ -117,6 +128,7 @@ final class PageReader {
       KeyInterval interval = request.getIntervals(intervalIndex);
       KeyInterval part = clipToRemainder(interval);
       if (part != null && !readInterval(part, budget)) {
+        copyLastKey();
         return createPage(getRemainderBound());
       }
       ByteString boundary = request.getIsReversed() ? bounds.getStartKey() : bounds.getEndKey();

@@ -49,6 +49,9 @@ final class RequestScheduler {
   interface Attempt {
     CompletableFuture<RangeResponse> execute(ReadBudget budget)
         throws InvalidRequestException, RangeUnavailableException, IOException;
+
+    /** Called once when a request that needed a pool has left the pools. */
+    default void releaseMemory() {}
   }
 
   private final Environment environment;
@@ -74,7 +77,14 @@ final class RequestScheduler {
     int threadCount = settings.get(ApiSettings.READ_THREADS);
     int maxQueuedCount = settings.get(ApiSettings.MAX_QUEUED_READS);
     rowPool = new FairPool(environment, "row-read", threadCount, maxQueuedCount);
-    scanPool = new FairPool(environment, "scan", (threadCount + 1) / 2, maxQueuedCount);
+    scanPool =
+        new FairPool(
+            environment,
+            "scan",
+            Math.min(
+                (threadCount + 1) / 2,
+                memory.getPlan().getMaxScanThreadCount(settings.get(ApiSettings.PAGE_SIZE))),
+            maxQueuedCount);
     largeRowPool =
         new FairPool(environment, "large-row-read", LARGE_ROW_THREADS, MAX_QUEUED_LARGE_ROWS);
   }
@@ -126,8 +136,6 @@ final class RequestScheduler {
       }
       return rejectionHandler.apply(
           Rejections.convertException(e, /* isWrite= */ !request.hasScan()));
-    } finally {
-      budget.releaseMemory();
     }
   }
 
@@ -164,6 +172,7 @@ final class RequestScheduler {
       long tableId = range.getDescriptor().getTableId();
       if (!pool.trySubmit(tableId, () -> runAttempt(mode))) {
         environment.reachProbe("api.read-queue-full");
+        attempt.releaseMemory();
         result.complete(
             Rejections.createResponse(
                 Rejections.createUnavailable(pool.describeOverload(tableId))));
@@ -171,19 +180,25 @@ final class RequestScheduler {
     }
 
     private void runAttempt(ReadMode mode) {
+      ReadBudget budget = new ReadBudget(mode, this::isAbandoned, memory);
       CompletableFuture<RangeResponse> response =
-          tryAttempt(
-              request,
-              mode == ReadMode.BLOCKING ? this::executeTracked : attempt,
-              new ReadBudget(mode, this::isAbandoned, memory));
-      if (response == null) {
-        if (allowsLargeRows) {
-          submitAttempt(largeRowPool, ReadMode.BLOCKING);
-        } else {
-          result.complete(RangeResponse.getDefaultInstance());
-        }
+          tryAttempt(request, mode == ReadMode.BLOCKING ? this::executeTracked : attempt, budget);
+      if (response == null && allowsLargeRows) {
+        budget.releaseMemory();
+        submitAttempt(largeRowPool, ReadMode.BLOCKING);
         return;
       }
+      // The rows stay reserved until the callbacks have sent them, or counted them in another
+      // budget.
+      forwardResponse(
+          response == null
+              ? CompletableFuture.completedFuture(RangeResponse.getDefaultInstance())
+              : response);
+      budget.releaseMemory();
+      attempt.releaseMemory();
+    }
+
+    private void forwardResponse(CompletableFuture<RangeResponse> response) {
       // The callback must not retain the request while the response waits for the log.
       CompletableFuture<RangeResponse> target = result;
       response.whenComplete(
