@@ -96,13 +96,18 @@ public record ClusterSpec(
 
   /** Returns the nodes in port order. The first server listens at {@code basePort}. */
   public List<Node> listNodes() {
+    return listNodes(LocalNetwork.LOOPBACK);
+  }
+
+  List<Node> listNodes(LocalNetwork network) {
     List<Node> nodes = new ArrayList<>();
     int port = basePort;
     for (Role role : Role.values()) {
       for (int index = 0; index < getNodeCount(role); index++) {
         String name = role + "-" + index;
         Path dataDirectory = directory.resolve("data").resolve(name);
-        nodes.add(new Node(name, role, "rack-" + index % rackCount, HOST, port, dataDirectory));
+        String host = network.getHost(role, index);
+        nodes.add(new Node(name, role, "rack-" + index % rackCount, host, port, dataDirectory));
         port += role.getPortCount();
       }
     }

@@ -50,6 +50,7 @@ public final class LocalCluster implements AutoCloseable {
       Map.of(RuntimeSettings.SERVER_MEMORY.key(), "1GB");
 
   private final ClusterSpec spec;
+  private final LocalNetwork network;
   private final boolean isDetached;
   private final @Nullable PortRange portRange;
   private final Topology topology;
@@ -57,42 +58,57 @@ public final class LocalCluster implements AutoCloseable {
   private final ClusterProbe probe;
   private @Nullable AdminClient adminClient;
 
-  private LocalCluster(ClusterSpec spec, boolean isDetached, @Nullable PortRange portRange) {
+  private LocalCluster(
+      ClusterSpec spec, LocalNetwork network, boolean isDetached, @Nullable PortRange portRange) {
     this.spec = spec;
+    this.network = network;
     this.isDetached = isDetached;
     this.portRange = portRange;
-    List<Node> nodes = spec.listNodes();
+    List<Node> nodes = spec.listNodes(network);
     nodes.forEach(
-        node -> processesByName.put(node.name(), new NodeProcess(spec.directory(), node)));
+        node -> processesByName.put(node.name(), new NodeProcess(spec.directory(), node, network)));
     Map<String, String> overrides = new HashMap<>(LOCAL_DEFAULTS);
     overrides.putAll(spec.overrides());
     // HDFS maps host names to racks, and never connects to them.
     List<Node> dataNodes = getNodes(Role.DATANODE);
-    topology = new Topology(nodes, overrides, node -> "127.0.0." + (11 + dataNodes.indexOf(node)));
+    topology =
+        new Topology(
+            nodes,
+            overrides,
+            node ->
+                node.host().equals(ClusterSpec.HOST)
+                    ? "127.0.0." + (11 + dataNodes.indexOf(node))
+                    : node.host());
     probe = new ClusterProbe(this::getAdminClient, getSettings());
   }
 
   /** Starts the cluster, with the data that its directory holds, and returns when it serves. */
   public static LocalCluster startCluster(ClusterSpec spec) throws IOException {
-    return startCluster(spec, /* isDetached= */ false);
+    return startCluster(spec, LocalNetwork.LOOPBACK);
+  }
+
+  public static LocalCluster startCluster(ClusterSpec spec, LocalNetwork network)
+      throws IOException {
+    return startCluster(spec, network, /* isDetached= */ false);
   }
 
   /** Starts the nodes that are not running, so that they outlive this process. */
   public static LocalCluster startDetachedCluster(ClusterSpec spec) throws IOException {
-    return startCluster(spec, /* isDetached= */ true);
+    return startCluster(spec, LocalNetwork.LOOPBACK, /* isDetached= */ true);
   }
 
   /** Opens the cluster in {@code directory} as a detached one, and starts nothing. */
   public static LocalCluster openCluster(Path directory) throws IOException {
-    return new LocalCluster(ClusterSpec.loadFrom(directory), /* isDetached= */ true, null);
+    return new LocalCluster(
+        ClusterSpec.loadFrom(directory), LocalNetwork.LOOPBACK, /* isDetached= */ true, null);
   }
 
-  private static LocalCluster startCluster(ClusterSpec spec, boolean isDetached)
-      throws IOException {
+  private static LocalCluster startCluster(
+      ClusterSpec spec, LocalNetwork network, boolean isDetached) throws IOException {
     PortRange portRange = spec.basePort() == 0 ? PortRange.reservePorts(spec.getPortCount()) : null;
     ClusterSpec placedSpec =
         portRange == null ? spec : spec.toBuilder().setBasePort(portRange.getFirstPort()).build();
-    LocalCluster cluster = new LocalCluster(placedSpec, isDetached, portRange);
+    LocalCluster cluster = new LocalCluster(placedSpec, network, isDetached, portRange);
     List<String> launchedNames = new ArrayList<>();
     boolean hasLaunchedAll = false;
     try {
@@ -116,6 +132,10 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns the specification, with the base port that is in use. */
   public ClusterSpec getSpec() {
     return spec;
+  }
+
+  public LocalNetwork getNetwork() {
+    return network;
   }
 
   public List<Node> getNodes() {

@@ -39,13 +39,15 @@ final class NodeProcess {
   private static final String WATCHDOG_SCRIPT = "trap '' HUP INT TERM; read line; kill -KILL $1";
 
   private final Node node;
+  private final LocalNetwork network;
   private final Path configFile;
   private final Path logFile;
   private final Path pidFile;
   private volatile @Nullable Process child;
 
-  NodeProcess(Path clusterDirectory, Node node) {
+  NodeProcess(Path clusterDirectory, Node node, LocalNetwork network) {
     this.node = node;
+    this.network = network;
     configFile = clusterDirectory.resolve("conf").resolve(node.name() + ".properties");
     logFile = clusterDirectory.resolve("logs").resolve(node.name() + ".log");
     pidFile = clusterDirectory.resolve("pids").resolve(node.name() + ".pid");
@@ -77,7 +79,7 @@ final class NodeProcess {
     checkPortsFree();
     Files.createDirectories(logFile.getParent());
     Files.createDirectories(pidFile.getParent());
-    List<String> command = new ArrayList<>();
+    List<String> command = new ArrayList<>(network.prepareHost(node.host()));
     if (isDetached) {
       // A session of its own keeps the terminal's signals away.
       command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
@@ -100,7 +102,10 @@ final class NodeProcess {
   }
 
   void checkPortsFree() throws IOException {
-    Ports.checkPortsFree(node.name(), node.host(), node.port(), node.role().getPortCount());
+    // This process cannot bind an address of another network namespace.
+    if (network.prepareHost(node.host()).isEmpty()) {
+      Ports.checkPortsFree(node.name(), node.host(), node.port(), node.role().getPortCount());
+    }
   }
 
   /** Returns the id of the latest process, or 0 if there has been none. */

@@ -71,7 +71,9 @@ class NodeProcessTest {
     Path data = directory.resolve("data");
     NodeProcess process =
         new NodeProcess(
-            directory, new Node("zookeeper-0", Role.ZOOKEEPER, "rack-0", "127.0.0.1", port, data));
+            directory,
+            new Node("zookeeper-0", Role.ZOOKEEPER, "rack-0", "127.0.0.1", port, data),
+            LocalNetwork.LOOPBACK);
     ConfigFiles.writeProperties(
         process.getConfigFile(),
         Map.of("node.port", Integer.toString(port), "node.directory", data.toString()));

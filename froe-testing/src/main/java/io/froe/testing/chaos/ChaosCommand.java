@@ -6,10 +6,12 @@ import com.google.common.collect.ImmutableMap;
 import io.froe.cli.Subcommand;
 import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
+import io.froe.cli.cluster.LocalNetwork;
 import io.froe.protocol.CheckRequest;
 import io.froe.runtime.Setting;
 import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
+import io.froe.storage.standby.StandbySettings;
 import io.froe.testing.history.CheckReport;
 import io.froe.testing.history.History;
 import io.froe.testing.history.Outage;
@@ -17,6 +19,7 @@ import io.froe.testing.history.Violation;
 import io.froe.testing.history.Workload;
 import io.froe.testing.history.WorkloadOptions;
 import io.froe.transport.GrpcTransport;
+import io.froe.transport.security.SecuritySettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,9 +32,12 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** {@code froe chaos}. The exit code is 1 if the history violates a promise. */
 @Command(
@@ -44,8 +50,8 @@ import picocli.CommandLine.Option;
     sortOptions = false)
 public final class ChaosCommand implements Subcommand {
   /**
-   * Small sizes, so that logs roll, ranges flush, compact and spill, and the files of failed
-   * attempts are deleted between faults.
+   * Small sizes, so that logs roll, ranges flush, compact, spill and merge, standbys sort, and the
+   * files of failed attempts are deleted between faults.
    */
   private static final Map<String, String> CLUSTER_SETTINGS =
       ImmutableMap.<String, String>builder()
@@ -60,6 +66,8 @@ public final class ChaosCommand implements Subcommand {
           .put("split.task-size", "256KB")
           .put("catalog.snapshot-log-size", "64KB")
           .put("gc.scan-interval", "15s")
+          .put(StandbySettings.SORT_SIZE.key(), "128KB")
+          .put("range.merge-delay", "3s")
           .buildOrThrow();
 
   private static final Duration FINAL_TIMEOUT = Duration.ofMinutes(2);
@@ -130,6 +138,8 @@ public final class ChaosCommand implements Subcommand {
               + ", in Unix seconds.")
   private @Nullable Path faultFile;
 
+  @Spec private CommandSpec command = CommandSpec.create();
+
   private final SystemEnvironment environment = SystemEnvironment.createEmbedded();
   private final long originNanos = environment.getMonotonicNanos();
   private final long originMicros = environment.getWallMicros();
@@ -154,15 +164,35 @@ public final class ChaosCommand implements Subcommand {
     Duration faultTime = Setting.parseDuration(duration);
     Duration pauseLimit = Setting.parseDuration(healthyPauseLimit);
     try (environment) {
-      boolean isValid =
-          endpoints.isEmpty()
-              ? runOnLocalCluster(faults, faultTime, pauseLimit)
-              : runOnEndpoints(faultTime, pauseLimit);
-      return isValid ? 0 : 1;
+      if (!endpoints.isEmpty()) {
+        return runOnEndpoints(faultTime, pauseLimit) ? 0 : 1;
+      }
+      LocalNetwork network = LocalNetwork.LOOPBACK;
+      if (faults.stream().anyMatch(NetworkFaults::isNetworkFault)) {
+        try {
+          if (!NamespaceNetwork.isNamespaceUnused()) {
+            return NamespaceNetwork.runInNewNamespace(listArguments());
+          }
+          network = NamespaceNetwork.createNetwork(isHighlyAvailable);
+          // The hosts do not have loopback addresses, but only this process can reach them.
+          overrides.put(SecuritySettings.INSECURE.key(), "true");
+        } catch (Tools.ToolException e) {
+          printProgress("network faults will be skipped: " + e.getMessage());
+        }
+      }
+      return runOnLocalCluster(network, faults, faultTime, pauseLimit) ? 0 : 1;
     }
   }
 
-  private boolean runOnLocalCluster(List<Fault> faults, Duration faultTime, Duration pauseLimit)
+  private List<String> listArguments() {
+    List<String> arguments = command.commandLine().getParseResult().originalArgs();
+    return Stream.concat(
+            Stream.of(command.name()), arguments.stream().dropWhile(command.name()::equals))
+        .toList();
+  }
+
+  private boolean runOnLocalCluster(
+      LocalNetwork network, List<Fault> faults, Duration faultTime, Duration pauseLimit)
       throws IOException {
     checkArgument(
         directory == null || Disks.listFiles(directory).isEmpty(),
@@ -180,7 +210,7 @@ public final class ChaosCommand implements Subcommand {
             .build();
     printProgress("starting a cluster in " + clusterDirectory);
     WorkloadOptions options = createOptions();
-    try (LocalCluster cluster = LocalCluster.startCluster(spec);
+    try (LocalCluster cluster = LocalCluster.startCluster(spec, network);
         BlockInventory inventory = new BlockInventory(cluster);
         GrpcTransport transport = GrpcTransport.create(cluster.getSettings());
         Workload workload =

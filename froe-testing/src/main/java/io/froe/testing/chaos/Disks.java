@@ -14,9 +14,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import org.apache.hadoop.hdfs.server.common.StorageInfo;
 
 /** Edits the data directories of a local cluster, as failing disks would. */
@@ -84,6 +86,30 @@ final class Disks {
     };
   }
 
+  /** Truncates each file under {@code directory} or inverts bytes of it. Returns the file count. */
+  static int damageFiles(Path directory, Random random) throws IOException {
+    int fileCount = 0;
+    for (Path file : listFiles(directory)) {
+      try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
+        long length = channel.size();
+        if (length == 0) {
+          continue;
+        }
+        if (random.nextInt(4) == 0) {
+          channel.truncate(random.nextLong(length));
+        } else {
+          for (int count = 1 << random.nextInt(5); count > 0; count--) {
+            invertByte(channel, random.nextLong(length));
+          }
+        }
+        fileCount++;
+      } catch (NoSuchFileException e) {
+        // The process has deleted the file since the listing.
+      }
+    }
+    return fileCount;
+  }
+
   private static void invertByte(FileChannel channel, long offset) throws IOException {
     ByteBuffer buffer = ByteBuffer.allocate(1);
     if (channel.read(buffer, offset) == 1) {
@@ -100,34 +126,34 @@ final class Disks {
         : Optional.empty();
   }
 
-  /** Blocks every fsync of the process, and returns the step that releases them. */
-  static Injection.Step stallFsyncs(long pid) throws IOException {
+  /** Adds {@code delay} to every fsync of the process, and returns the step that releases them. */
+  static Injection.Step delayFsyncs(long pid, Duration delay) throws IOException {
     Process tracer =
-        new ProcessBuilder(
+        Tools.startTool(
+            List.of(
                 "strace",
                 "--follow-forks",
                 "--attach=" + pid,
                 "--output=/dev/null",
                 "--trace=fsync,fdatasync",
-                "--inject=fsync,fdatasync:delay_enter=120s")
-            .start();
-    String firstLine = tracer.errorReader(UTF_8).readLine();
+                "--inject=fsync,fdatasync:delay_enter=" + delay.toMillis() + "ms"));
+    String firstLine = tracer.inputReader(UTF_8).readLine();
     if (firstLine == null || !firstLine.contains(pid + " attached")) {
       tracer.destroyForcibly();
-      throw new IOException("strace cannot attach to pid=" + pid + ": " + firstLine);
+      throw new Tools.ToolException("strace cannot attach to pid=" + pid + ": " + firstLine);
     }
     return () -> tracer.destroyForcibly().onExit().join();
   }
 
   /** Makes every write of the process to a file fail, as on a full disk, or ends that. */
   static void setDiskFull(long pid, boolean isFull) throws IOException {
-    Process process =
-        new ProcessBuilder("prlimit", "--pid=" + pid, "--fsize=" + (isFull ? "0:" : "unlimited:"))
-            .redirectErrorStream(true)
-            .start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    if (process.onExit().join().exitValue() != 0 && ProcessHandle.of(pid).isPresent()) {
-      throw new IOException("prlimit failed for pid=" + pid + ": " + output);
+    try {
+      Tools.runTool(
+          List.of("prlimit", "--pid=" + pid, "--fsize=" + (isFull ? "0:" : "unlimited:")));
+    } catch (Tools.ToolException e) {
+      if (ProcessHandle.of(pid).isPresent()) {
+        throw e;
+      }
     }
   }
 }

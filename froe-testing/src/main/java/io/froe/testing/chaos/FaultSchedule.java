@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -33,6 +35,7 @@ import java.util.function.Consumer;
  */
 final class FaultSchedule {
   private static final String DISK_LOSS_NAME = "stop-all-and-destroy-two-disks";
+  private static final String SKIPPED_NAME = "skipped";
   private static final Duration HEAL_TIMEOUT = CheckReport.HEAL_LIMIT.plusSeconds(15);
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration REPLICATION_LIMIT = Duration.ofSeconds(60);
@@ -49,6 +52,7 @@ final class FaultSchedule {
   private final double diskLossProbability;
   private final Consumer<String> output;
   private final Random random;
+  private final Set<String> skippedNames = new TreeSet<>();
 
   FaultSchedule(
       LocalCluster cluster,
@@ -74,6 +78,8 @@ final class FaultSchedule {
     all.addAll(DiskFaults.listFaults());
     all.addAll(GrayFaults.listFaults());
     all.addAll(MemoryFaults.listFaults());
+    all.addAll(StandbyFaults.listFaults());
+    all.addAll(NetworkFaults.listFaults());
     List<String> knownNames = all.stream().map(Fault::name).toList();
     for (String name : names) {
       checkArgument(knownNames.contains(name), "unknown fault %s; expected %s", name, knownNames);
@@ -93,14 +99,22 @@ final class FaultSchedule {
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500 + random.nextInt(2500)));
       injectFault(round.remove(0), random.nextLong(), random.nextDouble() < diskLossProbability);
     }
+    if (!skippedNames.isEmpty()) {
+      output.accept("skipped, because a tool is missing or has failed: " + skippedNames);
+    }
     checkProcessLogs();
   }
 
   private void injectFault(Fault fault, long seed, boolean losesTwoDisks) throws IOException {
     Injection injection = new Injection(cluster, inventory, workload, options, seed);
     long startNanos = workload.getNowNanos();
+    String name = fault.name();
     try {
       fault.injector().injectFault(injection);
+    } catch (Tools.ToolException e) {
+      injection.addStep("skipped: " + e.getMessage());
+      skippedNames.add(fault.name());
+      name = SKIPPED_NAME;
     } catch (StatusRuntimeException | IOException e) {
       injection.addStep("aborted by " + e);
     }
@@ -110,7 +124,7 @@ final class FaultSchedule {
       PowerLoss.stopAllAndDestroyTwoDisks(injection);
       output.accept("  " + DISK_LOSS_NAME + ": " + injection.drainSteps());
     }
-    long injectedNanos = workload.getNowNanos();
+    long injectedNanos = injection.markInjected();
     Duration holdTime = Duration.ofMillis(injection.random.nextInt(3000));
     if (!injection.isTolerated()) {
       holdTime = holdTime.multipliedBy(3);
@@ -126,7 +140,7 @@ final class FaultSchedule {
         .getHistory()
         .addFault(
             new FaultInterval(
-                losesTwoDisks ? DISK_LOSS_NAME : fault.name(),
+                losesTwoDisks ? DISK_LOSS_NAME : name,
                 startNanos,
                 injectedNanos,
                 endNanos,

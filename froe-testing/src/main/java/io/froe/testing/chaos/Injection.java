@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -33,6 +34,8 @@ final class Injection {
   /** Covers the timeout of a pipeline, and the writer's handling of the failed file. */
   static final Duration PIPELINE_FAILURE_WINDOW = Duration.ofSeconds(30);
 
+  private static final Duration STALL_DURATION = Duration.ofMinutes(2);
+
   final LocalCluster cluster;
   final BlockInventory inventory;
   final Workload workload;
@@ -49,6 +52,7 @@ final class Injection {
   private final Set<String> affectedServers = new TreeSet<>();
   private final List<Step> repairs = new ArrayList<>();
   private final Map<Node, Step> stallRepairsByNode = new HashMap<>();
+  private OptionalLong injectedNanos = OptionalLong.empty();
   private boolean isTolerated = true;
   private boolean sparesOtherServers = true;
 
@@ -101,6 +105,10 @@ final class Injection {
             .max()
             .orElse(0);
     return inventory.listOpenLogBlocks(incarnation);
+  }
+
+  Node drawLogReplica() throws IOException {
+    return drawLogReplicas(drawOwner(), 1).get(0);
   }
 
   /** Returns {@code count} DataNodes, those of the server's current log file first. */
@@ -175,14 +183,18 @@ final class Injection {
 
   void fillDisk(Node node) throws IOException {
     addStep("fill the disk of " + node.name());
-    long pid = cluster.findProcess(node.name()).orElseThrow().pid();
+    long pid = getPid(node);
     Disks.setDiskFull(pid, true);
     repairs.add(() -> Disks.setDiskFull(pid, false));
   }
 
   void stallDisk(Node node) throws IOException {
-    markFailed("stall the disk of", node);
-    Step endStall = Disks.stallFsyncs(cluster.findProcess(node.name()).orElseThrow().pid());
+    delayFsyncs(node, STALL_DURATION);
+  }
+
+  void delayFsyncs(Node node, Duration delay) throws IOException {
+    Step endStall = Disks.delayFsyncs(getPid(node), delay);
+    markFailed("add " + delay.toMillis() + " ms to the fsyncs of", node);
     stallRepairsByNode.put(node, endStall);
     repairs.add(endStall);
   }
@@ -209,6 +221,12 @@ final class Injection {
     sparesOtherServers = false;
   }
 
+  /** Starts the heal time, unless it runs already. Later steps only sustain the fault. */
+  long markInjected() {
+    injectedNanos = OptionalLong.of(injectedNanos.orElseGet(workload::getNowNanos));
+    return injectedNanos.getAsLong();
+  }
+
   void markAffected(Node server) {
     affectedServers.add(server.name());
   }
@@ -221,7 +239,7 @@ final class Injection {
     repairs.add(repair);
   }
 
-  /** Undoes pauses and disk faults. The caller starts the nodes that do not run. */
+  /** Undoes pauses, and disk and network faults. The caller starts the nodes that do not run. */
   void repair() throws IOException {
     for (Step repair : repairs) {
       repair.run();
@@ -245,16 +263,20 @@ final class Injection {
     return affectedServers;
   }
 
-  /** Returns the steps since the last call. */
+  /** Returns the distinct steps since the last call. */
   String drainSteps() {
-    String description = String.join(", ", steps);
+    String description = String.join(", ", new LinkedHashSet<>(steps));
     steps.clear();
     return description;
   }
 
   void markFailed(String action, Node node) {
-    addStep(action + " " + node.name());
-    markFailed(node);
+    markFailed(action, List.of(node));
+  }
+
+  void markFailed(String action, List<Node> nodes) {
+    addStep(action + " " + String.join(" ", nodes.stream().map(Node::name).toList()));
+    nodes.forEach(this::markFailed);
   }
 
   private void markFailed(Node node) {
@@ -273,6 +295,13 @@ final class Injection {
             && countWorking(Role.COORDINATOR) > 0
             && hasQuorum(Role.ZOOKEEPER);
     sparesOtherServers &= canWrite && countFailed(Role.NAMENODE) == 0;
+  }
+
+  private long getPid(Node node) throws IOException {
+    return cluster
+        .findProcess(node.name())
+        .orElseThrow(() -> new IOException(node.name() + " is not running"))
+        .pid();
   }
 
   private boolean hasQuorum(Role role) {

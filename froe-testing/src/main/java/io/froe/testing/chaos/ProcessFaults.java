@@ -3,23 +3,15 @@ package io.froe.testing.chaos;
 import com.google.protobuf.ByteString;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.Role;
-import io.froe.protocol.AdminServiceGrpc.AdminServiceBlockingStub;
 import io.froe.protocol.FenceServerRequest;
-import io.froe.protocol.MoveRangeRequest;
-import io.froe.protocol.RangeSelection;
-import io.froe.protocol.SplitRangeRequest;
 import io.froe.runtime.process.Polling;
 import io.froe.testing.history.CheckReport;
 import io.froe.testing.history.Violation;
-import io.froe.testing.history.WorkloadOptions;
-import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** The faults that kill and pause processes, and leave all disks intact. */
 final class ProcessFaults {
@@ -45,8 +37,8 @@ final class ProcessFaults {
     add(faults, "kill-coordinator", fault -> fault.killNode(fault.findActiveCoordinator()));
     add(faults, "pause-coordinator", ProcessFaults::pauseCoordinator);
     add(faults, "kill-all-coordinators", fault -> killAll(fault, Role.COORDINATOR));
-    add(faults, "kill-datanode", fault -> fault.killNode(drawLogReplica(fault)));
-    add(faults, "pause-datanode", fault -> fault.pauseNode(drawLogReplica(fault)));
+    add(faults, "kill-datanode", fault -> fault.killNode(fault.drawLogReplica()));
+    add(faults, "pause-datanode", fault -> fault.pauseNode(fault.drawLogReplica()));
     add(faults, "pause-two-datanodes", ProcessFaults::pauseTwoDataNodes);
     add(faults, "restart-datanodes-in-turn", ProcessFaults::restartDataNodesSequentially);
     add(faults, "leave-two-datanodes", ProcessFaults::leaveTwoDataNodes);
@@ -115,10 +107,6 @@ final class ProcessFaults {
     fault.failNode(second);
   }
 
-  private static Node drawLogReplica(Injection fault) throws IOException {
-    return fault.drawLogReplicas(fault.drawOwner(), 1).get(0);
-  }
-
   /** Draws a server, and one or two DataNodes of its current log file. */
   private static List<Node> drawLogHosts(Injection fault) throws IOException {
     Node server = fault.drawOwner();
@@ -161,7 +149,7 @@ final class ProcessFaults {
   /** Pauses all DataNodes but one first, so that the replicas of an open file differ in length. */
   private static void killAllInSync(Injection fault) throws IOException {
     List<Node> nodes = fault.shuffleNodes(Role.DATANODE);
-    nodes.remove(drawLogReplica(fault));
+    nodes.remove(fault.drawLogReplica());
     fault.pauseNodes(nodes);
     fault.waitFor(Duration.ofMillis(150));
     fault.killAllNodes();
@@ -195,49 +183,13 @@ final class ProcessFaults {
 
   /** Interrupts a move, a split, a flush or a compaction. */
   private static void failDuringAdminCall(Injection fault) throws IOException {
-    String table = fault.options.tableName();
-    ByteString key =
-        ByteString.copyFromUtf8(
-            WorkloadOptions.formatSlotKey(fault.random.nextInt(fault.options.slotCount())));
-    RangeSelection allRanges = RangeSelection.newBuilder().setTable(table).build();
-    MoveRangeRequest move = MoveRangeRequest.newBuilder().setTable(table).setRowKey(key).build();
-    SplitRangeRequest split =
-        SplitRangeRequest.newBuilder().setTable(table).setSplitKey(key).build();
-    int choice = fault.random.nextInt(4);
-    Function<AdminServiceBlockingStub, Object> call =
-        switch (choice) {
-          case 0 -> stub -> stub.moveRange(move);
-          case 1 -> stub -> stub.splitRange(split);
-          case 2 -> stub -> stub.flushRanges(allRanges);
-          default -> stub -> stub.compactRanges(allRanges);
-        };
+    ByteString key = RangeCalls.drawKey(fault);
+    String owner = RangeCalls.findRange(fault, key).getServer();
     Node victim =
-        fault.random.nextInt(3) == 0 ? fault.findActiveCoordinator() : findOwner(fault, key);
-    fault.markDisruptive();
-    fault.addStep(List.of("move", "split", "flush", "compact").get(choice));
-    var unused =
-        CompletableFuture.runAsync(
-            () -> {
-              try {
-                fault.cluster.getAdminClient().callAdmin(call);
-              } catch (StatusRuntimeException e) {
-                // The fault may fail the call. The history shows whether data was affected.
-              }
-            });
-    fault.waitUpTo(Duration.ofMillis(120));
+        fault.random.nextInt(3) == 0 || owner.isEmpty()
+            ? fault.findActiveCoordinator()
+            : fault.cluster.getNode(owner);
+    RangeCalls.startRandomCall(fault, key);
     fault.failNode(victim);
-  }
-
-  private static Node findOwner(Injection fault, ByteString key) {
-    return fault.cluster.getAdminClient().listRanges(fault.options.tableName()).stream()
-        .filter(range -> !range.getServer().isEmpty())
-        .filter(
-            range ->
-                ByteString.unsignedLexicographicalComparator()
-                        .compare(range.getRoute().getStartKey(), key)
-                    <= 0)
-        .reduce((first, second) -> second)
-        .map(range -> fault.cluster.getNode(range.getServer()))
-        .orElseGet(fault::drawOwner);
   }
 }

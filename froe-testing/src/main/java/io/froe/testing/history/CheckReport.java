@@ -97,7 +97,10 @@ public record CheckReport(
     text.append(
         String.format(
             "%-32s %5s %15s   %s%n",
-            "fault", "count", "longest outage", "healthy ranges: median, p90, longest, over 1 s"));
+            "fault",
+            "count",
+            "longest outage",
+            "healthy ranges: median, p90, longest, over 0.5 s"));
     faultResults.stream()
         .collect(groupingBy(result -> result.fault.name(), TreeMap::new, toList()))
         .forEach(
@@ -124,7 +127,7 @@ public record CheckReport(
             Quantiles.median().compute(seconds),
             Quantiles.percentiles().index(90).compute(seconds),
             Doubles.max(seconds),
-            Arrays.stream(seconds).filter(value -> value > 1).count());
+            Arrays.stream(seconds).filter(value -> value > 0.5).count());
   }
 
   private static double[] convertToSeconds(
