@@ -1,5 +1,6 @@
 package io.froe.simulation;
 
+import com.google.common.collect.Comparators;
 import io.froe.runtime.filestore.ScratchStore;
 import java.io.EOFException;
 import java.io.IOException;
@@ -9,9 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The scratch files of one process, in memory. Without a process it is thread-safe. */
 public final class SimulatedScratchStore implements ScratchStore {
+  private static final Duration DELAY_STEP = Duration.ofMillis(500);
+
   private final @Nullable SimulatedProcess process;
   private final AtomicLong usedBytes = new AtomicLong();
   private volatile boolean isFull;
+  private Duration delay = Duration.ZERO;
   private double errorProbability;
   private double corruptionProbability;
 
@@ -32,6 +36,11 @@ public final class SimulatedScratchStore implements ScratchStore {
   /** While full, every append fails. */
   public void setFull(boolean isDiskFull) {
     isFull = isDiskFull;
+  }
+
+  /** Adds {@code delay} to every call. A lower value also shortens the calls in progress. */
+  public void setDelay(Duration delay) {
+    this.delay = delay;
   }
 
   /** Fails this fraction of all calls. */
@@ -56,6 +65,11 @@ public final class SimulatedScratchStore implements ScratchStore {
       Simulation simulation = process.getSimulation();
       if (simulation.drawBoolean(0.3)) {
         process.sleep(Duration.ofNanos(simulation.getRandom().nextLong(300_000)));
+      }
+      for (Duration elapsed = Duration.ZERO;
+          elapsed.compareTo(delay) < 0;
+          elapsed = elapsed.plus(DELAY_STEP)) {
+        process.sleep(Comparators.min(DELAY_STEP, delay.minus(elapsed)));
       }
       if (simulation.drawBoolean(errorProbability)) {
         throw new IOException("injected failure of the scratch disk of process=" + process);
