@@ -12,8 +12,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The client of one process for a {@link SimulatedHdfs}. */
 final class SimulatedFileStore implements FileStore {
@@ -68,19 +69,25 @@ final class SimulatedFileStore implements FileStore {
     unhealthyNodes = nodes;
   }
 
-  /** Avoids the unhealthy nodes first, and {@code avoidedNodes} as far as three others remain. */
+  /**
+   * Avoids reported slow disks, then unhealthy nodes, then {@code avoidedNodes}, as far as three
+   * others remain.
+   */
   private Set<String> addUnhealthyNodes(Set<String> avoidedNodes) {
-    if (unhealthyNodes.isEmpty()) {
+    List<String> slowNodes =
+        hdfs.getNodes().stream()
+            .filter(StorageNode::reportsSlowDisk)
+            .map(StorageNode::getHost)
+            .toList();
+    if (slowNodes.isEmpty() && unhealthyNodes.isEmpty()) {
       return Set.copyOf(avoidedNodes);
     }
-    List<String> healthyNodes =
-        listResponsiveNodes().stream().filter(node -> !unhealthyNodes.contains(node)).toList();
-    Set<String> nodes = new TreeSet<>(unhealthyNodes);
-    healthyNodes.stream()
-        .filter(avoidedNodes::contains)
-        .limit(Math.max(0, healthyNodes.size() - REPLICA_COUNT))
-        .forEach(nodes::add);
-    return nodes;
+    List<String> nodes = listResponsiveNodes();
+    return Stream.of(slowNodes, unhealthyNodes, avoidedNodes)
+        .flatMap(group -> nodes.stream().filter(group::contains))
+        .distinct()
+        .limit(Math.max(0, nodes.size() - REPLICA_COUNT))
+        .collect(Collectors.toSet());
   }
 
   private List<String> listResponsiveNodes() {

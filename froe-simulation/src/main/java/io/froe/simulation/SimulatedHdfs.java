@@ -340,7 +340,7 @@ public final class SimulatedHdfs {
   /** The client pings the nodes that it chooses. Among random faults, one may pause after that. */
   private boolean isPauseUndetected(StorageNode node) {
     long ageNanos = node.getFailureAgeNanos();
-    return ageNanos < HEARTBEAT_NANOS
+    return !node.missesPings()
         || (ageNanos < WRITE_AVOIDANCE_NANOS
             && faultProbability > 0
             && simulation.drawBoolean(0.5));

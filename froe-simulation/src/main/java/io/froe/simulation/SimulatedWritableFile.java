@@ -18,6 +18,7 @@ import java.util.Set;
  * already finished it.
  */
 final class SimulatedWritableFile implements WritableFile {
+
   /** The {@code maxLength} that marks a data file. */
   static final long DATA_FILE_LENGTH = Long.MAX_VALUE;
 
@@ -88,6 +89,11 @@ final class SimulatedWritableFile implements WritableFile {
   @Override
   public Set<String> getPipelineNodes() {
     return pipelineNodes;
+  }
+
+  @Override
+  public boolean hasUnresponsiveNode() {
+    return file.replicas.stream().anyMatch(replica -> replica.node.missesPings());
   }
 
   private void commitBytes(FileOperation operation) throws IOException {

@@ -6,6 +6,8 @@ import java.time.Duration;
 public final class StorageNode {
   private static final long MAX_BLOCK_REPORT_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
+  private static final long RESPONSE_TIMEOUT_NANOS = Duration.ofMillis(150).toNanos();
+
   private final SimulatedHdfs hdfs;
   private final String host;
   private final int rackIndex;
@@ -103,6 +105,15 @@ public final class StorageNode {
 
   boolean isDiskStalled() {
     return isDiskStalled;
+  }
+
+  /** Returns whether its answers to pings make clients avoid this node. */
+  boolean reportsSlowDisk() {
+    return !hdfs.hasStockDataNodes() && (isDiskStalled || diskDelayNanos >= RESPONSE_TIMEOUT_NANOS);
+  }
+
+  boolean missesPings() {
+    return getFailureAgeNanos() >= RESPONSE_TIMEOUT_NANOS;
   }
 
   boolean canSync() {

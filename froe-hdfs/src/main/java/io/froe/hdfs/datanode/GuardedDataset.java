@@ -15,6 +15,7 @@ import org.apache.hadoop.hdfs.server.datanode.ReplicaInPipeline;
 import org.apache.hadoop.hdfs.server.datanode.fsdataset.FsDatasetSpi;
 import org.apache.hadoop.hdfs.server.protocol.BlockRecoveryCommand.RecoveringBlock;
 import org.apache.hadoop.hdfs.server.protocol.ReplicaRecoveryInfo;
+import org.apache.hadoop.util.DiskChecker.DiskOutOfSpaceException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +68,13 @@ final class GuardedDataset {
   public ReplicaHandler createRbw(
       StorageType storageType, String storageId, ExtendedBlock block, boolean allowsLazyPersist)
       throws IOException {
-    ReplicaHandler handler = dataset.createRbw(storageType, storageId, block, allowsLazyPersist);
+    ReplicaHandler handler;
+    try {
+      handler = dataset.createRbw(storageType, storageId, block, allowsLazyPersist);
+    } catch (DiskOutOfSpaceException e) {
+      delayMonitor.recordFailure();
+      throw e;
+    }
     ExtendedBlockId blockId = ExtendedBlockId.fromExtendedBlock(block);
     ReplicaInPipeline replica = proxies.adaptForReceiver(blockId, handler.getReplica());
     return new ReplicaHandler(replica, /* reference= */ null) {

@@ -47,7 +47,12 @@ final class RecordingStreams extends ReplicaOutputStreams {
   @Override
   public void writeDataToDisk(byte[] bytes, int offset, int length) throws IOException {
     isDataSynced = false;
-    super.writeDataToDisk(bytes, offset, length);
+    try {
+      super.writeDataToDisk(bytes, offset, length);
+    } catch (IOException e) {
+      delayMonitor.recordFailure();
+      throw e;
+    }
     writtenLength += length;
   }
 

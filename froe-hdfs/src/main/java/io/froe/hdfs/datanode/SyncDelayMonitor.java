@@ -26,6 +26,9 @@ final class SyncDelayMonitor {
   /** A disk must be fast for this long before it is reported as fast. */
   static final Duration WINDOW = Duration.ofSeconds(5);
 
+  /** The delay that stands for a failed write. */
+  static final Duration FAILURE_DELAY = Duration.ofMinutes(1);
+
   private static final Logger logger = LoggerFactory.getLogger(SyncDelayMonitor.class);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
   private static final String PROBE_FILE_NAME = "froe-sync-probe";
@@ -71,6 +74,11 @@ final class SyncDelayMonitor {
     }
   }
 
+  /** Makes clients avoid this node, whose disk is full or broken, for {@link #WINDOW}. */
+  void recordFailure() {
+    recordFinishedSync(ticker.read() - FAILURE_DELAY.toNanos());
+  }
+
   /** Returns the duration of the longest sync that is running or ended within {@link #WINDOW}. */
   synchronized long getDelayNanos() {
     long nowNanos = ticker.read();
@@ -99,7 +107,7 @@ final class SyncDelayMonitor {
     }
   }
 
-  private void probeVolume(Path volume) {
+  void probeVolume(Path volume) {
     try {
       measureSync(
           () -> {
@@ -110,7 +118,8 @@ final class SyncDelayMonitor {
             }
           });
     } catch (IOException e) {
-      logger.debug("Cannot probe volume={}; HDFS handles full and failed volumes", volume, e);
+      logger.debug("Cannot probe volume={}", volume, e);
+      recordFailure();
     }
   }
 }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
 import java.io.IOException;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SyncDelayMonitorTest {
   private long nowNanos;
@@ -16,6 +18,15 @@ class SyncDelayMonitorTest {
               return nowNanos;
             }
           });
+
+  @Test
+  void reportsAVolumeThatCannotBeWritten(@TempDir Path directory) {
+    monitor.probeVolume(directory);
+    assertThat(monitor.getDelayNanos()).isZero();
+
+    monitor.probeVolume(directory.resolve("missing"));
+    assertThat(monitor.getDelayNanos()).isEqualTo(SyncDelayMonitor.FAILURE_DELAY.toNanos());
+  }
 
   @Test
   void reportsASyncThatHasNotReturned() throws IOException {

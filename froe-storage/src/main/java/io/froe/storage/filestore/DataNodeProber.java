@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileStore;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -29,15 +30,18 @@ final class DataNodeProber {
   private static final long RECHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private final DataNodeClient client;
+  private final long responseTimeoutNanos;
   private final DiskRanking diskRanking;
   private final Executor executor;
   private final Map<String, Long> recheckNanosBySuspect = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Boolean>> pingsByAddress = new ConcurrentHashMap<>();
+  private final Map<String, Long> firstUnansweredPingNanosByAddress = new ConcurrentHashMap<>();
   private volatile Set<String> unhealthyAddresses = Set.of();
 
-  DataNodeProber(DataNodeClient client, DiskRanking diskRanking, Executor executor) {
+  DataNodeProber(DataNodeClient client, Duration responseTimeout, Executor executor) {
     this.client = client;
-    this.diskRanking = diskRanking;
+    responseTimeoutNanos = responseTimeout.toNanos();
+    diskRanking = new DiskRanking(responseTimeout);
     this.executor = executor;
   }
 
@@ -61,16 +65,33 @@ final class DataNodeProber {
   }
 
   /**
-   * Returns whether to use {@code node} only if no other is available. A node with a slow disk
-   * stays degraded until it reports a normal sync delay itself.
+   * Returns 2 for a node that reports a slow or failing disk, 1 for one that is only evicted and
+   * may be repaired already, and otherwise 0. Nodes with a lower level are used first.
    */
-  boolean isDegraded(DatanodeInfo node) {
+  int getDegradationLevel(DatanodeInfo node) {
     long nowNanos = System.nanoTime();
     boolean isSlow = diskRanking.isSlow(node.getXferAddr(), nowNanos);
     if (isSlow && diskRanking.getAgeNanos(node.getXferAddr(), nowNanos) > RECHECK_INTERVAL_NANOS) {
       pingNode(node);
     }
-    return isSlow || unhealthyAddresses.contains(node.getXferAddr());
+    return isSlow ? 2 : unhealthyAddresses.contains(node.getXferAddr()) ? 1 : 0;
+  }
+
+  /** Pings {@code nodes}, and returns and suspects those whose answer is already overdue. */
+  List<DatanodeInfo> findSilentNodes(List<DatanodeInfo> nodes) {
+    long nowNanos = System.nanoTime();
+    List<DatanodeInfo> silentNodes =
+        nodes.stream()
+            .filter(
+                node ->
+                    nowNanos
+                            - firstUnansweredPingNanosByAddress.getOrDefault(
+                                node.getXferAddr(), nowNanos)
+                        >= responseTimeoutNanos)
+            .toList();
+    silentNodes.forEach(this::suspectNode);
+    nodes.forEach(this::pingNode);
+    return silentNodes;
   }
 
   /** Completes with whether {@code node} answered within the socket timeout. */
@@ -80,6 +101,7 @@ final class DataNodeProber {
     if (outstanding != null) {
       return outstanding;
     }
+    firstUnansweredPingNanosByAddress.putIfAbsent(node.getXferAddr(), System.nanoTime());
     Environment.submitTask(executor, () -> client.requestSyncDelay(node))
         .whenComplete(
             (syncDelay, failure) -> {
@@ -88,6 +110,7 @@ final class DataNodeProber {
                   node.getXferAddr(), failure == null ? syncDelay : null, System.nanoTime());
               if (hasAnswered) {
                 recheckNanosBySuspect.remove(node.getXferAddr());
+                firstUnansweredPingNanosByAddress.remove(node.getXferAddr());
               } else {
                 suspectNode(node);
               }

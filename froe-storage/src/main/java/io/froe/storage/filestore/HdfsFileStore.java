@@ -118,7 +118,7 @@ public final class HdfsFileStore implements FileStore, Closeable {
         createClient(
             configuration, Map.of("dfs.client-write-packet-size", Long.toString(packetSize)));
     dataNodeClient = closer.register(new DataNodeClient(client.getConf(), configuration));
-    prober = new DataNodeProber(dataNodeClient, new DiskRanking(responseTimeout), probeExecutor);
+    prober = new DataNodeProber(dataNodeClient, responseTimeout, probeExecutor);
     placer = new ReplicaPlacer(client, prober, responseTimeout);
     localReplicas =
         settings.get(HdfsSettings.LOCAL_READS)
@@ -411,7 +411,8 @@ public final class HdfsFileStore implements FileStore, Closeable {
       throw translateAlreadyExists(e, path);
     }
     HdfsWritableFile file =
-        new HdfsWritableFile(writer, path, stream, nodes, blockSize, maxLength, writeExecutor);
+        new HdfsWritableFile(
+            writer, path, stream, nodes, blockSize, maxLength, prober, writeExecutor);
     if (stream.getFileEncryptionInfo() != null) {
       file.abort();
       throw new IOException("file=" + path + " is in an encryption zone, which is not supported");

@@ -31,6 +31,11 @@ final class HdfsWritableFile implements WritableFile {
   private final long blockSize;
   private final long maxLength;
   private final Executor backgroundExecutor;
+  private final DataNodeProber prober;
+
+  /** No better nodes were available, so another file would have this level too. */
+  private final int initialDegradationLevel;
+
   private long length;
   private long syncedLength;
   private @Nullable IOException failure;
@@ -43,6 +48,7 @@ final class HdfsWritableFile implements WritableFile {
       List<DatanodeInfo> chosenNodes,
       long blockSize,
       long maxLength,
+      DataNodeProber prober,
       Executor backgroundExecutor) {
     this.client = client;
     this.path = path;
@@ -50,7 +56,10 @@ final class HdfsWritableFile implements WritableFile {
     pipeline = chosenNodes.toArray(DatanodeInfo[]::new);
     this.blockSize = blockSize;
     this.maxLength = maxLength;
+    this.prober = prober;
     this.backgroundExecutor = backgroundExecutor;
+    initialDegradationLevel =
+        chosenNodes.stream().mapToInt(prober::getDegradationLevel).max().orElse(0);
   }
 
   @Override
@@ -114,6 +123,17 @@ final class HdfsWritableFile implements WritableFile {
   @Override
   public Set<String> getPipelineNodes() {
     return Arrays.stream(pipeline).map(DatanodeInfo::getXferAddr).collect(toImmutableSet());
+  }
+
+  @Override
+  public boolean hasUnresponsiveNode() {
+    List<DatanodeInfo> nodes = getLastPipeline();
+    return !prober.findSilentNodes(nodes).isEmpty()
+        || nodes.stream().anyMatch(this::hasBecomeDegraded);
+  }
+
+  boolean hasBecomeDegraded(DatanodeInfo node) {
+    return prober.getDegradationLevel(node) > initialDegradationLevel;
   }
 
   /** Returns the last pipeline that was seen; before the first, the chosen nodes. Thread-safe. */

@@ -36,9 +36,6 @@ final class MonitoredDataFile implements WritableFile {
   private final Executor executor;
   private final Duration responseTimeout;
 
-  /** Then no better nodes were available, so another attempt would be no faster. */
-  private final boolean wasCreatedOnDegradedNode;
-
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_LENGTH);
   private CompletableFuture<Boolean> lastCall = CompletableFuture.completedFuture(true);
   private boolean isAborted;
@@ -54,7 +51,6 @@ final class MonitoredDataFile implements WritableFile {
     this.prober = prober;
     this.executor = executor;
     this.responseTimeout = responseTimeout;
-    wasCreatedOnDegradedNode = file.getLastPipeline().stream().anyMatch(prober::isDegraded);
   }
 
   @Override
@@ -127,9 +123,7 @@ final class MonitoredDataFile implements WritableFile {
       if (!ping.join()) {
         throw new IOException("file=" + path + " is abandoned: node=" + node + " does not answer");
       }
-      if (!wasCreatedOnDegradedNode
-          && callDuration.compareTo(DEGRADED_CALL_TIMEOUT) > 0
-          && prober.isDegraded(node)) {
+      if (callDuration.compareTo(DEGRADED_CALL_TIMEOUT) > 0 && file.hasBecomeDegraded(node)) {
         throw new IOException("file=" + path + " is abandoned: node=" + node + " is degraded");
       }
     }

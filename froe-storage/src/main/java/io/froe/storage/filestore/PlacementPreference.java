@@ -6,7 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 
 /**
@@ -24,11 +24,11 @@ record PlacementPreference(
    * last, because every sync would wait for them.
    */
   List<DatanodeInfo> selectNodes(
-      List<DatanodeInfo> candidates, Predicate<DatanodeInfo> isDegraded) {
+      List<DatanodeInfo> candidates, ToIntFunction<DatanodeInfo> degradationLevels) {
     List<DatanodeInfo> remaining = new ArrayList<>(candidates);
     List<DatanodeInfo> selected = new ArrayList<>();
     Comparator<DatanodeInfo> order =
-        Comparator.comparing(isDegraded::test)
+        Comparator.comparingInt(degradationLevels)
             // The NameNode would replace a third node of one rack with a random one.
             .thenComparing(node -> countInSameRack(selected, node) == FileStore.REPLICA_COUNT - 1)
             .thenComparing(node -> avoidedNodes.contains(node.getXferAddr()))

@@ -57,14 +57,14 @@ final class ReplicaPlacer {
     List<DatanodeInfo> candidates = getCandidates(blockSize);
     for (int round = 0; round < MAX_QUICK_ROUND_COUNT; round++) {
       candidates.removeIf(prober::isSuspect);
-      List<DatanodeInfo> selected = preference.selectNodes(candidates, prober::isDegraded);
+      List<DatanodeInfo> selected = preference.selectNodes(candidates, prober::getDegradationLevel);
       if (selected.size() < FileStore.REPLICA_COUNT) {
         break;
       }
       List<DatanodeInfo> responsive = findResponsiveNodes(selected, responseTimeout);
       // The pings may have revealed a slow disk.
       if (responsive.size() == selected.size()
-          && selected.equals(preference.selectNodes(candidates, prober::isDegraded))) {
+          && selected.equals(preference.selectNodes(candidates, prober::getDegradationLevel))) {
         return selected;
       }
       selected.stream().filter(node -> !responsive.contains(node)).forEach(prober::suspectNode);
@@ -108,7 +108,8 @@ final class ReplicaPlacer {
     }
     // Three nodes have answered. The others get a moment, so that the racks can still differ.
     return preference.selectNodes(
-        findResponsiveNodes(candidates, responseTimeout, candidates.size()), prober::isDegraded);
+        findResponsiveNodes(candidates, responseTimeout, candidates.size()),
+        prober::getDegradationLevel);
   }
 
   /** Returns as soon as three of {@code nodes} have answered. */

@@ -45,6 +45,8 @@ class PlacementPreferenceTest {
 
     assertThat(selectHosts(preference, 4, 3, "host-2"))
         .containsExactly("host-0", "host-1", "host-3");
+    assertThat(selectHosts(preference, 4, 3, "host-3", "host-2"))
+        .containsExactly("host-0", "host-1", "host-3");
     assertThat(selectHosts(preference, 3, 3, "host-2"))
         .containsExactly("host-0", "host-1", "host-2");
   }
@@ -57,6 +59,7 @@ class PlacementPreferenceTest {
     assertThat(selectHosts(preference, 6, 3)).containsExactly("host-4", "host-0", "host-2");
   }
 
+  /** Each of {@code degradedHosts} has a higher degradation level than its predecessor. */
   private static List<String> selectHosts(
       PlacementPreference preference, int nodeCount, int rackCount, String... degradedHosts) {
     List<DatanodeInfo> nodes =
@@ -72,7 +75,7 @@ class PlacementPreferenceTest {
                         .build())
             .toList();
     return preference
-        .selectNodes(nodes, node -> List.of(degradedHosts).contains(node.getHostName()))
+        .selectNodes(nodes, node -> 1 + List.of(degradedHosts).indexOf(node.getHostName()))
         .stream()
         .map(DatanodeInfo::getHostName)
         .toList();

@@ -44,6 +44,7 @@ final class LogFileChain {
   private static final int MAX_INDEXED_FILE_COUNT = 10_000;
 
   private static final int SYNC_THREAD_COUNT = 12;
+  private static final long NODE_CHECK_NANOS = SyncTimeout.NODE_CHECK_INTERVAL.toNanos();
 
   /** One write and sync of batches to one file. */
   record Sync(
@@ -76,6 +77,8 @@ final class LogFileChain {
   private long currentFileNumber;
   private long syncedPosition;
   private long nextOrdinal;
+  // The last sync that was found to wait for an unresponsive node.
+  private long blockedOrdinal = -1;
   private Set<String> unhealthyNodes = Set.of();
   // Set until a standby file has been checked against a change of `unhealthyNodes`.
   private boolean mayReplaceStandby;
@@ -317,7 +320,7 @@ final class LogFileChain {
     Sync sync = outstandingSync;
     long nowNanos = environment.getMonotonicNanos();
     if (sync == null
-        || nowNanos - sync.deadlineNanos() < 0
+        || (nowNanos - sync.deadlineNanos() < 0 && sync.ordinal() != blockedOrdinal)
         || standby == null
         || !supplier.canAbandonSync()) {
       return;
@@ -337,22 +340,37 @@ final class LogFileChain {
 
   /** Keeps one timer for all syncs, instead of scheduling and cancelling one for each. */
   private void scheduleWatchdog(Sync sync) {
-    long delayNanos = sync.deadlineNanos() - environment.getMonotonicNanos();
-    if (isWatchdogScheduled || delayNanos <= 0) {
+    long nowNanos = environment.getMonotonicNanos();
+    long remainingNanos = sync.deadlineNanos() - nowNanos;
+    if (isWatchdogScheduled || remainingNanos <= 0) {
       return;
     }
     isWatchdogScheduled = true;
+    long checkDelayNanos = NODE_CHECK_NANOS - (nowNanos - sync.startNanos()) % NODE_CHECK_NANOS;
     environment.schedule(
-        Duration.ofNanos(Math.min(delayNanos, syncTimeout.getBaseNanos())),
-        () -> {
-          synchronized (lock) {
-            isWatchdogScheduled = false;
-            if (outstandingSync != null) {
-              scheduleWatchdog(outstandingSync);
-            }
-          }
-          syncExecutor.execute(onChange);
-        });
+        Duration.ofNanos(Math.min(remainingNanos, checkDelayNanos)),
+        () -> syncExecutor.execute(this::checkOutstandingSync));
+  }
+
+  private void checkOutstandingSync() {
+    Sync sync;
+    synchronized (lock) {
+      isWatchdogScheduled = false;
+      sync = outstandingSync;
+      if (sync == null) {
+        return;
+      }
+      scheduleWatchdog(sync);
+    }
+    if (environment.getMonotonicNanos() - sync.startNanos() >= NODE_CHECK_NANOS
+        && sync.file().getOutput().hasUnresponsiveNode()) {
+      synchronized (lock) {
+        if (syncTimeout.allowsEarlySwitch()) {
+          blockedOrdinal = sync.ordinal();
+        }
+      }
+    }
+    onChange.run();
   }
 
   private void switchToFile(LogFile file) {

@@ -1,6 +1,12 @@
 package io.froe.storage.wal.write;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Comparators;
+import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import io.froe.runtime.Backoff;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
@@ -16,6 +22,8 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -37,6 +45,7 @@ final class LogFileSupplier {
   /** Bounds the threads that are blocked in syncs of abandoned files. */
   private static final int MAX_ABANDONED_SYNC_COUNT = 8;
 
+  private static final int MAX_FAILED_PIPELINE_COUNT = 12;
   private static final int CLOSE_THREAD_COUNT = 4;
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
@@ -97,6 +106,7 @@ final class LogFileSupplier {
    * @throws FileNotFoundException if the directory is gone, or after {@link #stopRetries}
    */
   LogFile createFile(Set<String> avoidedNodes) throws FileNotFoundException {
+    Queue<Set<String>> failedPipelines = EvictingQueue.create(MAX_FAILED_PIPELINE_COUNT);
     Duration syncTimeout = headerSyncTimeout;
     for (int failureCount = 0; !isStopped; failureCount++) {
       String path = LogFileNames.getPath(directory, nextFileNumber);
@@ -113,7 +123,8 @@ final class LogFileSupplier {
           confirmDirectory(file);
           return file;
         }
-        avoidedNodes = file.getOutput().getPipelineNodes();
+        failedPipelines.add(file.getOutput().getPipelineNodes());
+        avoidedNodes = findSuspects(failedPipelines);
         syncTimeout = Comparators.min(syncTimeout.multipliedBy(2), MAX_HEADER_SYNC_TIMEOUT);
       } catch (FileNotFoundException e) {
         throw e;
@@ -195,18 +206,51 @@ final class LogFileSupplier {
               return null;
             });
     try {
-      environment.await(CompletableFuture.anyOf(sync, environment.createDelay(timeout)));
+      awaitHeaderSync(file, sync, timeout);
       if (sync.isDone() || !canAbandonSync()) {
         environment.await(sync);
         return true;
       }
-      logger.warn("Abandoning logFile={}: its header sync exceeds {}", file.getPath(), timeout);
+      logger.warn(
+          "Abandoning logFile={}: its header sync on nodes={} is overdue",
+          file.getPath(),
+          file.getOutput().getPipelineNodes());
     } catch (IOException e) {
       logger.warn("Abandoning logFile={}: {}", file.getPath(), e.toString());
     }
     environment.reachProbe("wal.abandon-unused-file");
     retireFileAfterSync(file, sync);
     return false;
+  }
+
+  /** After the first timeout it ignores unresponsive nodes, which may be the only ones. */
+  private void awaitHeaderSync(LogFile file, CompletableFuture<?> sync, Duration timeout)
+      throws IOException {
+    CompletableFuture<?> end = CompletableFuture.anyOf(sync, environment.createDelay(timeout));
+    do {
+      environment.await(
+          CompletableFuture.anyOf(end, environment.createDelay(SyncTimeout.NODE_CHECK_INTERVAL)));
+    } while (!end.isDone()
+        && !(timeout.equals(headerSyncTimeout) && file.getOutput().hasUnresponsiveNode()));
+  }
+
+  /**
+   * Returns the fewest nodes whose faults explain all failures, or else the last pipeline. If only
+   * that were avoided, the rack preference could select its faulty node in every attempt.
+   */
+  private static Set<String> findSuspects(Queue<Set<String>> failedPipelines) {
+    Set<String> nodes = ImmutableSet.copyOf(Iterables.concat(failedPipelines));
+    int maxCount =
+        failedPipelines.size() == 1 ? 0 : Math.min(nodes.size(), FileStore.REPLICA_COUNT - 1);
+    for (int count = 1; count <= maxCount; count++) {
+      for (Set<String> suspects : Sets.combinations(nodes, count)) {
+        if (failedPipelines.stream()
+            .noneMatch(pipeline -> Collections.disjoint(pipeline, suspects))) {
+          return suspects;
+        }
+      }
+    }
+    return requireNonNull(Iterables.getLast(failedPipelines));
   }
 
   private static boolean closeFile(LogFile file, boolean isIntact) {

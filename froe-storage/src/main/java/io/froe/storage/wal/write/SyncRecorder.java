@@ -135,5 +135,10 @@ public final class SyncRecorder {
     public Set<String> getPipelineNodes() {
       return file.getPipelineNodes();
     }
+
+    @Override
+    public boolean hasUnresponsiveNode() {
+      return file.hasUnresponsiveNode();
+    }
   }
 }

@@ -8,6 +8,9 @@ import java.time.Duration;
  * helps or syncs are fast again, so that no fault prolongs the stall of the next. Not thread-safe.
  */
 final class SyncTimeout {
+  /** The interval at which an outstanding sync's file is asked for an unresponsive node. */
+  static final Duration NODE_CHECK_INTERVAL = Duration.ofMillis(40);
+
   /** A large sync is allowed the time to transfer its bytes at 25 MB/s. */
   private static final long NANOS_PER_BYTE = 40;
 
@@ -25,8 +28,9 @@ final class SyncTimeout {
     baseNanos = base.toNanos();
   }
 
-  long getBaseNanos() {
-    return baseNanos;
+  /** Returns whether switches still help, so that one may precede the deadline. */
+  boolean allowsEarlySwitch() {
+    return recentSwitchCount <= UNDOUBLED_SWITCH_COUNT;
   }
 
   long computeDeadline(long nowNanos, long recordBytes) {

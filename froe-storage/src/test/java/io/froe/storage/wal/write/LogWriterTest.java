@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -181,6 +182,43 @@ class LogWriterTest {
     }
   }
 
+  /** Of four nodes, the standby file shares two. Small files are also paused in their creation. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1KB", "10MB"})
+  void stallsUnderHalfASecondIfTheNextFileIsOnThePausedDataNodeToo(String fileSize)
+      throws IOException {
+    for (int seed = 0; seed < 16; seed++) {
+      try (LogFixture other = new LogFixture(seed, 4)) {
+        other.setValue(LogSettings.FILE_SIZE, fileSize);
+        other.startWriter();
+        other.simulation.schedule(ofMillis(20 + seed), other.hdfs.getNodes().get(seed % 4)::pause);
+
+        for (int index = 0; index < 100; index++) {
+          assertThat(other.measureWrite()).isLessThan(ofMillis(500));
+        }
+        other.assertRecovered(other.crashAndSeal());
+      }
+    }
+  }
+
+  /** A stock DataNode does not report its disk, so only the failed pipelines reveal the nodes. */
+  @ParameterizedTest
+  @CsvSource({"4, 2, 2", "6, 2, 5", "6, 0, 1"})
+  void findsAPipelineWithoutTheStalledDisks(int nodeCount, int firstIndex, int secondIndex)
+      throws IOException {
+    try (LogFixture other = new LogFixture(1, nodeCount)) {
+      other.hdfs.setStockDataNodes(true);
+      other.startWriter();
+      other.hdfs.getNodes().get(firstIndex).setDiskStalled(true);
+      other.hdfs.getNodes().get(secondIndex).setDiskStalled(true);
+
+      CompletableFuture<Void> write = other.submitRecords(1, 100);
+      other.simulation.runFor(ofSeconds(60));
+
+      assertThat(write).isCompleted();
+    }
+  }
+
   @Test
   void stallsUnderOneSecondForEachOfManyPausesInARow() throws IOException {
     log.startWriter();
@@ -198,6 +236,7 @@ class LogWriterTest {
 
   @Test
   void switchesPromptlyEachTimeARollReturnsToASlowDisk() throws IOException {
+    log.hdfs.setStockDataNodes(true);
     log.setValue(LogSettings.FILE_SIZE, "2KB");
     log.startWriter();
     log.writeRecords(1, 100);
