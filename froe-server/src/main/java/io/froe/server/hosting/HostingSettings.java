@@ -59,12 +59,6 @@ public final class HostingSettings {
           "Longest time for which those flushes yield to replays that are still running.");
   public static final Setting<Integer> COMPACTION_THREADS =
       Setting.defineInteger("compaction.threads", 2, 1, "Ranges that are compacted at once.");
-  public static final Setting<Integer> THROTTLE_FILE_COUNT =
-      Setting.defineInteger(
-          "compaction.throttle-files",
-          100,
-          2,
-          "Number of files in one range at which the server refuses writes.");
 
   private HostingSettings() {}
 }

@@ -5,6 +5,7 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryUse;
 import io.froe.storage.range.context.RangeContext;
+import io.froe.storage.range.context.RangeSettings;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +36,7 @@ final class WriteThrottle {
     this.scheduler = scheduler;
     memtableBudget = context.getMemoryPool().getBudget(MemoryUse.MEMTABLES);
     maxBufferedBytes = context.getMemoryPool().getPlan().getMaxBytes(MemoryUse.LOG_BUFFER);
-    maxFileCount = settings.get(HostingSettings.THROTTLE_FILE_COUNT);
+    maxFileCount = settings.get(RangeSettings.COMPACTION_THROTTLE_FILES);
     Gauge.builder(
             "froe.compaction.throttle.ratio",
             () -> (double) scheduler.getLargestFileCount() / maxFileCount)

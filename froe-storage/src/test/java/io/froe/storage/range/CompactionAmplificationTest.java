@@ -14,9 +14,11 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Properties;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,6 +34,8 @@ class CompactionAmplificationTest extends RangeTestBase {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final MeterRegistry meters = new SimpleMeterRegistry();
+
+  private final Properties settingOverrides = new Properties(System.getProperties());
 
   /** All but the first two have a max-age of one period. */
   enum Workload {
@@ -56,7 +60,8 @@ class CompactionAmplificationTest extends RangeTestBase {
     "MAX_AGE, 30, 2.2, 1.2, 11",
     "MAX_AGE, 100, 2.2, 1.2, 16",
     "MAX_AGE, 200, 2.2, 1.2, 22",
-    "MAX_AGE, 500, 3.2, 1.2, 18",
+    "MAX_AGE, 500, 2.2, 1.2, 33",
+    "MAX_AGE, 1000, 3.2, 1.2, 22",
     "LATE_SAMPLES, 100, 2.2, 1.25, 17",
     "DELETES, 100, 2.2, 1.2, 16",
     "COUNTERS, 100, 2.3, 1.2, 17",
@@ -96,6 +101,18 @@ class CompactionAmplificationTest extends RangeTestBase {
     assertThat(fileCounts.getAverage()).isLessThan(maxMeanFileCount);
   }
 
+  @Test
+  void boundsAmplificationWithLowFileLimit() throws Exception {
+    settingOverrides.put(RangeSettings.COMPACTION_MAX_FILES.key(), "8");
+    boundsAmplification(Workload.KEEP_ALL, 100, 5, 1.8, 8);
+  }
+
+  @Test
+  void mergesFilesBeforeTheThrottle() throws Exception {
+    fixture.setSetting(RangeSettings.COMPACTION_THROTTLE_FILES, "12");
+    boundsAmplification(Workload.MAX_AGE, 100, 6, 1.8, 8);
+  }
+
   private Range createRange(Workload workload, int periodSeconds) throws Exception {
     for (var setting :
         List.of(
@@ -103,7 +120,8 @@ class CompactionAmplificationTest extends RangeTestBase {
             RangeSettings.COMPACTION_MIN_FILES,
             RangeSettings.COMPACTION_MAX_FILES,
             RangeSettings.COMPACTION_GARBAGE_FRACTION)) {
-      fixture.setSetting(setting, System.getProperty(setting.key(), setting.defaultValue()));
+      fixture.setSetting(
+          setting, settingOverrides.getProperty(setting.key(), setting.defaultValue()));
     }
     fixture.setSetting(RangeSettings.COMPACTION_MIN_INTERVAL, "1s");
     fixture.changeGcRule(createRule(workload, periodSeconds));

@@ -38,7 +38,13 @@ public final class RangeSettings {
           16,
           2,
           "Number of files in a range above which files are merged whatever their sizes."
-              + " Each time window adds two.");
+              + " With time windows, the limit is three times as many, and two for each window.");
+  public static final Setting<Integer> COMPACTION_THROTTLE_FILES =
+      Setting.defineInteger(
+          "compaction.throttle-files",
+          100,
+          2,
+          "Number of files in one range at which the server refuses writes.");
   public static final Setting<Integer> COMPACTION_TIME_WINDOWS =
       Setting.defineInteger(
           "compaction.time-windows",

@@ -25,6 +25,7 @@ public final class CompactionPolicy {
   private final long mergeBytesPerSecond;
   private final int minFileCount;
   private final int maxFileCount;
+  private final int maxWindowedFileCount;
   private final int windowCount;
   private final double garbageFraction;
   private final long minIntervalMicros;
@@ -34,8 +35,11 @@ public final class CompactionPolicy {
   public CompactionPolicy(Settings settings) {
     mergeBytesPerSecond = settings.get(RangeSettings.COMPACTION_MERGE_RATE);
     minFileCount = settings.get(RangeSettings.COMPACTION_MIN_FILES);
-    maxFileCount = settings.get(RangeSettings.COMPACTION_MAX_FILES);
+    // A range that reached the throttle with no merge due would refuse writes forever.
+    int fileCountLimit = (int) (0.7 * settings.get(RangeSettings.COMPACTION_THROTTLE_FILES));
+    maxFileCount = Math.min(fileCountLimit, settings.get(RangeSettings.COMPACTION_MAX_FILES));
     windowCount = settings.get(RangeSettings.COMPACTION_TIME_WINDOWS);
+    maxWindowedFileCount = (int) Math.min(fileCountLimit, 3L * maxFileCount + 2L * windowCount);
     garbageFraction = settings.get(RangeSettings.COMPACTION_GARBAGE_FRACTION);
     minIntervalMicros = settings.get(RangeSettings.COMPACTION_MIN_INTERVAL).toNanos() / 1000;
     maxIntervalMicros = settings.get(RangeSettings.COMPACTION_MAX_INTERVAL).toNanos() / 1000;
@@ -52,7 +56,7 @@ public final class CompactionPolicy {
     if (files.isEmpty()) {
       return null;
     }
-    TimeWindows windows = TimeWindows.deriveWindows(files, windowCount);
+    TimeWindows windows = TimeWindows.deriveWindows(files, windowCount, maxFileCount);
     ExpirySelector expiry = new ExpirySelector(files, schema, nowMicros);
     Selection selection = expiry.selectExpiredFiles();
     if (selection == null && getAgeMicros(files.get(0), nowMicros) >= minIntervalMicros) {
@@ -87,7 +91,9 @@ public final class CompactionPolicy {
       case TIME_WINDOW ->
           getPacedRate(
               inputs,
-              Math.max(files.size() - selection.endIndex() - 1, inputs.size() - maxFileCount));
+              Math.max(
+                  files.size() - selection.endIndex() - 1,
+                  files.size() - maxWindowedFileCount + 2 * windowCount));
       case OLD_FORMAT -> getPacedRate(inputs, 0);
       case SIZE_TIER, GARBAGE, EXPIRED_FILES -> getRateLimit(inputs, files.size());
     };
@@ -128,21 +134,17 @@ public final class CompactionPolicy {
   }
 
   private @Nullable Selection selectMerge(List<FileSummary> files, @Nullable TimeWindows windows) {
-    Selection selection;
-    if (windows == null) {
-      int count = SizeTiers.countSimilarFiles(files);
-      selection =
-          count < minFileCount
-              ? null
-              : new Selection(files.size() - count, files.size(), Reason.SIZE_TIER);
-    } else {
-      selection = windows.selectFiles(files, minFileCount, maxFileCount);
+    if (windows != null) {
+      Selection selection = windows.selectFiles(files);
+      return selection != null || files.size() <= maxWindowedFileCount
+          ? selection
+          : SizeTiers.selectEvenFiles(files, maxWindowedFileCount - maxFileCount);
     }
-    // A closed window has one or two files.
-    return selection != null
-            || files.size() <= maxFileCount + (windows == null ? 0 : 2L * windowCount)
-        ? selection
-        : SizeTiers.selectSmallestFiles(files, Math.min(files.size(), minFileCount));
+    int count = SizeTiers.countSimilarFiles(files);
+    if (count >= minFileCount) {
+      return new Selection(files.size() - count, files.size(), Reason.SIZE_TIER);
+    }
+    return files.size() > maxFileCount ? SizeTiers.selectEvenFiles(files, 0) : null;
   }
 
   private @Nullable Selection selectOldFormat(

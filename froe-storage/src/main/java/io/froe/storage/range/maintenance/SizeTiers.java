@@ -1,7 +1,5 @@
 package io.froe.storage.range.maintenance;
 
-import static io.froe.storage.range.maintenance.FileSummary.sumBytes;
-
 import java.util.List;
 
 /** Finds adjacent files whose merge is cheap for the number of files that it removes. */
@@ -27,14 +25,25 @@ final class SizeTiers {
     return similarCount;
   }
 
-  static Selection selectSmallestFiles(List<FileSummary> files, int count) {
-    int bestIndex = 0;
-    for (int index = 1; index + count <= files.size(); index++) {
-      if (sumBytes(files.subList(index, index + count))
-          < sumBytes(files.subList(bestIndex, bestIndex + count))) {
-        bestIndex = index;
+  /**
+   * Returns the adjacent files from {@code minIndex} on whose merge multiplies the size of the
+   * largest by the most, which keeps the number of rewrites of each byte low.
+   */
+  static Selection selectEvenFiles(List<FileSummary> files, int minIndex) {
+    Selection best = new Selection(minIndex, files.size(), Selection.Reason.SIZE_TIER);
+    double bestRatio = 0;
+    for (int start = minIndex; start < files.size(); start++) {
+      long totalBytes = files.get(start).bytes();
+      long maxBytes = totalBytes;
+      for (int last = start + 1; last < files.size(); last++) {
+        totalBytes += files.get(last).bytes();
+        maxBytes = Math.max(maxBytes, files.get(last).bytes());
+        if (totalBytes > bestRatio * maxBytes) {
+          bestRatio = (double) totalBytes / maxBytes;
+          best = new Selection(start, last + 1, Selection.Reason.SIZE_TIER);
+        }
       }
     }
-    return new Selection(bestIndex, bestIndex + count, Selection.Reason.SIZE_TIER);
+    return best;
   }
 }

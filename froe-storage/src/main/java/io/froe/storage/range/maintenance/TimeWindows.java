@@ -10,9 +10,14 @@ import org.jspecify.annotations.Nullable;
  * is not rewritten before it expires. Flush times ascend with the files, whatever timestamps late
  * samples or wrong device clocks bring.
  *
- * @param widthMicros a fixed part of the time for which a typical byte is stored
+ * <p>If a lifetime has N flushes, merges of {@code sqrt(2N)} files keep the fewest files with one
+ * rewrite of each byte, which is that many on average. A busy range therefore has narrower windows.
+ * Where that is over about twice {@code maxFileCount}, each byte is rewritten a second time.
+ *
+ * @param lifetimeMicros the time for which a typical byte is stored
+ * @param widthMicros of the widest window
  */
-record TimeWindows(long widthMicros) {
+record TimeWindows(long lifetimeMicros, long widthMicros, int maxFileCount) {
   private static final int MEDIAN_QUANTILE_INDEX =
       FileStatisticsCollector.EXPIRY_QUANTILE_COUNT / 2 - 1;
   private static final long UNLIMITED = Long.MAX_VALUE;
@@ -20,13 +25,12 @@ record TimeWindows(long widthMicros) {
   /** Fewer files of a closed window are not worth a rewrite. */
   private static final int MIN_MERGE_FILE_COUNT = 3;
 
-  /**
-   * A size tier within a window is worth a rewrite if the window holds this many of its outputs.
-   */
-  private static final int MIN_TIER_OUTPUT_COUNT = 5;
+  /** The most windows in a lifetime, as a multiple of {@code maxFileCount}. */
+  private static final double MAX_WINDOW_RATIO = 1.25;
 
   /** Returns null unless most bytes of {@code files} expire. */
-  static @Nullable TimeWindows deriveWindows(List<FileSummary> files, int windowCount) {
+  static @Nullable TimeWindows deriveWindows(
+      List<FileSummary> files, int windowCount, int maxFileCount) {
     long remainingBytes = FileSummary.sumBytes(files) / 2;
     for (FileSummary file :
         files.stream().sorted(Comparator.comparingLong(TimeWindows::getLifetimeMicros)).toList()) {
@@ -35,7 +39,7 @@ record TimeWindows(long widthMicros) {
         long lifetimeMicros = getLifetimeMicros(file);
         return windowCount == 0 || lifetimeMicros <= 0 || lifetimeMicros == UNLIMITED
             ? null
-            : new TimeWindows(lifetimeMicros / windowCount);
+            : new TimeWindows(lifetimeMicros, lifetimeMicros / windowCount, maxFileCount);
       }
     }
     return null;
@@ -50,7 +54,7 @@ record TimeWindows(long widthMicros) {
   }
 
   /** Returns the oldest closed window that is not merged yet, or a size tier of the open one. */
-  @Nullable Selection selectFiles(List<FileSummary> files, int minFileCount, int maxFileCount) {
+  @Nullable Selection selectFiles(List<FileSummary> files) {
     for (int start = 0; start < files.size(); start++) {
       int end = start;
       while (end < files.size()
@@ -60,10 +64,7 @@ record TimeWindows(long widthMicros) {
       }
       if (end == files.size()) {
         int count = SizeTiers.countSimilarFiles(files.subList(start, end));
-        boolean isNarrow =
-            getSpanMicros(files.get(end - count), files.get(end - 1))
-                < widthMicros / MIN_TIER_OUTPUT_COUNT;
-        return count >= (isNarrow ? minFileCount : maxFileCount)
+        return count > 1 && isMergeDue(files.subList(end - count, end))
             ? new Selection(end - count, end, Selection.Reason.TIME_WINDOW)
             : null;
       }
@@ -74,8 +75,21 @@ record TimeWindows(long widthMicros) {
     return null;
   }
 
+  private boolean isMergeDue(List<FileSummary> similarFiles) {
+    int count = similarFiles.size();
+    double filesPerLifetime =
+        (count - 1.0)
+            * lifetimeMicros
+            / Math.max(1, getSpanMicros(similarFiles.get(0), similarFiles.get(count - 1)));
+    double mergeFileCount = Math.sqrt(2 * filesPerLifetime);
+    boolean completesWindow =
+        filesPerLifetime / (mergeFileCount - 1) < MAX_WINDOW_RATIO * maxFileCount;
+    return count >= maxFileCount && (count >= mergeFileCount || !completesWindow);
+  }
+
   private boolean isComplete(FileSummary file) {
-    return getSpanMicros(file, file) > widthMicros / 2;
+    return getSpanMicros(file, file)
+        > Math.min(widthMicros / 2.0, lifetimeMicros / (MAX_WINDOW_RATIO * maxFileCount));
   }
 
   private static long getSpanMicros(FileSummary oldest, FileSummary newest) {
