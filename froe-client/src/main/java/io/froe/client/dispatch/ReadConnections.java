@@ -61,6 +61,11 @@ final class ReadConnections {
     return read;
   }
 
+  /** Includes the connection for very large rows. */
+  int getConnectionCount() {
+    return connections.length + 1;
+  }
+
   void close() {
     for (Connection connection : connections) {
       connection.stream.close();

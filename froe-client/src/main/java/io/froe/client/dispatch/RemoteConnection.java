@@ -39,7 +39,12 @@ public final class RemoteConnection implements OwnerConnection {
     this.transport = transport;
     this.endpoint = endpoint;
     reads = new ReadConnections(transport, endpoint, options);
-    writes = new WriteConnections(transport, endpoint, options.writeConnectionCount());
+    // On a shared connection, a read would wait for every batch of writes before it.
+    int firstWriteIndex = reads.getConnectionCount();
+    writes =
+        new WriteConnections(
+            index -> transport.getChannel(endpoint, firstWriteIndex + index),
+            options.writeConnectionCount());
   }
 
   /** Returns whether {@code failure} proves that its request never left this process. */

@@ -4,11 +4,11 @@ import io.froe.protocol.DirectServiceGrpc;
 import io.froe.protocol.NumberedWrite;
 import io.froe.protocol.WriteRowsRequest;
 import io.froe.protocol.WriteRowsResponse;
-import io.froe.transport.Transport;
 import io.grpc.Channel;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -22,6 +22,9 @@ final class WriteConnections {
   /** A request costs a server about as much as this many entries. */
   private static final int REQUEST_LOAD = 7;
 
+  /** A row of many cells or of large values counts as one entry for each this many bytes. */
+  private static final int BYTES_PER_ENTRY = 128;
+
   /**
    * The load, in unanswered entries, from which the next connection is used: that of a stream full
    * of single rows. Threads that share ranges take more CPU for each write, so one is preferred.
@@ -33,17 +36,19 @@ final class WriteConnections {
 
   private final List<Connection> connections;
 
-  WriteConnections(Transport transport, String endpoint, int connectionCount) {
+  WriteConnections(IntFunction<Channel> channelsByIndex, int connectionCount) {
     connections =
         IntStream.range(0, connectionCount)
-            .mapToObj(index -> new Connection(() -> transport.getChannel(endpoint, index)))
+            .mapToObj(index -> new Connection(() -> channelsByIndex.apply(index)))
             .toList();
   }
 
   /** Sends {@code request}. The caller abandons it by failing the future. */
   CompletableFuture<WriteRowsResponse> writeRows(WriteRowsRequest request) {
     Connection connection = chooseConnection();
-    int load = REQUEST_LOAD + request.getEntriesCount();
+    int load =
+        REQUEST_LOAD
+            + Math.max(request.getEntriesCount(), request.getSerializedSize() / BYTES_PER_ENTRY);
     connection.load.addAndGet(load);
     CompletableFuture<WriteRowsResponse> call = connection.sendRequest(request);
     call.whenComplete((response, failure) -> connection.load.addAndGet(-load));

@@ -4,6 +4,7 @@ import static io.froe.client.scan.KeyIntervals.clipRemainder;
 
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import io.froe.client.dispatch.Dispatcher;
@@ -42,8 +43,8 @@ import org.jspecify.annotations.Nullable;
 public final class PageScanner {
   private static final int MAX_INTERVALS_PER_SEGMENT = 1024;
   private static final int MAX_SEGMENTS_AHEAD = 16;
-  // Segments of single rows usually fill far less than a page; the others fill it.
-  private static final int MAX_MULTI_ROW_SEGMENTS_AHEAD = 2;
+  // The segments of one long interval fill their pages; those of many intervals usually do not.
+  private static final int MIN_SEGMENTS_AHEAD = 2;
   private static final int MAX_SLICES_AHEAD = 2;
 
   private final Dispatcher dispatcher;
@@ -113,10 +114,9 @@ public final class PageScanner {
     remainingRowCount = isLimited ? request.getRowsLimit() : Long.MAX_VALUE;
     if (isLimited) {
       maxSegmentCount = 1; // The limit of a page depends on all earlier pages.
-    } else if (intervals.stream().allMatch(KeyInterval::getIsSingleRow)) {
-      maxSegmentCount = MAX_SEGMENTS_AHEAD;
     } else {
-      maxSegmentCount = MAX_MULTI_ROW_SEGMENTS_AHEAD;
+      maxSegmentCount =
+          Ints.constrainToRange(intervals.size(), MIN_SEGMENTS_AHEAD, MAX_SEGMENTS_AHEAD);
     }
   }
 
