@@ -162,7 +162,7 @@ public class FroeDriver implements TableDriver {
   public CompletableFuture<?> scanRows(
       byte[] startKey, byte[] endKey, int rowLimit, BiConsumer<byte[], byte[]> consumer) {
     RowAssembler assembler = new RowAssembler(consumer);
-    return visitCells(createScanRequest(startKey, endKey, rowLimit), assembler)
+    return visitCells(client, createScanRequest(startKey, endKey, rowLimit), assembler)
         .thenRun(assembler::finishRow);
   }
 
@@ -190,18 +190,19 @@ public class FroeDriver implements TableDriver {
   public CompletableFuture<?> scanRecords(
       byte[] startKey, int recordLimit, FieldConsumer consumer) {
     return visitCells(
+        client,
         createScanRequest(startKey, new byte[0], recordLimit),
-        (key, qualifier, value) ->
+        (key, qualifier, timestampMicros, value) ->
             consumer.acceptField(key, qualifier.toStringUtf8(), value.toByteArray()));
   }
 
   /** Receives the cells of a scan. The cells of one row get the same {@code key} array. */
-  private interface CellConsumer {
-    void acceptCell(byte[] key, ByteString qualifier, ByteString value);
+  interface RawCellConsumer {
+    void acceptCell(byte[] key, ByteString qualifier, long timestampMicros, ByteString value);
   }
 
   /** Joins the values of each row's cells. */
-  private static final class RowAssembler implements CellConsumer {
+  private static final class RowAssembler implements RawCellConsumer {
     private final BiConsumer<byte[], byte[]> consumer;
     private byte[] rowKey = {};
     private byte[] rowValue = {};
@@ -211,7 +212,8 @@ public class FroeDriver implements TableDriver {
     }
 
     @Override
-    public void acceptCell(byte[] key, ByteString qualifier, ByteString value) {
+    public void acceptCell(
+        byte[] key, ByteString qualifier, long timestampMicros, ByteString value) {
       if (key == rowKey) {
         rowValue = Bytes.concat(rowValue, value.toByteArray());
       } else {
@@ -228,7 +230,8 @@ public class FroeDriver implements TableDriver {
     }
   }
 
-  private CompletableFuture<Void> visitCells(ReadRowsRequest request, CellConsumer consumer) {
+  static CompletableFuture<Void> visitCells(
+      FroeClient client, ReadRowsRequest request, RawCellConsumer consumer) {
     return client
         .scanRows(request)
         .visitRemainingCells(
@@ -247,7 +250,7 @@ public class FroeDriver implements TableDriver {
                   long timestampMicros,
                   ByteString value,
                   List<String> labels) {
-                consumer.acceptCell(key, qualifier, value);
+                consumer.acceptCell(key, qualifier, timestampMicros, value);
               }
             });
   }

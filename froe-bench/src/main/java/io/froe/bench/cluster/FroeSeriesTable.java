@@ -4,16 +4,16 @@ import static com.google.common.base.Preconditions.checkState;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import static io.froe.runtime.Failures.joinFuture;
 
+import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.RowFilter;
 import com.google.bigtable.v2.RowRange;
 import com.google.bigtable.v2.RowSet;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import io.froe.bench.driver.SeriesTable;
-import io.froe.client.CellVisitor;
+import io.froe.bench.driver.TableDriver;
 import io.froe.client.FroeClient;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.RangeQuery;
@@ -57,28 +57,12 @@ record FroeSeriesTable(FroeClient client, String tableName) implements SeriesTab
 
   @Override
   public CompletableFuture<?> readCells(Query query, CellConsumer consumer) {
-    return client
-        .scanRows(createRequest(query))
-        .visitRemainingCells(
-            new CellVisitor() {
-              private byte[] key = {};
-
-              @Override
-              public void visitRow(ByteString rowKey) {
-                key = rowKey.toByteArray();
-              }
-
-              @Override
-              public void visitCell(
-                  String family,
-                  ByteString qualifier,
-                  long timestampMicros,
-                  ByteString value,
-                  List<String> labels) {
-                consumer.acceptCell(
-                    key, qualifier.toByteArray(), timestampMicros / 1000, value.toByteArray());
-              }
-            });
+    return FroeDriver.visitCells(
+        client,
+        createRequest(query),
+        (key, qualifier, timestampMicros, value) ->
+            consumer.acceptCell(
+                key, qualifier.toByteArray(), timestampMicros / 1000, value.toByteArray()));
   }
 
   private ReadRowsRequest createRequest(Query query) {
@@ -132,7 +116,20 @@ record FroeSeriesTable(FroeClient client, String tableName) implements SeriesTab
   }
 
   @Override
+  public boolean stopExpiry() throws IOException {
+    var request = ModifyColumnFamiliesRequest.newBuilder().setName(tableName);
+    request
+        .addModificationsBuilder()
+        .setId(TableDriver.FAMILY)
+        .getUpdateBuilder()
+        .getGcRuleBuilder();
+    joinFuture(client.modifyColumnFamilies(request.build()));
+    return true;
+  }
+
+  @Override
   public long getFileBytes() throws IOException {
+
     RangeQuery query = RangeQuery.newBuilder().setTable(tableName).build();
     return joinFuture(
             client.callServer(

@@ -35,6 +35,13 @@ public interface SeriesTable {
   /** Flushes the table and rewrites each range into one file, and returns when that is done. */
   void compactTable() throws IOException;
 
+  /**
+   * Makes the expiry so far final, and keeps all other cells. Returns false if the store cannot.
+   */
+  default boolean stopExpiry() throws IOException {
+    return false;
+  }
+
   /** Returns the size of one replica of the table's files, as the servers last reported it. */
   long getFileBytes() throws IOException;
 }

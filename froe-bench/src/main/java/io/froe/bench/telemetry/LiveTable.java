@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -48,6 +50,9 @@ final class LiveTable {
 
   /** For each second and each slice of the devices, the sum of the acknowledged rows' hashes. */
   private final Map<Long, AtomicLongArray> checksumsBySecond = new ConcurrentHashMap<>();
+
+  private final ConcurrentNavigableMap<Long, Long> valueCountsByMillis =
+      new ConcurrentSkipListMap<>();
 
   LiveTable(
       SeriesTable table,
@@ -93,6 +98,7 @@ final class LiveTable {
   }
 
   private void recordAcknowledgments(int[] devices, long[] indexes, long millis) {
+    valueCountsByMillis.merge(millis, (long) devices.length * METRIC_COUNT, Long::sum);
     AtomicLongArray checksums =
         checksumsBySecond.computeIfAbsent(
             millis / 1000, second -> new AtomicLongArray(SLICE_COUNT));
@@ -101,6 +107,11 @@ final class LiveTable {
       lastAcknowledgments.accumulateAndGet(
           devices[i], (indexes[i] << Integer.SIZE) | (millis / 1000 - startSeconds), Math::max);
     }
+  }
+
+  long countUnexpiredValues() {
+    valueCountsByMillis.headMap(System.currentTimeMillis() - maxAgeMillis).clear();
+    return valueCountsByMillis.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private static long hashRow(int device, long sampleIndex, long millis) {

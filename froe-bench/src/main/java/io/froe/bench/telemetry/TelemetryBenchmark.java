@@ -3,6 +3,7 @@ package io.froe.bench.telemetry;
 import static io.froe.bench.telemetry.DeviceMetrics.METRIC_COUNT;
 
 import com.google.common.base.Ascii;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.bench.cluster.BenchCluster;
 import io.froe.bench.cluster.ClusterOptions;
 import io.froe.bench.cluster.CpuMeter;
@@ -28,6 +29,7 @@ import java.util.function.Supplier;
 final class TelemetryBenchmark {
   private static final double FIXED_RATE_FRACTION = 0.6;
   private static final Duration WINDOW = Duration.ofSeconds(10);
+  private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
   private static final int HISTORY_RANGES_PER_SERVER = 4;
   private static final int FLEET_DEVICE_COUNT = 500;
   private static final int SAMPLES_PER_HOUR = 60;
@@ -69,8 +71,7 @@ final class TelemetryBenchmark {
       for (HistoryTable.Schema schema : HistoryTable.Schema.values()) {
         benchmark.loadHistory(schema, HISTORY_RANGES_PER_SERVER * clusterOptions.getServerCount());
       }
-      return benchmark.measureIngest(
-          clusterOptions.getSystemName(), clusterOptions.getRangeCount());
+      return benchmark.measureIngest(clusterOptions);
     }
   }
 
@@ -91,17 +92,19 @@ final class TelemetryBenchmark {
         "History with a row for each %s: %s bytes for each value", name, bytesPerValue.get(name));
   }
 
-  private TelemetryResult measureIngest(String systemName, int rangeCount) throws IOException {
+  private TelemetryResult measureIngest(ClusterOptions clusterOptions) throws IOException {
     SeriesTable table =
         cluster
             .getDriver()
             .createSeriesTable(
                 "live",
-                DeviceMetrics.createSplitKeys(options.deviceCount, rangeCount),
+                DeviceMetrics.createSplitKeys(options.deviceCount, clusterOptions.getRangeCount()),
                 options.getMaxAge());
     LiveTable live =
         new LiveTable(table, metrics, options.deviceCount, options.getMaxAge(), wrongAnswerCount);
-    double fixedRate = Math.max(1, FIXED_RATE_FRACTION * measureFullRate(live));
+    AmplificationMeter meter =
+        new AmplificationMeter(cluster, clusterOptions.getServerCount(), table, live);
+    double fixedRate = Math.max(1, FIXED_RATE_FRACTION * measureFullRate(live, meter));
     long liveFileBytes = table.getFileBytes();
     LoadRunner load =
         LoadRunner.start(
@@ -119,14 +122,15 @@ final class TelemetryBenchmark {
     return new TelemetryResult(
         bytesPerValue,
         liveFileBytes,
+        meter.finishMeasurement(),
         listP99Millis(load, startNanos, queryStartNanos),
         listP99Millis(load, queryStartNanos, endNanos),
         verifiedValueCount,
-        new Phase.Report(systemName, phases, wrongAnswerCount.sum()));
+        new Phase.Report(clusterOptions.getSystemName(), phases, wrongAnswerCount.sum()));
   }
 
   /** Returns the values per second, from the time at which the first sample expires. */
-  private long measureFullRate(LiveTable live) {
+  private long measureFullRate(LiveTable live, AmplificationMeter meter) throws IOException {
     LoadRunner load =
         LoadRunner.start(
             new Plan(
@@ -137,14 +141,22 @@ final class TelemetryBenchmark {
                 Long.MAX_VALUE),
             index -> live.writeBatch(options.batchSize));
     progress.followLoad("Values in the warm-up", load, WINDOW, options.getMaxAge());
-    Phase phase =
-        Phase.measureLoad(
-            "ingest",
-            "values",
-            load,
-            cpuMeter::readCpuSeconds,
-            Duration.ZERO,
-            options.getDuration());
+    CompletableFuture<Phase> ingest =
+        CompletableFuture.supplyAsync(
+            () ->
+                Phase.measureLoad(
+                    "ingest",
+                    "values",
+                    load,
+                    cpuMeter::readCpuSeconds,
+                    Duration.ZERO,
+                    options.getDuration()));
+
+    while (!ingest.isDone()) {
+      meter.takeSample();
+      Uninterruptibles.sleepUninterruptibly(SAMPLE_INTERVAL);
+    }
+    Phase phase = ingest.join();
     addPhase(phase);
     return phase.requests().rowsPerSecond();
   }

@@ -4,6 +4,7 @@ import io.froe.bench.load.Phase;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The measurements of one telemetry run.
@@ -15,6 +16,7 @@ import java.util.Map;
 record TelemetryResult(
     Map<String, Double> bytesPerValue,
     long liveFileBytes,
+    AmplificationMeter.@Nullable Amplification amplification,
     List<Double> writeP99Millis,
     List<Double> writeP99MillisDuringQueries,
     long verifiedValues,
@@ -22,7 +24,7 @@ record TelemetryResult(
   String formatText() {
     return String.format(
         Locale.ROOT,
-        "%1$s bytes for each value, by row: %2$s; expiring table: %3$,d bytes%n"
+        "%1$s bytes for each value, by row: %2$s; expiring table: %3$,d bytes%8$s%n"
             + "%1$s write p99 in each 10 s, in ms: %4$s; during queries: %5$s%n"
             + "%6$s; the final scan checked %7$,d unexpired values",
         report.system(),
@@ -31,6 +33,13 @@ record TelemetryResult(
         writeP99Millis,
         writeP99MillisDuringQueries,
         report.formatText(),
-        verifiedValues);
+        verifiedValues,
+        amplification == null
+            ? ""
+            : String.format(
+                Locale.ROOT,
+                ", %.2f written for each flushed byte, a peak of %.2f for each live byte",
+                amplification.writtenPerFlushedByte(),
+                amplification.peakPerLiveByte()));
   }
 }
