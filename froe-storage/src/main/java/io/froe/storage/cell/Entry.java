@@ -251,6 +251,10 @@ public final class Entry {
 
   /** Returns whether row, family and qualifier are all equal. */
   public boolean hasSameColumn(Entry other) {
+    return hasSameFamilyAndQualifier(other) && hasSameRow(other);
+  }
+
+  public boolean hasSameFamilyAndQualifier(Entry other) {
     int length = Integer.BYTES + Short.BYTES + getQualifierLength();
     return getQualifierLength() == other.getQualifierLength()
         && Bytes.compare(
@@ -260,8 +264,7 @@ public final class Entry {
                 other.buffer,
                 other.getRowEnd() + Entries.FAMILY_OFFSET,
                 length)
-            == 0
-        && hasSameRow(other);
+            == 0;
   }
 
   @Override

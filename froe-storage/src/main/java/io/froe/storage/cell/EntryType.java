@@ -33,7 +33,7 @@ public enum EntryType {
     return code >= PUT.code;
   }
 
-  static boolean isValidCode(int code) {
+  public static boolean isValidCode(int code) {
     return code >= 1 && code <= TYPES.length;
   }
 

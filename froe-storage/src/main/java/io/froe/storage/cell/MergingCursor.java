@@ -10,9 +10,17 @@ import org.jspecify.annotations.Nullable;
  * <p>The inputs that have an entry form a binary min-heap. Not thread-safe.
  */
 public final class MergingCursor implements CellCursor {
+  private static final int UNKNOWN = -1;
+
   private final Input[] inputs;
   private final int[] heap;
   private int heapSize;
+
+  /**
+   * The input with the second smallest entry, if it is known. Consecutive entries often share an
+   * input.
+   */
+  private int secondIndex = UNKNOWN;
 
   private static final class Input {
     final CellCursor cursor;
@@ -57,6 +65,7 @@ public final class MergingCursor implements CellCursor {
 
   @Override
   public @Nullable Entry seek(Entry target) throws IOException {
+    secondIndex = UNKNOWN;
     heapSize = 0;
     for (int i = 0; i < inputs.length; i++) {
       if (inputs[i].setEntry(inputs[i].cursor.seek(target))) {
@@ -144,7 +153,10 @@ public final class MergingCursor implements CellCursor {
   private void replaceSmallest(@Nullable Entry next) {
     if (!inputs[heap[0]].setEntry(next)) {
       heap[0] = heap[--heapSize];
+    } else if (secondIndex != UNKNOWN && isBelow(heap[0], secondIndex)) {
+      return;
     }
+    secondIndex = UNKNOWN;
     siftDown(0);
   }
 
@@ -155,6 +167,7 @@ public final class MergingCursor implements CellCursor {
         child++;
       }
       if (!isBelow(heap[child], inputIndex)) {
+        secondIndex = index == 0 ? heap[child] : UNKNOWN;
         break;
       }
       heap[index] = heap[child];

@@ -91,9 +91,9 @@ final class ColumnResolver {
     return returnedCount;
   }
 
-  /** Returns whether {@code entry} belongs to the current column. */
+  /** Returns whether {@code entry}, which is in the current row, belongs to the current column. */
   boolean isInColumn(Entry entry) {
-    return entry.hasSameColumn(column);
+    return entry.hasSameFamilyAndQualifier(column);
   }
 
   /**

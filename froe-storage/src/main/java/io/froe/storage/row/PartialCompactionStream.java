@@ -116,6 +116,13 @@ final class PartialCompactionStream implements EntryStream {
 
   /** Returns whether {@code entry} is unmasked, and applies it if it is a tombstone. */
   private boolean retainEntry(Entry entry) {
+    if (aggregateFamily == null
+        && columnMask.equals(Sequence.MIN)
+        && rangeEdits.isEmpty()
+        && entry.getType() == EntryType.PUT) {
+      return true; // No state needs a reset, so the next other entry can compare with an earlier
+      // one.
+    }
     if (!hasPrevious || !entry.hasSameRow(previous)) {
       rangeEdits.moveToRow(entry);
       rowMask = rangeEdits.getDropSequence();

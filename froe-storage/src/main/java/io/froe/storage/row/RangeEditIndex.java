@@ -84,6 +84,10 @@ final class RangeEditIndex {
     return new RangeEditBatch(edits.subList(0, visibleCount));
   }
 
+  boolean isEmpty() {
+    return batches.isEmpty();
+  }
+
   /** Makes {@code row} the current row, and returns the number of batches and edits consulted. */
   int moveToRow(Entry row) {
     if (batches.isEmpty()) {

@@ -70,9 +70,15 @@ public final class RowResolver {
       byte[] startKey, byte[] endKey, boolean reversed, ReadHints hints, ReadBudget budget)
       throws IOException {
     byte[] firstKey = startKey.length == 0 ? LOWEST_ROW : startKey;
+    boolean isSingleRow =
+        endKey.length == firstKey.length + 1
+            && endKey[firstKey.length] == 0
+            && Arrays.mismatch(firstKey, endKey) == firstKey.length;
     List<CellSource> candidates = new ArrayList<>(sources.size());
     for (CellSource source : sources) {
-      if (source.mayContainRows(firstKey, endKey, budget.getMode())) {
+      if (isSingleRow
+          ? source.mayContainRow(firstKey, budget.getMode())
+          : source.mayContainRows(firstKey, endKey, budget.getMode())) {
         candidates.add(source);
       }
     }

@@ -138,15 +138,13 @@ final class DecimalField {
     if (values[index] < 0 || isNegative(format)) {
       text[offset++] = '-';
     }
-    int end = offset + integerDigits + (fractionDigits == 0 ? 0 : 1 + fractionDigits);
-    for (int i = end - 1; i >= offset; i--) {
-      if (i == offset + integerDigits) {
-        text[i] = '.';
-      } else {
-        text[i] = (byte) ('0' + digits % 10);
-        digits /= 10;
-      }
+    if (fractionDigits == 0) {
+      return Decimals.putDigits(text, offset, digits, integerDigits);
     }
-    return end;
+    long unit = getPowerOfTen(fractionDigits);
+    long integer = digits / unit;
+    offset = Decimals.putDigits(text, offset, integer, integerDigits);
+    text[offset] = '.';
+    return Decimals.putDigits(text, offset + 1, digits - integer * unit, fractionDigits);
   }
 }

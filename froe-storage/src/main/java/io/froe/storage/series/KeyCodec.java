@@ -125,8 +125,9 @@ final class KeyCodec {
         form == TEXT_SUFFIX
             ? TextTemplate.readTexts(input, count)
             : StructCodec.readStructs(input, count);
-    byte[] buffer = new byte[prefixes.getTotalLength() + suffixes.getTotalLength()];
-    Slices keys = new Slices(buffer, count);
+    Slices keys =
+        Slices.allocateSlices(prefixes.getTotalLength() + suffixes.getTotalLength(), count);
+    byte[] buffer = keys.getBuffer();
     int offset = 0;
     for (int i = 0; i < count; i++) {
       int start = offset;

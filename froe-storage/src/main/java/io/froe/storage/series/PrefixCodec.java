@@ -46,8 +46,8 @@ final class PrefixCodec {
     for (long length : lengths) {
       totalLength += input.reserveStringBytes(length);
     }
-    byte[] buffer = new byte[totalLength];
-    Slices strings = new Slices(buffer, count);
+    Slices strings = Slices.allocateSlices(totalLength, count);
+    byte[] buffer = strings.getBuffer();
     int previousStart = 0;
     int start = 0;
     for (int i = 0; i < count; i++) {

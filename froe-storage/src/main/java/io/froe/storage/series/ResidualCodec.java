@@ -140,6 +140,7 @@ final class ResidualCodec {
       input.skipBits(ESCAPE_QUOTIENT);
       return input.readUnsigned();
     }
+
     input.skipBits(quotient + 1);
     return (long) quotient << parameter | input.readBits(parameter);
   }
@@ -154,9 +155,7 @@ final class ResidualCodec {
         values[i] = base + input.readBits(parameter);
       }
     } else if (form == RICE) {
-      for (int i = startIndex; i < values.length; i++) {
-        values[i] = base + decodeZigZag(readRiceCode(input, parameter));
-      }
+      readRiceResiduals(input, values, startIndex, base, parameter);
     } else {
       Arrays.fill(values, startIndex, values.length, base);
       int deviationCount = input.readCount(values.length);
@@ -165,6 +164,32 @@ final class ResidualCodec {
       for (int i = 0; i < deviationCount; i++) {
         index += (int) readRiceCode(input, gapParameter);
         values[index++] = base + decodeZigZag(readRiceCode(input, parameter) + 1);
+      }
+    }
+  }
+
+  /** Takes as many codes as possible from each word that it loads. */
+  private static void readRiceResiduals(
+      StreamReader input, long[] values, int index, long base, int parameter) {
+    long mask = (1L << parameter) - 1;
+    int maxUsedBits = StreamWriter.MAX_ACCESS_BITS - ESCAPE_QUOTIENT - parameter;
+    while (index < values.length) {
+      long bits = input.peekBits();
+      int usedBits = 0;
+      while (usedBits <= maxUsedBits && index < values.length) {
+        int quotient = Long.numberOfTrailingZeros(bits);
+        if (quotient >= ESCAPE_QUOTIENT) {
+          break;
+        }
+        values[index++] =
+            base
+                + decodeZigZag(((long) quotient << parameter) | ((bits >>> (quotient + 1)) & mask));
+        bits >>>= quotient + 1 + parameter;
+        usedBits += quotient + 1 + parameter;
+      }
+      input.skipBits(usedBits);
+      if (usedBits == 0) {
+        values[index++] = base + decodeZigZag(readRiceCode(input, parameter));
       }
     }
   }

@@ -69,6 +69,16 @@ final class RunNumbers {
     long[] changeFlags = IntegerCodec.readIntegers(input, runs.getRunCount() - rowNumbers.length);
     long[] runDeltas = IntegerCodec.readIntegers(input, input.readCount(changeFlags.length));
     long[] versionDeltas = IntegerCodec.readIntegers(input, input.readCount(numbers.length));
+    if (runDeltas.length + versionDeltas.length == 0) {
+      for (int row = 0; row < rowNumbers.length; row++) {
+        Arrays.fill(
+            numbers,
+            runs.getFirstEntry(runs.getFirstRun(row)),
+            runs.getFirstEntry(runs.getFirstRun(row + 1)),
+            rowNumbers[row] + rowBases[row]);
+      }
+      return numbers;
+    }
     int runDeltaIndex = 0;
     int versionDeltaIndex = 0;
     for (int row = 0; row < rowNumbers.length; row++) {
@@ -80,9 +90,7 @@ final class RunNumbers {
         } else if (changeFlags[run - row - 1] != 0) {
           numbers[start] = numbers[runs.getFirstEntry(run - 1)] + runDeltas[runDeltaIndex++];
         } else {
-          for (int i = start; i < end; i++) {
-            numbers[i] = numbers[i - (end - start)];
-          }
+          System.arraycopy(numbers, start - (end - start), numbers, start, end - start);
           continue;
         }
         for (int i = start + 1; i < end; i++) {

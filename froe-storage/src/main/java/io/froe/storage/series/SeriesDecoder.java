@@ -5,14 +5,17 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.github.luben.zstd.ZstdException;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.Entries;
+import io.froe.storage.cell.EntryType;
 import java.util.zip.DataFormatException;
 
 /** Restores the entries of one block that a {@link SeriesEncoder} encoded. */
 public final class SeriesDecoder {
   private final Runs runs;
   private final Slices rows;
-  private final long[] familiesAndTypes;
-  private final Slices qualifiers;
+
+  /** The part of an entry between its row and its timestamp, for each column. */
+  private final Slices columnNames;
+
   private final long[] columnIndexes;
   private final long[] timestamps;
   private final long[] epochs;
@@ -36,8 +39,7 @@ public final class SeriesDecoder {
     runs = Runs.readRuns(input, contentLength / Entries.FIXED_LENGTH);
     rows = KeyCodec.readKeys(input, runs.getRowCount());
     int columnCount = input.readCount(runs.getRunCount());
-    familiesAndTypes = IntegerCodec.readIntegers(input, columnCount);
-    qualifiers = KeyCodec.readKeys(input, columnCount);
+    columnNames = readColumnNames(input, columnCount);
     columnIndexes = ColumnOrder.readColumnIndexes(input, runs.getRunCount(), columnCount);
     timestamps = RunNumbers.readNumbers(input, runs, KeyTimes.readPredictions(input, rows));
     long[] noPredictions = new long[runs.getRowCount()];
@@ -51,48 +53,70 @@ public final class SeriesDecoder {
     }
   }
 
-  /** Fills all of {@code content}, or throws. Its length bounds the time and the memory. */
-  public static void decodeBlock(byte[] payload, int offset, int length, byte[] content)
+  private static Slices readColumnNames(StreamReader input, int count) {
+    long[] familiesAndTypes = IntegerCodec.readIntegers(input, count);
+    Slices qualifiers = KeyCodec.readKeys(input, count);
+    Slices names =
+        Slices.allocateSlices(
+            count * Entries.QUALIFIER_OFFSET + qualifiers.getTotalLength(), count);
+    byte[] buffer = names.getBuffer();
+    int offset = 0;
+    for (int column = 0; column < count; column++) {
+      int start = offset;
+      Bytes.putLong(buffer, start, familiesAndTypes[column]);
+      checkArgument(EntryType.isValidCode(buffer[start]), "unknown entryType=%s", buffer[start]);
+      Bytes.putShort(
+          buffer, start + Entries.QUALIFIER_LENGTH_OFFSET, getKeyLength(qualifiers, column));
+      offset = qualifiers.copySlice(column, buffer, start + Entries.QUALIFIER_OFFSET);
+      names.addSlice(start, offset);
+    }
+    return names;
+  }
+
+  private static int getKeyLength(Slices keys, int index) {
+    return StreamReader.checkCount(keys.getLength(index), 0xFFFF);
+  }
+
+  /**
+   * Fills all of {@code content} with well-formed entries and returns their offsets, or throws. Its
+   * length bounds the time and the memory.
+   */
+  public static int[] decodeBlock(byte[] payload, int offset, int length, byte[] content)
       throws DataFormatException {
     try {
       StreamReader input = new StreamReader(payload, offset, length, content.length);
-      int actualLength = new SeriesDecoder(input, content.length).putEntries(content);
-      checkArgument(
-          actualLength == content.length,
-          "expectedLength=%s, but actualLength=%s",
-          content.length,
-          actualLength);
+      return new SeriesDecoder(input, content.length).putEntries(content);
     } catch (IllegalArgumentException | IndexOutOfBoundsException | ZstdException e) {
       throw new DataFormatException("malformed series block: " + e);
     }
   }
 
-  private int putEntries(byte[] content) {
+  private int[] putEntries(byte[] content) {
+    int[] offsets = new int[timestamps.length];
     int offset = 0;
     int row = -1;
+    int rowLength = 0;
     int run = -1;
-    for (int i = 0; i < timestamps.length; i++) {
+    for (int i = 0; i < offsets.length; i++) {
       if (i == runs.getFirstEntry(run + 1) && ++run == runs.getFirstRun(row + 1)) {
-        row++;
+        rowLength = getKeyLength(rows, ++row);
       }
-      offset = putEntry(content, offset, row, (int) columnIndexes[run], i);
+      int start = offset;
+      int column = (int) columnIndexes[run];
+      Bytes.putShort(content, start + Entries.ROW_LENGTH_OFFSET, rowLength);
+      offset = rows.copySlice(row, content, start + Entries.ROW_OFFSET);
+      offset = columnNames.copySlice(column, content, offset);
+      Bytes.putLong(content, offset, timestamps[i]);
+      offset = Bytes.putVarint(content, offset + Long.BYTES, epochs[i]);
+      offset = Bytes.putVarint(content, offset, counters[i]);
+      Series series = seriesByColumn[column];
+      offset = Bytes.putVarint(content, offset, series.mutationIndexes[series.nextIndex]);
+      offset = series.values.copySlice(series.nextIndex++, content, offset);
+      Bytes.putInt(content, start, offset - start);
+      offsets[i] = start;
     }
-    return offset;
-  }
-
-  private int putEntry(byte[] content, int start, int row, int column, int index) {
-    Bytes.putShort(content, start + Entries.ROW_LENGTH_OFFSET, rows.getLength(row));
-    int offset = rows.copySlice(row, content, start + Entries.ROW_OFFSET);
-    Bytes.putLong(content, offset, familiesAndTypes[column]);
-    Bytes.putShort(content, offset + Entries.QUALIFIER_LENGTH_OFFSET, qualifiers.getLength(column));
-    offset = qualifiers.copySlice(column, content, offset + Entries.QUALIFIER_OFFSET);
-    Bytes.putLong(content, offset, timestamps[index]);
-    offset = Bytes.putVarint(content, offset + Long.BYTES, epochs[index]);
-    offset = Bytes.putVarint(content, offset, counters[index]);
-    Series series = seriesByColumn[column];
-    offset = Bytes.putVarint(content, offset, series.mutationIndexes[series.nextIndex]);
-    offset = series.values.copySlice(series.nextIndex++, content, offset);
-    Bytes.putInt(content, start, offset - start);
-    return offset;
+    checkArgument(
+        offset == content.length, "expectedLength=%s, but actualLength=%s", content.length, offset);
+    return offsets;
   }
 }

@@ -1,9 +1,13 @@
 package io.froe.storage.series;
 
+import io.froe.storage.cell.Bytes;
 import java.util.Arrays;
 
 /** A list of byte strings that lie in one buffer. Not thread-safe. */
 final class Slices {
+  /** Two words, whose moves cost less than a call of {@code System.arraycopy}. */
+  private static final int SHORT_COPY_BYTES = 2 * Long.BYTES;
+
   private final byte[] buffer;
 
   /** The start and the end of each string. */
@@ -14,6 +18,13 @@ final class Slices {
   Slices(byte[] buffer, int expectedCount) {
     this.buffer = buffer;
     bounds = new int[2 * Math.max(1, expectedCount)];
+  }
+
+  /**
+   * Returns an empty list whose buffer has {@code byteCount} bytes, and padding for word accesses.
+   */
+  static Slices allocateSlices(int byteCount, int expectedCount) {
+    return new Slices(new byte[byteCount + SHORT_COPY_BYTES], expectedCount);
   }
 
   void addSlice(int start, int end) {
@@ -53,10 +64,19 @@ final class Slices {
     return length;
   }
 
-  /** Copies one string to {@code target}, and returns the offset after it. */
+  /**
+   * Copies one string to {@code target}, and returns the offset after it. It may overwrite the
+   * bytes from there on.
+   */
   int copySlice(int index, byte[] target, int offset) {
-    int length = getLength(index);
-    System.arraycopy(buffer, getStart(index), target, offset, length);
+    int start = getStart(index);
+    int length = getEnd(index) - start;
+    if (length <= SHORT_COPY_BYTES && offset <= target.length - SHORT_COPY_BYTES) {
+      Bytes.putLong(target, offset, Bytes.getLong(buffer, start));
+      Bytes.putLong(target, offset + Long.BYTES, Bytes.getLong(buffer, start + Long.BYTES));
+    } else {
+      System.arraycopy(buffer, start, target, offset, length);
+    }
     return offset + length;
   }
 }

@@ -110,7 +110,8 @@ final class StructCodec {
 
   static Slices readStructs(StreamReader input, int count) {
     int length = input.readCount(input.getRemainingStringBytes());
-    byte[] buffer = new byte[input.reserveStringBytes((long) length * count)];
+    Slices strings = Slices.allocateSlices(input.reserveStringBytes((long) length * count), count);
+    byte[] buffer = strings.getBuffer();
     int offset = 0;
     while (offset < length) {
       int width;
@@ -120,13 +121,17 @@ final class StructCodec {
             .storeNumbers(NumberCodec.readNumbers(input, count, width), buffer, offset, length);
       } else {
         width = input.readCount(length) + 1;
-        for (int i = 0; i < count; i++) {
-          input.readLiteral(buffer, i * length + offset, width);
+        if (width == length) {
+          input.readLiteral(buffer, offset, count * length);
+        } else {
+          for (int i = 0; i < count; i++) {
+            input.readLiteral(buffer, i * length + offset, width);
+          }
         }
       }
       offset += width;
     }
-    Slices strings = new Slices(buffer, count);
+
     for (int i = 0; i < count; i++) {
       strings.addSlice(i * length, (i + 1) * length);
     }

@@ -83,8 +83,8 @@ final class TextTemplate {
     for (int i = 0; i < fields.length; i++) {
       fields[i] = DecimalField.readNumbers(input, count);
     }
-    byte[] text = new byte[totalLength];
-    Slices strings = new Slices(text, count);
+    Slices strings = Slices.allocateSlices(totalLength, count);
+    byte[] text = strings.getBuffer();
     int offset = 0;
     for (int index = 0; index < count; index++) {
       int start = offset;

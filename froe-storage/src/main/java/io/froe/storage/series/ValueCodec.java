@@ -149,8 +149,8 @@ final class ValueCodec {
     Slices others =
         readValues(input, otherCount, StreamReader.checkCount(subsetIndex + 1L, MAX_SUBSET_COUNT));
     Slices subset = readSubset(input, count - otherCount);
-    byte[] buffer = new byte[subset.getTotalLength() + others.getTotalLength()];
-    Slices values = new Slices(buffer, count);
+    Slices values = Slices.allocateSlices(subset.getTotalLength() + others.getTotalLength(), count);
+    byte[] buffer = values.getBuffer();
     int offset = 0;
     int otherIndex = 0;
     for (int i = 0; i < count; i++) {

@@ -1,9 +1,8 @@
 package io.froe.storage.sstable;
 
 import io.froe.storage.cell.Bytes;
-import io.froe.storage.series.SeriesDecoder;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
-import java.util.zip.DataFormatException;
 
 /**
  * The stored form of every block: {@code payload, u8 codec, u32 content length, u32 checksum}.
@@ -46,8 +45,8 @@ final class BlockFormat {
     return payloadLength + TRAILER_LENGTH;
   }
 
-  /** Verifies the block that starts at {@code stored[offset]}, and returns its content. */
-  static byte[] decode(byte[] stored, int offset, BlockHandle handle, int maxContentLength)
+  /** Verifies the block that starts at {@code stored[offset]}, and parses its content. */
+  static <T> T decode(byte[] stored, int offset, BlockHandle handle, BlockReader.Parser<T> parser)
       throws CorruptBlockException, OversizedBlockException {
     int checkedLength = handle.length() - Integer.BYTES;
     int expectedChecksum = Bytes.getInt(stored, offset + checkedLength);
@@ -63,31 +62,18 @@ final class BlockFormat {
     if (contentLength < 0 || contentLength > MAX_CONTENT_LENGTH) {
       throw new CorruptBlockException("contentLength=" + contentLength + " is out of range");
     }
-    if (contentLength > maxContentLength) {
-      throw new OversizedBlockException(maxContentLength);
+    if (contentLength > parser.getMaxContentLength()) {
+      throw new OversizedBlockException(parser.getMaxContentLength());
     }
     if (code == SERIES_CODE) {
-      return decodeSeries(stored, offset, payloadLength, contentLength);
+      return parser.parseSeries(
+          new SeriesBlock(
+              Arrays.copyOfRange(stored, offset, offset + payloadLength), contentLength));
     }
     Codec codec = Codec.forCode(code);
     byte[] content = codec.allocateContent(stored, offset, payloadLength, contentLength);
     codec.decompress(stored, offset, payloadLength, content);
-    return content;
-  }
-
-  private static byte[] decodeSeries(
-      byte[] stored, int offset, int payloadLength, int contentLength)
-      throws CorruptBlockException {
-    if (contentLength > DataBlockEncoder.MAX_SERIES_BYTES) {
-      throw new CorruptBlockException("a series block cannot have contentLength=" + contentLength);
-    }
-    byte[] content = new byte[contentLength];
-    try {
-      SeriesDecoder.decodeBlock(stored, offset, payloadLength, content);
-    } catch (DataFormatException e) {
-      throw new CorruptBlockException(String.valueOf(e.getMessage()));
-    }
-    return content;
+    return parser.parse(content);
   }
 
   private static int computeChecksum(byte[] bytes, int offset, int length, long fileOffset) {

@@ -31,6 +31,10 @@ final class BlockReader {
   interface Parser<T> {
     T parse(byte[] content) throws CorruptBlockException;
 
+    default T parseSeries(SeriesBlock block) throws CorruptBlockException {
+      throw new CorruptBlockException("only a data block can be a series block");
+    }
+
     /** A longer block is not decoded, and causes an {@link OversizedBlockException}. */
     default int getMaxContentLength() {
       return BlockFormat.MAX_CONTENT_LENGTH;
@@ -158,7 +162,7 @@ final class BlockReader {
   <T> T decodeBlock(byte[] stored, int offset, BlockHandle handle, Parser<T> parser)
       throws IOException {
     try {
-      return parser.parse(BlockFormat.decode(stored, offset, handle, parser.getMaxContentLength()));
+      return BlockFormat.decode(stored, offset, handle, parser);
     } catch (CorruptBlockException e) {
       return readFromReplicas(handle, parser, e);
     }
@@ -174,7 +178,7 @@ final class BlockReader {
     for (int replicaIndex = 0; replicaIndex < FileStore.REPLICA_COUNT; replicaIndex++) {
       try {
         getFile().readFullyFromReplica(replicaIndex, handle.offset(), stored, 0, stored.length);
-        T block = parser.parse(BlockFormat.decode(stored, 0, handle, parser.getMaxContentLength()));
+        T block = BlockFormat.decode(stored, 0, handle, parser);
         logger.warn("Found a {}; replicaIndex={} is intact", description, replicaIndex);
         return block;
       } catch (OversizedBlockException e) {

@@ -24,6 +24,7 @@ final class DataBlockEncoder {
 
   private final SeriesEncoder seriesEncoder = new SeriesEncoder();
   private final Codec codec;
+  private final boolean allowsSeries;
   private final int configuredBlockBytes;
   private int blockBytes;
   private boolean usesSeries;
@@ -34,7 +35,8 @@ final class DataBlockEncoder {
   private int comparisonInterval = 1;
   private int blocksUntilComparison;
 
-  DataBlockEncoder(Codec codec, int blockBytes) {
+  DataBlockEncoder(Codec codec, boolean allowsSeries, int blockBytes) {
+    this.allowsSeries = allowsSeries;
     this.codec = codec;
     this.blockBytes = blockBytes;
     configuredBlockBytes = blockBytes;
@@ -48,9 +50,7 @@ final class DataBlockEncoder {
   /** Writes the stored form of {@code block} to {@code output}, and returns its length. */
   int encodeBlock(BlockBuilder block, long fileOffset, byte[] output) {
     int length = block.getLength();
-    if (codec != Codec.ZSTD
-        || block.getEntryCount() < MIN_SERIES_ENTRIES
-        || length > MAX_SERIES_BYTES) {
+    if (!allowsSeries || block.getEntryCount() < MIN_SERIES_ENTRIES || length > MAX_SERIES_BYTES) {
       blockBytes = configuredBlockBytes;
       return encodeWithCodec(block, fileOffset, output);
     }

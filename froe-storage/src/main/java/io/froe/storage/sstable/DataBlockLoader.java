@@ -55,6 +55,11 @@ final class DataBlockLoader implements BlockReader.Parser<EntryBlock> {
     return BlockReader.parseNonEmptyEntries(content);
   }
 
+  @Override
+  public EntryBlock parseSeries(SeriesBlock block) throws CorruptBlockException {
+    return block.decodeEntries();
+  }
+
   /**
    * Returns a data block, or only the key of its entry if that exceeds the limit.
    *

@@ -31,6 +31,14 @@ final class EntryBlock implements CachedBlock {
     deferredValue = null;
   }
 
+  /** Creates a block of well-formed entries, which start at {@code offsets}. */
+  EntryBlock(byte[] content, int[] offsets) {
+    this.content = content;
+    this.offsets = offsets;
+    entryCount = offsets.length;
+    deferredValue = null;
+  }
+
   /** Creates a block whose only entry has a deferred value. */
   EntryBlock(LargeBlock block) {
     content = block.getKey();

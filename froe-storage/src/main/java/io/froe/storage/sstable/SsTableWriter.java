@@ -2,6 +2,7 @@ package io.froe.storage.sstable;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.annotations.VisibleForTesting;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.storage.cell.Entries;
@@ -49,11 +50,18 @@ public final class SsTableWriter {
   private long entryCount;
 
   public SsTableWriter(Settings settings, WritableFile file) {
+    this(settings, file, /* allowsSeries= */ true);
+  }
+
+  @VisibleForTesting
+  SsTableWriter(Settings settings, WritableFile file, boolean allowsSeries) {
     this.file = file;
     codec = settings.get(SsTableSettings.CODEC);
     dataEncoder =
         new DataBlockEncoder(
-            codec, (int) Math.min(settings.get(SsTableSettings.BLOCK_SIZE), MAX_BLOCK_BYTES));
+            codec,
+            allowsSeries && codec == Codec.ZSTD,
+            (int) Math.min(settings.get(SsTableSettings.BLOCK_SIZE), MAX_BLOCK_BYTES));
     blocksPerPartition = settings.get(SsTableSettings.BLOCKS_PER_PARTITION);
     filterBitsPerRow = settings.get(SsTableSettings.FILTER_BITS_PER_ROW);
     syncBytes = settings.get(SsTableSettings.SYNC_SIZE);
@@ -127,7 +135,14 @@ public final class SsTableWriter {
         Entries.compareRows(
             lastEntry.getBuffer(), lastEntry.getOffset(), entry.getBuffer(), entry.getOffset());
     checkArgument(
-        rowOrder < 0 || lastEntry.compareKey(entry) < 0,
+        rowOrder < 0
+            || (rowOrder == 0
+                && Entries.compareInSameRow(
+                        lastEntry.getBuffer(),
+                        lastEntry.getOffset(),
+                        entry.getBuffer(),
+                        entry.getOffset())
+                    < 0),
         "entry=(%s) does not sort after lastEntry=(%s); the file is abandoned",
         entry,
         lastEntry);

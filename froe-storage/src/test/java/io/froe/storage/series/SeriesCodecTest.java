@@ -3,6 +3,7 @@ package io.froe.storage.series;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.froe.storage.cell.Entries;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.TestEntries;
 import io.froe.storage.series.SeriesSamples.Schema;
@@ -150,7 +151,14 @@ class SeriesCodecTest {
 
   private static byte[] decodeBlock(byte[] payload, int contentLength) throws DataFormatException {
     byte[] content = new byte[contentLength];
-    SeriesDecoder.decodeBlock(payload, 0, payload.length, content);
+    int expectedOffset = 0;
+    for (int offset : SeriesDecoder.decodeBlock(payload, 0, payload.length, content)) {
+      // Readers do not check these entries again, even if the payload was damaged.
+      assertThat(offset == expectedOffset && Entries.isWellFormed(content, offset, contentLength))
+          .isTrue();
+      expectedOffset += Entries.getLength(content, offset);
+    }
+    assertThat(expectedOffset).isEqualTo(contentLength);
     return content;
   }
 
@@ -181,7 +189,7 @@ class SeriesCodecTest {
           entries.add(
               TestEntries.createPut(
                   "row" + (keyKind < 2 ? key : sampleIndex / 7),
-                  "column" + i + (keyKind == 3 ? key : ""),
+                  "column".repeat(i) + (keyKind == 3 ? key : ""),
                   timestamp + random.nextInt(40) / 39,
                   counter,
                   columns.get(i).get()));

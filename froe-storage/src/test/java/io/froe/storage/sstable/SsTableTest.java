@@ -269,7 +269,7 @@ class SsTableTest {
   }
 
   private static byte[] decodeBlock(byte[] file, BlockHandle handle) throws IOException {
-    return BlockFormat.decode(file, (int) handle.offset(), handle, BlockFormat.MAX_CONTENT_LENGTH);
+    return BlockFormat.decode(file, (int) handle.offset(), handle, content -> content);
   }
 
   private static byte[] damageBytes(byte[] bytes, Random random) {

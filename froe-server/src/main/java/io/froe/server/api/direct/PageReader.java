@@ -146,16 +146,17 @@ final class PageReader {
       if (isPageFull(budget)) {
         return false;
       }
+      if (getFilter(budget).isAppliedByHints()) {
+        try (RowCursor cursor = openCursor(interval, budget)) {
+          long startBytes = writer.getTotalBytes();
+          cursor.visitNextRow(writer);
+          return finishCopiedRow(interval.getStartKey(), startBytes);
+        }
+      }
       Row row = range.readRow(interval.getStartKey(), getFilter(budget).getHints(), budget);
       return addRow(row == null ? new Row(interval.getStartKey(), List.of()) : row, budget);
     }
-    try (RowCursor cursor =
-        range.scanRows(
-            interval.getStartKey(),
-            interval.getEndKey(),
-            request.getIsReversed(),
-            getFilter(budget).getHints(),
-            budget)) {
+    try (RowCursor cursor = openCursor(interval, budget)) {
       boolean isExhausted =
           getFilter(budget).isAppliedByHints()
               ? copyRows(cursor, budget)
@@ -163,6 +164,21 @@ final class PageReader {
       examinedBytes += ROW_OVERHEAD_BYTES;
       return isExhausted;
     }
+  }
+
+  private RowCursor openCursor(KeyInterval interval, ReadBudget budget)
+      throws RangeUnavailableException, IOException {
+    return range.scanRows(
+        interval.getStartKey(),
+        KeyIntervals.getEndKey(interval),
+        request.getIsReversed() && !interval.getIsSingleRow(),
+        getFilter(budget).getHints(),
+        budget);
+  }
+
+  private boolean finishCopiedRow(ByteString key, long startBytes) throws InvalidRequestException {
+    long rowBytes = writer.getTotalBytes() - startBytes;
+    return finishRow(key, /* isRemoved= */ rowBytes == 0, rowBytes);
   }
 
   /** Serializes rows straight from their entries. Returns false if the page became full. */
@@ -174,8 +190,7 @@ final class PageReader {
       if (key == null) {
         return true;
       }
-      long rowBytes = writer.getTotalBytes() - startBytes;
-      if (!finishRow(key, /* isRemoved= */ rowBytes == 0, rowBytes)) {
+      if (!finishCopiedRow(key, startBytes)) {
         return false;
       }
     }
