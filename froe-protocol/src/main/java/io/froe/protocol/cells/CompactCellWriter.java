@@ -3,13 +3,8 @@ package io.froe.protocol.cells;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.Mutation;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /**
  * Moves cells from the entries of a request to its {@code compact_cells}, whose layout {@link
@@ -19,10 +14,12 @@ public final class CompactCellWriter {
   /** A larger entry would lose more by the copy than it gains in the parser. */
   private static final int MAX_ENTRY_BYTES = 16 << 10;
 
+  /** The flags, three lengths and the timestamp. */
+  private static final int MAX_CELL_OVERHEAD_BYTES = 15;
+
   private static final int MAX_EXPECTED_BYTES = 256 << 10;
 
-  private byte[] buffer = {};
-  private int length;
+  private ByteBuffer buffer = ByteBuffer.allocate(0);
   private int remainingEntryCount;
 
   public CompactCellWriter(int entryCount) {
@@ -36,24 +33,25 @@ public final class CompactCellWriter {
     if (cellCount > 0 && (entry.getSerializedSize() > MAX_ENTRY_BYTES || !hasOnlyCells(entry))) {
       return entry;
     }
-    // The compact form of a cell is never longer than its message.
-    int start = length + Integer.BYTES;
-    if (start + entry.getSerializedSize() > buffer.length) {
-      long expectedBytes = (long) remainingEntryCount * entry.getSerializedSize();
-      int spareBytes = (int) Math.max(length, Math.min(expectedBytes, MAX_EXPECTED_BYTES));
-      buffer = Arrays.copyOf(buffer, start + entry.getSerializedSize() + spareBytes);
+    reserveSpace(Math.min(entry.getSerializedSize(), MAX_ENTRY_BYTES), cellCount);
+    int start = buffer.position();
+    buffer.putShort((short) 0);
+    Mutation.SetCell previous = Mutation.SetCell.getDefaultInstance();
+    for (int index = 0; index < cellCount; index++) {
+      putCell(entry.getMutations(index), previous);
+      previous = entry.getMutations(index).getSetCell();
     }
-    int rowBytes = writeCells(entry, start);
-    if (!CompactCellReader.allowsCellCount(cellCount, entry.getRowKey().size(), rowBytes)) {
+    int length = buffer.position() - start - Short.BYTES;
+    if (cellCount > CompactCellReader.getMaxCellCount(entry.getRowKey().size(), length)) {
+      buffer.position(start);
       return entry;
     }
-    ByteBuffer.wrap(buffer).order(ByteOrder.LITTLE_ENDIAN).putInt(length, rowBytes);
-    length = start + rowBytes;
+    buffer.putShort(start, (short) length);
     return entry.toBuilder().clearMutations().build();
   }
 
   public ByteString getCells() {
-    return UnsafeByteOperations.unsafeWrap(buffer, 0, length);
+    return UnsafeByteOperations.unsafeWrap(buffer.array(), 0, buffer.position());
   }
 
   private static boolean hasOnlyCells(MutateRowsRequest.Entry entry) {
@@ -65,38 +63,38 @@ public final class CompactCellWriter {
     return true;
   }
 
-  private int writeCells(MutateRowsRequest.Entry entry, int start) {
-    CodedOutputStream output = CodedOutputStream.newInstance(buffer, start, buffer.length - start);
-    Mutation.SetCell previous = Mutation.SetCell.getDefaultInstance();
-    try {
-      for (int index = 0; index < entry.getMutationsCount(); index++) {
-        writeCell(entry.getMutations(index), previous, output);
-        previous = entry.getMutations(index).getSetCell();
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException("compact cells are longer than their entry", e);
+  private void reserveSpace(int entryBytes, int cellCount) {
+    int requiredBytes = Short.BYTES + entryBytes + cellCount * MAX_CELL_OVERHEAD_BYTES;
+    if (buffer.remaining() < requiredBytes) {
+      long expectedBytes = Math.min((long) remainingEntryCount * entryBytes, MAX_EXPECTED_BYTES);
+      int spareBytes = (int) Math.max(buffer.position(), expectedBytes);
+      buffer =
+          ByteBuffer.allocate(buffer.position() + requiredBytes + spareBytes).put(buffer.flip());
     }
-    return output.getTotalBytesWritten();
   }
 
-  private static void writeCell(
-      Mutation mutation, Mutation.SetCell previous, CodedOutputStream output) throws IOException {
+  private void putCell(Mutation mutation, Mutation.SetCell previous) {
     Mutation.SetCell cell = mutation.getSetCell();
     boolean hasFamily = !cell.getFamilyName().equals(previous.getFamilyName());
     boolean hasTimestamp = cell.getTimestampMicros() != previous.getTimestampMicros();
     boolean isGenerated =
         mutation.getTimestampOrigin() == Mutation.TimestampOrigin.CLIENT_AUTO_GENERATED;
-    output.writeRawByte(
+    int flags =
         (hasFamily ? CompactCellReader.HAS_FAMILY : 0)
             | (hasTimestamp ? CompactCellReader.HAS_TIMESTAMP : 0)
-            | (isGenerated ? CompactCellReader.IS_TIMESTAMP_GENERATED : 0));
+            | (isGenerated ? CompactCellReader.IS_TIMESTAMP_GENERATED : 0);
+    buffer.put((byte) flags);
     if (hasFamily) {
-      output.writeStringNoTag(cell.getFamilyName());
+      putString(ByteString.copyFromUtf8(cell.getFamilyName()));
     }
     if (hasTimestamp) {
-      output.writeInt64NoTag(cell.getTimestampMicros());
+      buffer.putLong(cell.getTimestampMicros());
     }
-    output.writeBytesNoTag(cell.getColumnQualifier());
-    output.writeBytesNoTag(cell.getValue());
+    putString(cell.getColumnQualifier());
+    putString(cell.getValue());
+  }
+
+  private void putString(ByteString bytes) {
+    bytes.copyTo(buffer.putShort((short) bytes.size()));
   }
 }

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CompactCellsTest {
   private static final long[] TIMESTAMPS = {0, -1, 1000, 1_800_000_000_000_000L};
@@ -47,40 +49,45 @@ class CompactCellsTest {
 
   @Test
   void rejectsCellsThatWouldExceedTheirAdmittedMemory() {
-    ByteString emptyCells = ByteString.copyFrom(new byte[3000]);
+    CompactCellReader reader = createReader("0bb8" + "00".repeat(3000));
 
     assertThatIOException()
-        .isThrownBy(() -> readMutations(emptyCells, /* rowKeyLength= */ 4096))
-        .withMessageContaining("cellCount=7 is too high");
+        .isThrownBy(() -> readMutations(reader, /* rowKeyLength= */ 4096))
+        .withMessageContaining("too many cells");
   }
 
-  @Test
-  void rejectsLengthsPastTheEnd() {
+  @ParameterizedTest
+  @ValueSource(strings = {"00", "000200", "0003000001", "000102", "00050800000000"})
+  void rejectsMalformedCells(String hex) {
     assertThatIOException()
-        .isThrownBy(() -> readMutations(ByteString.copyFrom(new byte[] {0, 0, 2, 1}), 1));
-    for (byte[] cells : List.of(new byte[] {2, 0, 0, 0, 1}, new byte[] {-1, -1, -1, -1})) {
-      assertThatIOException()
-          .isThrownBy(new CompactCellReader(ByteString.copyFrom(cells))::readEntry);
-    }
+        .isThrownBy(() -> readMutations(createReader(hex), /* rowKeyLength= */ 1));
+  }
+
+  private static CompactCellReader createReader(String hex) {
+    return new CompactCellReader(ByteString.fromHex(hex));
   }
 
   private static MutateRowsRequest.Entry restoreEntry(
       MutateRowsRequest.Entry sent, CompactCellReader reader) throws IOException {
     return sent.getMutationsCount() > 0
         ? sent
-        : sent.toBuilder()
-            .addAllMutations(readMutations(reader.readEntry(), sent.getRowKey().size()))
-            .build();
+        : sent.toBuilder().addAllMutations(readMutations(reader, sent.getRowKey().size())).build();
   }
 
-  private static List<Mutation> readMutations(ByteString cells, int rowKeyLength)
+  private static List<Mutation> readMutations(CompactCellReader cells, int rowKeyLength)
       throws IOException {
     List<Mutation> mutations = new ArrayList<>();
-    CompactCellReader.readCells(
-        cells,
-        rowKeyLength,
-        (family, qualifier, timestamp, isGenerated, value) ->
-            mutations.add(createCell(family, qualifier, timestamp, isGenerated, value)));
+    for (cells.readEntry(rowKeyLength); cells.hasNextCell(); ) {
+      cells.readCell();
+      byte[] buffer = cells.getBuffer();
+      mutations.add(
+          createCell(
+              cells.getFamilyName(),
+              ByteString.copyFrom(buffer, cells.getQualifierOffset(), cells.getQualifierLength()),
+              cells.getTimestampMicros(),
+              cells.isTimestampGenerated(),
+              ByteString.copyFrom(buffer, cells.getValueOffset(), cells.getValueLength())));
+    }
     return mutations;
   }
 

@@ -3,6 +3,7 @@ package io.froe.storage.edit;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
+import io.froe.protocol.cells.CompactCellReader;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.Entries;
 import io.froe.storage.cell.EntryType;
@@ -90,6 +91,23 @@ public final class EditEncoder {
     putMutation(type.getCode() | EditFormat.USES_SERVER_TIMESTAMP, familyId, qualifier, 0, value);
   }
 
+  /** Adds a put with the qualifier and the value of the current {@code cell}. */
+  void addCompactCell(
+      int familyId, long timestampMicros, boolean isAtServerTime, CompactCellReader cell)
+      throws InvalidRequestException {
+    if (isAtServerTime) {
+      useServerTimestamp();
+    }
+    checkSizes(cell.getQualifierLength(), cell.getValueLength());
+    beginMutation(
+        EntryType.PUT.getCode() | (isAtServerTime ? EditFormat.USES_SERVER_TIMESTAMP : 0),
+        familyId,
+        cell.getQualifierLength() + cell.getValueLength());
+    putBytes(cell.getBuffer(), cell.getQualifierOffset(), cell.getQualifierLength());
+    putTimestamp(timestampMicros);
+    putBytes(cell.getBuffer(), cell.getValueOffset(), cell.getValueLength());
+  }
+
   /** Makes the record carry a server-assigned timestamp. */
   public void useServerTimestamp() {
     flags |= EditFormat.HAS_SERVER_TIMESTAMP;
@@ -156,23 +174,41 @@ public final class EditEncoder {
   private void putMutation(
       int typeByte, int familyId, ByteString qualifier, long timestampMicros, ByteString value)
       throws InvalidRequestException {
-    ApiLimits.checkQualifier(qualifier);
-    ApiLimits.checkSize("value", value.size(), ApiLimits.MAX_VALUE_BYTES);
-    storedBytes += Entries.MAX_OVERHEAD + rowKeyLength + qualifier.size() + value.size();
-    ApiLimits.checkEditSize(storedBytes, maxStoredBytes);
+    checkSizes(qualifier.size(), value.size());
     putUncheckedMutation(typeByte, familyId, qualifier, timestampMicros, value);
   }
 
   private void putUncheckedMutation(
       int typeByte, int familyId, ByteString qualifier, long timestampMicros, ByteString value) {
-    reserve(MAX_MUTATION_OVERHEAD + qualifier.size() + value.size());
+    beginMutation(typeByte, familyId, qualifier.size() + value.size());
+    putBytes(qualifier);
+    putTimestamp(timestampMicros);
+    putBytes(value);
+  }
+
+  private void checkSizes(int qualifierLength, int valueLength) throws InvalidRequestException {
+    ApiLimits.checkSize("column_qualifier", qualifierLength, ApiLimits.MAX_QUALIFIER_BYTES);
+    ApiLimits.checkSize("value", valueLength, ApiLimits.MAX_VALUE_BYTES);
+    storedBytes += Entries.MAX_OVERHEAD + rowKeyLength + qualifierLength + valueLength;
+    ApiLimits.checkEditSize(storedBytes, maxStoredBytes);
+  }
+
+  private void beginMutation(int typeByte, int familyId, int contentBytes) {
+    reserve(MAX_MUTATION_OVERHEAD + contentBytes);
     buffer[end] = (byte) typeByte;
     end = Bytes.putVarint(buffer, end + 1, familyId);
-    putBytes(qualifier);
+    mutationCount++;
+  }
+
+  private void putTimestamp(long timestampMicros) {
     Bytes.putLong(buffer, end, timestampMicros);
     end += Long.BYTES;
-    putBytes(value);
-    mutationCount++;
+  }
+
+  private void putBytes(byte[] source, int offset, int length) {
+    end = Bytes.putVarint(buffer, end, length);
+    System.arraycopy(source, offset, buffer, end, length);
+    end += length;
   }
 
   private void putBytes(ByteString bytes) {

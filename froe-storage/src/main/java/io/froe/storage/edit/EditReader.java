@@ -11,7 +11,6 @@ import io.froe.storage.cell.EntryEncoder;
 import io.froe.storage.cell.EntryType;
 import io.froe.storage.cell.Sequence;
 import io.froe.storage.token.TokenTable;
-import java.util.Arrays;
 
 /**
  * Turns log records into entries, with no allocation. The write path and recovery both use it, so a
@@ -113,8 +112,8 @@ public final class EditReader {
     return rowLength;
   }
 
-  public byte[] copyRow() {
-    return Arrays.copyOfRange(buffer, rowOffset, rowOffset + rowLength);
+  long hashRow() {
+    return Entries.hashRow(buffer, rowOffset, rowLength);
   }
 
   public boolean hasToken() {
@@ -193,23 +192,16 @@ public final class EditReader {
             valueLength);
   }
 
-  /** Returns whether the edit, of which no mutation has been read, is several small puts. */
-  public boolean isPackable() {
-    return countPackableCells() > 1;
-  }
-
   /**
    * Appends one entry for all mutations of a packable edit, and returns its offset. Its value is
    * the mutations as the record has them, its timestamp is the server's, and its mutation index is
    * their number.
    */
-  @CanIgnoreReturnValue
-  public int addPackedEntry(EntryEncoder output) {
-    output.setRow(buffer, rowOffset, rowLength).setSequence(epoch, counter, countPackableCells());
+  void addPackedEntry(EntryEncoder output, int cellCount) {
+    output.setRow(buffer, rowOffset, rowLength).setSequence(epoch, counter, cellCount);
     int start = position;
     position = end;
-    return output.addEntry(
-        EntryType.PUT, 0, buffer, 0, 0, serverTimestamp, buffer, start, end - start);
+    output.addEntry(EntryType.PUT, 0, buffer, 0, 0, serverTimestamp, buffer, start, end - start);
   }
 
   /** Moves to the first mutation of a packed entry, and returns the number of its mutations. */
@@ -229,7 +221,7 @@ public final class EditReader {
   }
 
   /** Returns 0 if a mutation is not a put, or if the entries are too large together. */
-  private int countPackableCells() {
+  int countPackableCells() {
     int start = position;
     int cellCount = 0;
     int freeBytes = MAX_UNPACKED_BYTES - (end - start);

@@ -59,18 +59,24 @@ public final class MutationTranslator {
     }
   }
 
-  /** Like {@link #addMutations}, for a result of {@link CompactCellReader#readEntry}. */
-  public void addCompactCells(ByteString cells, int rowKeyLength, EditEncoder edit)
+  /** Like {@link #addMutations}, for the current entry of {@code cells}. */
+  public void addCompactCells(CompactCellReader cells, EditEncoder edit)
       throws InvalidRequestException {
     edit.setMaxStoredBytes(maxEditBytes);
-    try {
-      CompactCellReader.readCells(
-          cells,
-          rowKeyLength,
-          (familyName, qualifier, timestampMicros, isGenerated, value) ->
-              addCell(familyName, qualifier, timestampMicros, isGenerated, value, edit));
-    } catch (IOException e) {
-      throw convertParseFailure(e);
+    while (cells.hasNextCell()) {
+      try {
+        cells.readCell();
+      } catch (IOException e) {
+        throw convertParseFailure(e);
+      }
+      boolean isAtServerTime = cells.getTimestampMicros() == SERVER_TIME;
+      edit.addCompactCell(
+          getPlainFamily(cells.getFamilyName()).id(),
+          isAtServerTime
+              ? 0
+              : alignTimestamp(cells.getTimestampMicros(), cells.isTimestampGenerated()),
+          isAtServerTime,
+          cells);
     }
     ApiLimits.checkMutationCount("mutations", edit.getMutationCount());
   }
@@ -107,13 +113,15 @@ public final class MutationTranslator {
     switch (mutation.getMutationCase()) {
       case SET_CELL -> {
         Mutation.SetCell cell = mutation.getSetCell();
-        addCell(
-            cell.getFamilyName(),
-            cell.getColumnQualifier(),
-            cell.getTimestampMicros(),
-            isTimestampGenerated(mutation),
-            cell.getValue(),
-            edit);
+        int familyId = getPlainFamily(cell.getFamilyName()).id();
+        ByteString qualifier = cell.getColumnQualifier();
+        if (cell.getTimestampMicros() == SERVER_TIME) {
+          edit.addCellAtServerTime(EntryType.PUT, familyId, qualifier, cell.getValue());
+        } else {
+          long timestampMicros =
+              alignTimestamp(cell.getTimestampMicros(), isTimestampGenerated(mutation));
+          edit.addMutation(EntryType.PUT, familyId, qualifier, timestampMicros, cell.getValue());
+        }
       }
       case ADD_TO_CELL -> {
         Mutation.AddToCell cell = mutation.getAddToCell();
@@ -143,23 +151,6 @@ public final class MutationTranslator {
       case DELETE_FROM_ROW ->
           edit.addMutation(EntryType.DELETE_ROW, 0, ByteString.EMPTY, 0, ByteString.EMPTY);
       case MUTATION_NOT_SET -> throw formatInvalidArgument("a mutation has no type set");
-    }
-  }
-
-  private void addCell(
-      String familyName,
-      ByteString qualifier,
-      long timestampMicros,
-      boolean isTimestampGenerated,
-      ByteString value,
-      EditEncoder edit)
-      throws InvalidRequestException {
-    int familyId = getPlainFamily(familyName).id();
-    if (timestampMicros == SERVER_TIME) {
-      edit.addCellAtServerTime(EntryType.PUT, familyId, qualifier, value);
-    } else {
-      long alignedMicros = alignTimestamp(timestampMicros, isTimestampGenerated);
-      edit.addMutation(EntryType.PUT, familyId, qualifier, alignedMicros, value);
     }
   }
 

@@ -7,7 +7,7 @@ import io.froe.storage.cell.ReadMode;
 
 /**
  * Shows the cells of a source in place of its packed entries, of which a row has at most one. See
- * {@link EditReader#addPackedEntry}. Thread-safe.
+ * {@link EditPacker}. Thread-safe.
  */
 public record UnpackingSource(CellSource source) implements ForwardingSource {
   @Override

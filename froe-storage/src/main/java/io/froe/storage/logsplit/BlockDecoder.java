@@ -6,13 +6,12 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.storage.cell.Bytes;
-import io.froe.storage.cell.Entries;
 import io.froe.storage.cell.EntryEncoder;
+import io.froe.storage.edit.EditPacker;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.edit.UnpackingSource;
 import io.froe.storage.token.TokenTable;
 import java.io.IOException;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +19,11 @@ import org.jspecify.annotations.Nullable;
  * processor's cache. Not thread-safe.
  */
 public final class BlockDecoder {
-  /** A collision only leaves an edit unpacked. */
-  private static final int ROW_HASH_MASK = (1 << 22) - 1;
 
   private final EditReader reader = new EditReader();
   private final EntryEncoder entries;
   private final RangeSet<Long> counters = TreeRangeSet.create();
-  private @Nullable BitSet packedRowHashes;
+  private @Nullable EditPacker packer;
   private byte[] block = {};
   private int recordsStart;
   private int blockEnd;
@@ -47,7 +44,7 @@ public final class BlockDecoder {
   /** Returns a decoder that packs at most one edit of each row, for an {@link UnpackingSource}. */
   public static BlockDecoder createPackingDecoder() {
     BlockDecoder decoder = new BlockDecoder();
-    decoder.packedRowHashes = new BitSet();
+    decoder.packer = new EditPacker();
     return decoder;
   }
 
@@ -176,23 +173,13 @@ public final class BlockDecoder {
   private void decodeRecord() {
     maxServerTimestamp = Math.max(maxServerTimestamp, reader.getServerTimestamp());
     reader.addTokenTo(tokens);
-    if (packedRowHashes != null && reader.isPackable() && addRowHash(packedRowHashes)) {
-      reader.addPackedEntry(entries);
+    if (packer != null && packer.tryPackEdit(reader, entries)) {
       entryCount++;
     }
     while (reader.hasNextEntry() && entries.getLength() <= maxEntryBytes) {
       reader.addNextEntry(entries);
       entryCount++;
     }
-  }
-
-  /** Returns whether the hash of the current row is new. */
-  private boolean addRowHash(BitSet hashes) {
-    int hash =
-        (int) Entries.hashRow(block, reader.getRowOffset(), reader.getRowLength()) & ROW_HASH_MASK;
-    boolean isNew = !hashes.get(hash);
-    hashes.set(hash);
-    return isNew;
   }
 
   public long getEpoch() {

@@ -2,6 +2,7 @@ package io.froe.storage.range;
 
 import com.google.bigtable.v2.Mutation;
 import com.google.protobuf.ByteString;
+import io.froe.protocol.cells.CompactCellReader;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.state.EditWorkspace;
@@ -46,15 +47,15 @@ public final class MultiRangeWriter {
   public WriteOutcome add(
       Range range, ByteString rowKey, List<Mutation> mutations, @Nullable WriteToken token)
       throws InvalidRequestException {
-    return add(range, rowKey, mutations, ByteString.EMPTY, token);
+    return add(range, rowKey, mutations, /* compactCells= */ null, token);
   }
 
-  /** Applies {@code compactCells} in place of {@code mutations}, unless they are empty. */
+  /** Applies the current entry of {@code compactCells}, if given, in place of {@code mutations}. */
   public WriteOutcome add(
       Range range,
       ByteString rowKey,
       List<Mutation> mutations,
-      ByteString compactCells,
+      @Nullable CompactCellReader compactCells,
       @Nullable WriteToken token)
       throws InvalidRequestException {
     if (token != null) {

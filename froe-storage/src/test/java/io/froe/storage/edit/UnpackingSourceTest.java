@@ -12,11 +12,9 @@ import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.SeekKeys;
 import io.froe.storage.cell.TestEntries;
 import io.froe.storage.memtable.Memtable;
-import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Random;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UnpackingSourceTest {
   private final Memtable memtable = new Memtable();
   private final NavigableSet<Entry> expected = TestEntries.createSortedSet();
-  private final Set<ByteString> packedRows = new HashSet<>();
+  private final EditPacker packer = new EditPacker();
   private final EditEncoder edit = new EditEncoder();
 
   @ParameterizedTest
@@ -68,7 +66,7 @@ class UnpackingSourceTest {
     }
     edit.finishEdit(1, 1, 0);
 
-    assertThat(openEdit().isPackable()).isEqualTo(cellCount == 2);
+    assertThat(packer.tryPackEdit(openEdit(), new EntryEncoder(0))).isEqualTo(cellCount == 2);
   }
 
   private void addEdits(Random random, int editCount) throws InvalidRequestException {
@@ -85,10 +83,12 @@ class UnpackingSourceTest {
         expected.add(Entry.of(entries.getBuffer(), 0));
       }
       EditReader reader = openEdit();
-      boolean packsEdit = reader.isPackable() && packedRows.add(row);
+      EntryEncoder entries = new EntryEncoder(0);
+      if (packer.tryPackEdit(reader, entries)) {
+        memtable.add(entries.getBuffer(), 0);
+      }
       while (reader.hasNextEntry()) {
-        EntryEncoder entries = new EntryEncoder(0);
-        int offset = packsEdit ? reader.addPackedEntry(entries) : reader.addNextEntry(entries);
+        int offset = reader.addNextEntry(entries);
         memtable.add(entries.getBuffer(), offset);
       }
     }

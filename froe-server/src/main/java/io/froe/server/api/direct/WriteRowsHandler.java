@@ -1,7 +1,6 @@
 package io.froe.server.api.direct;
 
 import com.google.bigtable.v2.MutateRowsRequest;
-import com.google.protobuf.ByteString;
 import io.froe.protocol.RejectedEntries;
 import io.froe.protocol.Rejection;
 import io.froe.protocol.TokenRun;
@@ -112,8 +111,10 @@ final class WriteRowsHandler {
       CompactCellReader cells,
       @Nullable WriteToken clientToken) {
     try {
-      ByteString compactCells =
-          entry.getMutationsCount() == 0 ? cells.readEntry() : ByteString.EMPTY;
+      boolean isCompact = entry.getMutationsCount() == 0;
+      if (isCompact) {
+        cells.readEntry(entry.getRowKey().size());
+      }
       Range range = host.findRange(table.getTableId(), entry.getRowKey());
       if (range == null) {
         return Rejections.WRONG_OWNER;
@@ -124,7 +125,8 @@ final class WriteRowsHandler {
               ? clientToken
               : WriteTokens.convertExternalToken(entry, nowMicros);
       WriteOutcome outcome =
-          batch.add(range, entry.getRowKey(), entry.getMutationsList(), compactCells, token);
+          batch.add(
+              range, entry.getRowKey(), entry.getMutationsList(), isCompact ? cells : null, token);
       return outcome == WriteOutcome.ACCEPTED ? null : Rejections.convertOutcome(outcome);
     } catch (IOException e) {
       return Rejections.convertException(

@@ -2,8 +2,8 @@ package io.froe.storage.range.state;
 
 import io.froe.runtime.memory.MemoryPlan;
 import io.froe.storage.cell.CellSource;
-import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.EditEncoder;
+import io.froe.storage.edit.EditPacker;
 import io.froe.storage.edit.UnpackingSource;
 import io.froe.storage.memtable.Memtable;
 import io.froe.storage.memtable.RunningTotals;
@@ -19,6 +19,7 @@ public final class WriteBuffer {
   private final Memtable memtable = new Memtable();
   private final CellSource source = new UnpackingSource(memtable);
   private final RunningTotals totals = new RunningTotals(memtable);
+  private final EditPacker packer = new EditPacker();
   private final long previousCounter;
   private long paddingBytes;
   private volatile long editCount;
@@ -91,11 +92,9 @@ public final class WriteBuffer {
 
   /** Adds the entries of {@code workspace.reader}, and returns the growth in bytes of memory. */
   long addEdit(EditWorkspace workspace, EditEncoder edit, TableSchema schema, MemoryPlan plan) {
-    if (workspace.reader.isPackable()
-        && !memtable.mayContainRow(workspace.reader.copyRow(), ReadMode.CACHED_ONLY)) {
-      workspace.entries.clear();
-      int offset = workspace.reader.addPackedEntry(workspace.entries);
-      totals.addEntry(workspace.entries.getBuffer(), offset, schema);
+    workspace.entries.clear();
+    if (packer.tryPackEdit(workspace.reader, workspace.entries)) {
+      totals.addEntry(workspace.entries.getBuffer(), 0, schema);
     }
     while (workspace.reader.hasNextEntry()) {
       workspace.entries.clear();
@@ -108,7 +107,11 @@ public final class WriteBuffer {
     editCount++;
     editBytes += edit.getLength();
     long addedBytes =
-        memtable.getMemoryBytes() + totals.getMemoryBytes() + paddingBytes - memoryBytes;
+        memtable.getMemoryBytes()
+            + totals.getMemoryBytes()
+            + packer.getMemoryBytes()
+            + paddingBytes
+            - memoryBytes;
     if (addedBytes != 0) {
       memoryBytes += addedBytes;
     }

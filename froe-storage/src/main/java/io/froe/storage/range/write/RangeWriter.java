@@ -2,6 +2,7 @@ package io.froe.storage.range.write;
 
 import com.google.bigtable.v2.Mutation;
 import com.google.protobuf.ByteString;
+import io.froe.protocol.cells.CompactCellReader;
 import io.froe.storage.edit.ApiLimits;
 import io.froe.storage.edit.EditEncoder;
 import io.froe.storage.edit.InvalidRequestException;
@@ -36,7 +37,7 @@ public final class RangeWriter {
       EditWorkspace workspace,
       ByteString rowKey,
       List<Mutation> mutations,
-      ByteString compactCells,
+      @Nullable CompactCellReader compactCells,
       @Nullable WriteToken token)
       throws InvalidRequestException {
     ApiLimits.checkRowKey(rowKey);
@@ -45,11 +46,11 @@ public final class RangeWriter {
     edit.beginEdit(rowKey, token, ByteString.EMPTY);
     // Read first, because the encoding of a time-range delete records the time.
     boolean lacksTime = core.lacksTime();
-    if (compactCells.isEmpty()) {
+    if (compactCells == null) {
       ApiLimits.checkMutationCount("mutations", mutations.size());
       core.getTranslator().addMutations(mutations, edit);
     } else {
-      core.getTranslator().addCompactCells(compactCells, rowKey.size(), edit);
+      core.getTranslator().addCompactCells(compactCells, edit);
     }
     if (!core.getBounds().containsKey(edit.getBuffer(), edit.getRowOffset(), rowKey.size())) {
       return WriteOutcome.NOT_OWNED;
