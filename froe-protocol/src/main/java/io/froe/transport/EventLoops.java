@@ -1,7 +1,9 @@
 package io.froe.transport;
 
+import com.google.common.collect.Streams;
 import io.froe.runtime.network.TimeSlice;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.channel.ChannelFuture;
 import io.grpc.netty.shaded.io.netty.channel.IoEventLoop;
 import io.grpc.netty.shaded.io.netty.channel.IoHandlerFactory;
 import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -16,7 +18,9 @@ import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import io.grpc.netty.shaded.io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.Comparator;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Network threads that each have a {@link TimeSlice}. A thread starts with its first socket. */
 final class EventLoops extends MultiThreadIoEventLoopGroup {
@@ -47,28 +51,52 @@ final class EventLoops extends MultiThreadIoEventLoopGroup {
         EpollIoHandler.newFactory(0, () -> (selectNow, hasTasks) -> selectNow.get()));
   }
 
+  /** Returns the loop with the fewest connections. Port probes would make a rotation random. */
+  @Override
+  public IoEventLoop next() {
+    return Streams.stream(this)
+        .map(Loop.class::cast)
+        .min(Comparator.comparingInt(loop -> loop.connectionCount.get()))
+        .orElseThrow();
+  }
+
   @Override
   protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... unused) {
-    return new SingleThreadIoEventLoop(
-        this,
-        executor,
-        handlers,
-        Integer.MAX_VALUE,
-        RejectedExecutionHandlers.reject(),
-        TASK_QUANTUM_MILLIS) {
-      private final TimeSlice slice = new TimeSlice();
+    return new Loop(this, executor, handlers);
+  }
 
-      @Override
-      protected void run() {
-        slice.attachThread();
-        super.run();
-      }
+  private static final class Loop extends SingleThreadIoEventLoop {
+    final AtomicInteger connectionCount = new AtomicInteger();
+    private final TimeSlice slice = new TimeSlice();
 
-      @Override
-      protected int runIo() {
-        slice.resetTime();
-        return super.runIo();
-      }
-    };
+    Loop(EventLoops parent, Executor executor, IoHandlerFactory handlers) {
+      super(
+          parent,
+          executor,
+          handlers,
+          Integer.MAX_VALUE,
+          RejectedExecutionHandlers.reject(),
+          TASK_QUANTUM_MILLIS);
+    }
+
+    @Override
+    public ChannelFuture register(Channel channel) {
+      connectionCount.incrementAndGet();
+      ChannelFuture registration = super.register(channel);
+      channel.closeFuture().addListener(unused -> connectionCount.decrementAndGet());
+      return registration;
+    }
+
+    @Override
+    protected void run() {
+      slice.attachThread();
+      super.run();
+    }
+
+    @Override
+    protected int runIo() {
+      slice.resetTime();
+      return super.runIo();
+    }
   }
 }
