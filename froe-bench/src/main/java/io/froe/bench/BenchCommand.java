@@ -3,6 +3,7 @@ package io.froe.bench;
 import io.froe.bench.balance.BalanceCommand;
 import io.froe.bench.distributed.DistributedCommand;
 import io.froe.bench.distributed.FaultCommand;
+import io.froe.bench.latency.LatencyCommand;
 import io.froe.bench.log.LogCommand;
 import io.froe.bench.read.ReadCommand;
 import io.froe.bench.read.ScanCommand;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Spec;
       WriteCommand.class,
       ReadCommand.class,
       ScanCommand.class,
+      LatencyCommand.class,
       TelemetryCommand.class,
       YcsbCommand.class
     })

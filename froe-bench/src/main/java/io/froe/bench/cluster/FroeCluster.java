@@ -74,7 +74,10 @@ final class FroeCluster implements BenchCluster {
       GoogleClientDriver.checkEnvironment();
       googleClientDriver =
           GoogleClientDriver.createDriver(
-              createClient(), cluster.getServerEndpoints().get(0), driver.layout);
+              createClient(),
+              cluster.getServerEndpoints().get(0),
+              TableDriver.TABLE_ID,
+              driver.layout);
     }
     return googleClientDriver;
   }

@@ -34,29 +34,30 @@ import java.util.function.BiConsumer;
 /**
  * Sends the measured writes, reads and scans with Google's Java client, and all else with Froe's.
  */
-final class GoogleClientDriver extends FroeDriver {
+public final class GoogleClientDriver extends FroeDriver {
   /** Emulator mode would use one connection; this is the client's initial count otherwise. */
   private static final int CONNECTION_COUNT = 10;
 
-  private static final TableId TABLE = TableId.of(TABLE_ID);
+  private final TableId table;
 
   private final BigtableDataClient googleClient;
 
   private GoogleClientDriver(
-      FroeClient client, BigtableDataClient googleClient, CellLayout layout) {
-    super(client, TABLE_ID, layout);
+      FroeClient client, BigtableDataClient googleClient, String tableId, CellLayout layout) {
+    super(client, tableId, layout);
+    table = TableId.of(tableId);
     this.googleClient = googleClient;
   }
 
-  static void checkEnvironment() {
+  public static void checkEnvironment() {
     checkArgument(
         "true".equals(System.getenv("NO_GCE_CHECK"))
             && "true".equals(System.getenv("CBT_DISABLE_SESSIONS")),
-        "--google-client needs the environment variables in examples/client.env");
+        "Google's client needs the environment variables in examples/client.env");
   }
 
-  static FroeDriver createDriver(FroeClient client, String endpoint, CellLayout layout)
-      throws IOException {
+  public static FroeDriver createDriver(
+      FroeClient client, String endpoint, String tableId, CellLayout layout) throws IOException {
     HostAndPort address = HostAndPort.fromString(endpoint);
     BigtableDataSettings.Builder settings =
         BigtableDataSettings.newBuilderForEmulator(address.getHost(), address.getPort())
@@ -70,12 +71,13 @@ final class GoogleClientDriver extends FroeDriver {
             provider.toBuilder()
                 .setChannelPoolSettings(ChannelPoolSettings.staticallySized(CONNECTION_COUNT))
                 .build());
-    return new GoogleClientDriver(client, BigtableDataClient.create(settings.build()), layout);
+    return new GoogleClientDriver(
+        client, BigtableDataClient.create(settings.build()), tableId, layout);
   }
 
   @Override
   public CompletableFuture<BitSet> writeRows(byte[][] keys, byte[][] values) {
-    BulkMutation batch = BulkMutation.create(TABLE);
+    BulkMutation batch = BulkMutation.create(table);
     long timestampMicros = System.currentTimeMillis() * 1000;
     for (int index = 0; index < keys.length; index++) {
       batch.add(unsafeWrap(keys[index]), createMutation(values[index], timestampMicros));
@@ -97,19 +99,19 @@ final class GoogleClientDriver extends FroeDriver {
   public CompletableFuture<?> writeRow(byte[] key, byte[] value) {
     Mutation mutation = createMutation(value, System.currentTimeMillis() * 1000);
     return convertFuture(
-        googleClient.mutateRowAsync(RowMutation.create(TABLE, unsafeWrap(key), mutation)));
+        googleClient.mutateRowAsync(RowMutation.create(table, unsafeWrap(key), mutation)));
   }
 
   @Override
   public CompletableFuture<byte[]> readRow(byte[] key) {
-    return convertFuture(googleClient.readRowAsync(TABLE, unsafeWrap(key)))
+    return convertFuture(googleClient.readRowAsync(table, unsafeWrap(key)))
         .thenApply(row -> row == null ? new byte[0] : getValue(row));
   }
 
   @Override
   public CompletableFuture<?> scanRows(
       byte[] startKey, byte[] endKey, int rowLimit, BiConsumer<byte[], byte[]> consumer) {
-    Query query = Query.create(TABLE).range(unsafeWrap(startKey), unsafeWrap(endKey));
+    Query query = Query.create(table).range(unsafeWrap(startKey), unsafeWrap(endKey));
     CompletableFuture<Void> completion = new CompletableFuture<>();
     googleClient.readRowsAsync(
         rowLimit > 0 ? query.limit(rowLimit) : query,
