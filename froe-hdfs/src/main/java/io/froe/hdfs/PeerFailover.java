@@ -3,11 +3,11 @@ package io.froe.hdfs;
 import com.google.common.net.HostAndPort;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
-import io.froe.runtime.network.PortMonitor;
-import io.froe.runtime.network.PortState;
+import io.froe.runtime.network.LeaderMonitor;
 import io.froe.storage.filestore.HdfsDefaults;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.apache.hadoop.ha.HAServiceProtocol.RequestSource;
 import org.apache.hadoop.ha.HAServiceProtocol.StateChangeRequestInfo;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the standby of two NameNodes active when the other has exited or its host is silent. Among
+ * Makes the standby of two NameNodes active when the other has exited, or is silent or slow. Among
  * more than two, only ZooKeeper can choose the successor. Thread-safe.
  */
 final class PeerFailover implements AutoCloseable {
@@ -24,8 +24,7 @@ final class PeerFailover implements AutoCloseable {
 
   private final NameNode nameNode;
   private final Runnable electionStopper;
-  private final @Nullable PortMonitor monitor;
-  private boolean hasPeerAccepted;
+  private final @Nullable LeaderMonitor monitor;
   private boolean hasTakenOver;
   private boolean isClosed;
 
@@ -40,10 +39,7 @@ final class PeerFailover implements AutoCloseable {
             .map(HostAndPort::fromString)
             .map(peer -> peer.getHost() + ":" + (peer.getPort() + RuntimeSettings.HTTP_PORT_OFFSET))
             .toList();
-    monitor =
-        peers.size() == 1
-            ? PortMonitor.startMonitor(peers.get(0), settings, this::handleState)
-            : null;
+    monitor = peers.size() == 1 ? new LeaderMonitor(peers.get(0), settings, this::checkPeer) : null;
   }
 
   synchronized boolean hasTakenOver() {
@@ -59,14 +55,14 @@ final class PeerFailover implements AutoCloseable {
     }
   }
 
-  private synchronized void handleState(PortState state) {
-    hasPeerAccepted |= state == PortState.OPEN;
-    if (state == PortState.OPEN || !hasPeerAccepted || isClosed || !nameNode.isStandbyState()) {
+  private synchronized void checkPeer(LeaderMonitor peer) {
+    Optional<String> fault = peer.findFault();
+    if (fault.isEmpty() || isClosed || !nameNode.isStandbyState()) {
       return;
     }
     try {
       nameNode.getRpcServer().monitorHealth();
-      logger.warn("The port of the other NameNode has state={}; becoming active", state);
+      logger.warn("Replacing the other NameNode: {}", fault.get());
       electionStopper.run();
       nameNode
           .getRpcServer()

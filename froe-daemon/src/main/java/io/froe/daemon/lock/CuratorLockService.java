@@ -13,8 +13,7 @@ import io.froe.runtime.Cancellable;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.lock.LockService;
-import io.froe.runtime.network.PortMonitor;
-import io.froe.runtime.network.PortState;
+import io.froe.runtime.network.LeaderMonitor;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -146,8 +145,7 @@ public final class CuratorLockService implements LockService, AutoCloseable {
         new Election(
             client,
             leader ->
-                PortMonitor.startMonitor(
-                    leader, settings, state -> handleLeaderState(leader, state)),
+                new LeaderMonitor(leader, settings, monitor -> handleLeaderState(leader, monitor)),
             watcher,
             electionPath,
             sessionTimeout,
@@ -212,9 +210,9 @@ public final class CuratorLockService implements LockService, AutoCloseable {
     handleEvent();
   }
 
-  private void handleLeaderState(String leaderEndpoint, PortState state) {
+  private void handleLeaderState(String leaderEndpoint, LeaderMonitor monitor) {
     String host = HostAndPort.fromString(leaderEndpoint).getHost();
-    if (state == PortState.SILENT
+    if (monitor.isHostSilent()
         && settings.get(RuntimeSettings.ZOOKEEPER_ENDPOINTS).stream()
             .anyMatch(member -> member.getHost().equals(host))) {
       // The session may be connected to the same host, which it would notice much later.

@@ -3,10 +3,11 @@ package io.froe.daemon.lock;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Stopwatch;
-import io.froe.runtime.network.PortMonitor;
+import io.froe.runtime.network.LeaderMonitor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.curator.framework.CuratorFramework;
@@ -25,14 +26,14 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Leadership ends only when another candidate is seen to hold the node: an outage of ZooKeeper
  * causes no failover, and after one the standbys give the leader time to take the node again. A
- * standby does not wait for the session of a failed leader to expire: it takes over when the
- * leader's port, which accepted connections before, refuses them or is silent.
+ * standby does not wait for the session of a failed leader to expire: it takes over when its {@link
+ * LeaderMonitor} finds a fault.
  */
 final class Election implements Reconciler {
   private static final Logger logger = LoggerFactory.getLogger(Election.class);
 
   private final CuratorFramework client;
-  private final Function<String, PortMonitor> monitorFactory;
+  private final Function<String, LeaderMonitor> monitorFactory;
   private final Watcher watcher;
   private final String electionPath;
   private final String leaderPath;
@@ -45,11 +46,11 @@ final class Election implements Reconciler {
   private boolean isLeader;
   private boolean hasSeenLeader;
   private long probedLeaderZxid = -1;
-  private volatile @Nullable PortMonitor leaderMonitor;
+  private volatile @Nullable LeaderMonitor leaderMonitor;
 
   Election(
       CuratorFramework client,
-      Function<String, PortMonitor> monitorFactory,
+      Function<String, LeaderMonitor> monitorFactory,
       Watcher watcher,
       String electionPath,
       Duration sessionTimeout,
@@ -81,7 +82,7 @@ final class Election implements Reconciler {
       if (!isRecent(sinceYield)
           && (isLeader
               || !isRecent(sinceDisconnection)
-              || (leaderMonitor != null && leaderMonitor.hasFailed()))) {
+              || (leaderMonitor != null && leaderMonitor.findFault().isPresent()))) {
         acquireLeadership(parent, /* replacesLeader= */ false);
       }
       return;
@@ -101,8 +102,9 @@ final class Election implements Reconciler {
     }
     hasSeenLeader = true;
     setLeadership(false);
-    if (hasLeaderFailed(leader.getCzxid(), leaderEndpoint)) {
-      logger.info("The coordinator at {} has exited or is silent; replacing it", leaderEndpoint);
+    Optional<String> fault = findLeaderFault(leader.getCzxid(), leaderEndpoint);
+    if (fault.isPresent()) {
+      logger.warn("Replacing the coordinator at {}: {}", leaderEndpoint, fault.get());
       acquireLeadership(parent, /* replacesLeader= */ true);
     }
   }
@@ -120,7 +122,7 @@ final class Election implements Reconciler {
   }
 
   void stopMonitor() {
-    PortMonitor monitor = leaderMonitor;
+    LeaderMonitor monitor = leaderMonitor;
     leaderMonitor = null;
     if (monitor != null) {
       monitor.close();
@@ -131,15 +133,15 @@ final class Election implements Reconciler {
     return sinceEvent.isRunning() && sinceEvent.elapsed().compareTo(sessionTimeout) < 0;
   }
 
-  private boolean hasLeaderFailed(long leaderZxid, String leaderEndpoint) {
-    PortMonitor monitor = leaderMonitor;
+  private Optional<String> findLeaderFault(long leaderZxid, String leaderEndpoint) {
+    LeaderMonitor monitor = leaderMonitor;
     if (monitor == null || leaderZxid != probedLeaderZxid) {
       stopMonitor();
       probedLeaderZxid = leaderZxid;
       monitor = monitorFactory.apply(leaderEndpoint);
       leaderMonitor = monitor;
     }
-    return monitor.hasFailed();
+    return monitor.findFault();
   }
 
   private void acquireLeadership(Stat parent, boolean replacesLeader) throws Exception {

@@ -32,7 +32,6 @@ public final class PortMonitor implements AutoCloseable {
   // Only one round of probes runs at a time.
   private int silentCount;
   private volatile @Nullable PortState state;
-  private volatile boolean hasAccepted;
   private volatile boolean isClosed;
 
   private PortMonitor(
@@ -75,15 +74,6 @@ public final class PortMonitor implements AutoCloseable {
     return state == PortState.SILENT;
   }
 
-  /**
-   * Returns whether the port has accepted a connection, and now refuses them or is silent. One that
-   * never has may be behind a partition, across which two standbys would replace each other in
-   * turn.
-   */
-  public boolean hasFailed() {
-    return hasAccepted && state != PortState.OPEN;
-  }
-
   @Override
   public void close() {
     isClosed = true;
@@ -119,9 +109,6 @@ public final class PortMonitor implements AutoCloseable {
   private void setState(PortState newState) {
     if (newState != state && !isClosed) {
       state = newState;
-      if (newState == PortState.OPEN) {
-        hasAccepted = true;
-      }
       listener.accept(newState);
     }
   }

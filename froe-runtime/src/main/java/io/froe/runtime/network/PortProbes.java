@@ -1,5 +1,7 @@
 package io.froe.runtime.network;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
@@ -29,16 +31,37 @@ public final class PortProbes {
 
   /** Connects to {@code host:port} and disconnects. Never blocks, and the future never fails. */
   public static CompletableFuture<PortState> probePort(String endpoint, Duration timeout) {
-    HostAndPort address = HostAndPort.fromString(endpoint);
-    int timeoutMillis = (int) Longs.constrainToRange(timeout.toMillis(), 1, MAX_TIMEOUT_MILLIS);
-    return CompletableFuture.supplyAsync(() -> connectOnce(address, timeoutMillis), EXECUTOR);
+    return CompletableFuture.supplyAsync(
+        () -> connectOnce(endpoint, timeout, /* awaitsProcess= */ false), EXECUTOR);
   }
 
-  private static PortState connectOnce(HostAndPort address, int timeoutMillis) {
+  /**
+   * Completes with the time, up to {@code timeout}, until the listening process has reacted to an
+   * empty connection. A server of any protocol sends a greeting or closes it. Never blocks.
+   */
+  static CompletableFuture<Duration> measureResponse(String endpoint, Duration timeout) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          Stopwatch stopwatch = Stopwatch.createStarted();
+          return connectOnce(endpoint, timeout, /* awaitsProcess= */ true) == PortState.SILENT
+              ? timeout
+              : Comparators.min(timeout, stopwatch.elapsed());
+        },
+        EXECUTOR);
+  }
+
+  private static PortState connectOnce(String endpoint, Duration timeout, boolean awaitsProcess) {
+    HostAndPort address = HostAndPort.fromString(endpoint);
+    int timeoutMillis = (int) Longs.constrainToRange(timeout.toMillis(), 1, MAX_TIMEOUT_MILLIS);
     try (Socket socket = new Socket()) {
       // A reset leaves no socket in TIME_WAIT.
       socket.setSoLinger(true, 0);
       socket.connect(new InetSocketAddress(address.getHost(), address.getPort()), timeoutMillis);
+      if (awaitsProcess) {
+        socket.shutdownOutput();
+        socket.setSoTimeout(timeoutMillis);
+        socket.getInputStream().read();
+      }
       return PortState.OPEN;
     } catch (ConnectException e) {
       return PortState.REFUSED;

@@ -3,14 +3,20 @@ package io.froe.testing.filestore;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
+import io.froe.runtime.Settings;
+import io.froe.runtime.network.LeaderMonitor;
 import io.froe.runtime.network.PortMonitor;
 import io.froe.runtime.network.PortState;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 final class PortMonitorTest {
@@ -23,21 +29,38 @@ final class PortMonitorTest {
     // Nothing accepts, so the first probes fill the backlog of 1.
     try (ServerSocket target = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         ServerSocket witness = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress());
-        PortMonitor monitor =
-            startMonitor(
-                "127.0.0.1:" + target.getLocalPort(), "127.0.0.1:" + witness.getLocalPort())) {
+        LeaderMonitor monitor =
+            monitorLeader("127.0.0.1:" + target.getLocalPort(), witness.getLocalPort())) {
       assertThat(states.poll(30, SECONDS)).isEqualTo(PortState.OPEN);
       assertThat(states.poll(30, SECONDS)).isEqualTo(PortState.SILENT);
-      assertThat(monitor.hasFailed()).isTrue();
+      assertThat(monitor.findFault()).contains("its host is silent");
     }
   }
 
   @Test
   void reportsNoFailureOfPortThatNeverAccepted() throws Exception {
     try (SilentListener target = new SilentListener();
-        PortMonitor monitor = startMonitor(target.getEndpoint())) {
+        ServerSocket witness = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress());
+        LeaderMonitor monitor = monitorLeader(target.getEndpoint(), witness.getLocalPort())) {
       assertThat(states.poll(30, SECONDS)).isEqualTo(PortState.SILENT);
-      assertThat(monitor.hasFailed()).isFalse();
+      assertThat(monitor.findFault()).isEmpty();
+    }
+  }
+
+  @Test
+  @Tag("full")
+  void reportsLeaderWhoseKernelAnswersFasterThanItsProcess() throws Exception {
+    HttpServer witness =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1000);
+    witness.start();
+    try (ServerSocket target = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress());
+        LeaderMonitor monitor =
+            monitorLeader("127.0.0.1:" + target.getLocalPort(), witness.getAddress().getPort())) {
+      assertThat(states.poll(30, SECONDS)).isEqualTo(PortState.OPEN);
+      assertThat(states.poll(60, SECONDS)).isEqualTo(PortState.OPEN);
+      assertThat(monitor.findFault().orElseThrow()).startsWith("it answers in at least");
+    } finally {
+      witness.stop(0);
     }
   }
 
@@ -49,6 +72,14 @@ final class PortMonitorTest {
       assertThat(states.poll(1, SECONDS)).isNull();
       assertThat(monitor.isSilent()).isFalse();
     }
+  }
+
+  private LeaderMonitor monitorLeader(String endpoint, int witnessPort) {
+    return new LeaderMonitor(
+        endpoint,
+        Settings.createFrom(
+            Map.of("node.host", "127.0.0.2", "zookeeper.endpoints", "127.0.0.1:" + witnessPort)),
+        monitor -> states.add(monitor.isHostSilent() ? PortState.SILENT : PortState.OPEN));
   }
 
   private PortMonitor startMonitor(String endpoint, String... witnessEndpoints) {

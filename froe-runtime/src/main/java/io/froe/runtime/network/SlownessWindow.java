@@ -1,0 +1,57 @@
+package io.froe.runtime.network;
+
+import com.google.common.collect.EvictingQueue;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.IntStream;
+
+/**
+ * Decides from its recent response times whether a process is much slower than most witnesses. A
+ * fault of the observer, or of the whole cluster, slows the witnesses too. Not thread-safe.
+ */
+final class SlownessWindow {
+  private static final long MIN_SLOW_NANOS = Duration.ofMillis(25).toNanos();
+  private static final int OUTLIER_FACTOR = 4;
+  private static final int TOLERATED_FAST_SAMPLE_COUNT = 2;
+
+  /** Mean response times. {@code witnessNanos} is empty if the witnesses were not probed. */
+  private record Sample(long targetNanos, List<Long> witnessNanos) {}
+
+  private final int requiredSlowCount;
+  private final Queue<Sample> samples;
+
+  SlownessWindow(int requiredSlowCount) {
+    this.requiredSlowCount = requiredSlowCount;
+    samples = EvictingQueue.create(requiredSlowCount + TOLERATED_FAST_SAMPLE_COUNT);
+  }
+
+  void addSample(long targetNanos, List<Long> witnessNanos) {
+    samples.add(new Sample(targetNanos, witnessNanos));
+  }
+
+  /** Returns whether the next sample needs the witnesses' response times. */
+  boolean needsWitnesses() {
+    return countSlowSamples() > 0;
+  }
+
+  boolean isSlow() {
+    List<Sample> compared = samples.stream().filter(each -> !each.witnessNanos.isEmpty()).toList();
+    if (countSlowSamples() < requiredSlowCount || compared.isEmpty()) {
+      return false;
+    }
+    long targetNanos = compared.stream().mapToLong(Sample::targetNanos).sum();
+    int witnessCount = compared.get(0).witnessNanos.size();
+    long fastCount =
+        IntStream.range(0, witnessCount)
+            .mapToLong(
+                index -> compared.stream().mapToLong(each -> each.witnessNanos.get(index)).sum())
+            .filter(witnessNanos -> targetNanos > OUTLIER_FACTOR * witnessNanos)
+            .count();
+    return 2 * fastCount > witnessCount;
+  }
+
+  private long countSlowSamples() {
+    return samples.stream().filter(each -> each.targetNanos > MIN_SLOW_NANOS).count();
+  }
+}

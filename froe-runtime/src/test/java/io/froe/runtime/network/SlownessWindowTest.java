@@ -1,0 +1,51 @@
+package io.froe.runtime.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+final class SlownessWindowTest {
+  private final SlownessWindow window = new SlownessWindow(10);
+
+  @Test
+  void findsProcessThatIsSlowerThanMostWitnessesUntilItIsRepaired() {
+    addSamples(9, 200, 200, 2, 3);
+    assertThat(window.isSlow()).isFalse();
+
+    addSamples(1, 200, 200, 2, 3);
+    assertThat(window.isSlow()).isTrue();
+
+    addSamples(3, 2, 2, 2, 3);
+    assertThat(window.isSlow()).isFalse();
+  }
+
+  @Test
+  void sparesProcessOfWhichTheObserverReachesOnlyItsLocalWitnessQuickly() {
+    addSamples(30, 200, 1, 200, 120);
+
+    assertThat(window.isSlow()).isFalse();
+  }
+
+  @Test
+  void sparesProcessThatPausesRepeatedly() {
+    for (int count = 0; count < 10; count++) {
+      addSamples(2, 2, 2, 2, 2);
+      addSamples(3, 200, 2, 2, 2);
+
+      assertThat(window.isSlow()).isFalse();
+    }
+  }
+
+  private void addSamples(int sampleCount, long targetMillis, long... witnessMillis) {
+    for (int count = 0; count < sampleCount; count++) {
+      window.addSample(
+          TimeUnit.MILLISECONDS.toNanos(targetMillis),
+          window.needsWitnesses()
+              ? Arrays.stream(witnessMillis).mapToObj(TimeUnit.MILLISECONDS::toNanos).toList()
+              : List.of());
+    }
+  }
+}
