@@ -16,7 +16,6 @@ import java.util.Set;
 final class EvictionBudget {
   private static final int SERVERS_PER_EVICTION = 4;
   private static final int DATANODES_PER_EVICTION = 3;
-  private static final int MIN_REMAINING_SERVER_COUNT = 2;
 
   /** The faults of servers that still serve every request. Only their evictions are counted. */
   private static final ImmutableSet<Cause> SLOWNESS_CAUSES =
@@ -66,6 +65,6 @@ final class EvictionBudget {
                 history -> history == null || !(history.isEvicted() || history.isPersistentlyBad()))
             .count();
     return (!SLOWNESS_CAUSES.contains(cause) || evictedCount < computeLimit(Role.SERVER))
-        && workingCount >= Math.max(MIN_REMAINING_SERVER_COUNT, servers.size() / 2 + 1);
+        && workingCount >= (servers.size() == 2 ? 1 : servers.size() / 2 + 1);
   }
 }

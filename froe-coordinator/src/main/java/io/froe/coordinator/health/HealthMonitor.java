@@ -21,6 +21,7 @@ import io.froe.protocol.PeerEvidence;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
+import io.froe.storage.wal.write.TrialLogFile;
 import io.froe.transport.Transport;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -74,7 +75,7 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
   private List<NodeHealth> statuses = List.of();
   private List<NodeHealth> publishedStatuses = List.of();
   private Set<Long> evictedIncarnations = Set.of();
-  private boolean isCheckingCatalogSync;
+  private boolean isWritingTrialFile;
 
   public HealthMonitor(
       Context context,
@@ -208,7 +209,9 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
     return HealthVerdicts.newBuilder()
         .setTerm(catalog.getVersion().getTerm())
         .addAllNodes(publishedStatuses)
-        .setIsEvicted(evictedIncarnations.contains(report.getIncarnation()))
+        .setIsEvicted(
+            evictedIncarnations.contains(report.getIncarnation())
+                || view.isCutOffFromDrain(report.getIncarnation()))
         .addAllProbes(view.getProbes(report.getIncarnation()))
         .build();
   }
@@ -226,21 +229,28 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
             environment.getMonotonicNanos());
     if (hasRoundEnded) {
       badRoundCounts.record(view.getMaxBadRoundCount());
-      checkCatalogSync();
+      startTrialFile();
     }
     executeVerdicts();
   }
 
-  private void checkCatalogSync() {
-    if (view.needsCatalogSync() && !isCheckingCatalogSync) {
-      isCheckingCatalogSync = true;
-      log.appendBarrier();
-      log.runWhenDurable(
-          () -> {
-            isCheckingCatalogSync = false;
-            view.recordCatalogSync();
-          });
+  private void startTrialFile() {
+    if (!view.needsTrialFile() || isWritingTrialFile) {
+      return;
     }
+    isWritingTrialFile = true;
+    Environment.submitTask(
+            context.storeExecutor,
+            () -> {
+              TrialLogFile.writeFile(environment, context.fileStore, context.settings, Set.of());
+              return true;
+            })
+        .whenCompleteAsync(
+            (unused, failure) -> {
+              isWritingTrialFile = false;
+              view.recordTrialFile(/* isSynced= */ failure == null);
+            },
+            log.getLoop());
   }
 
   private void executeVerdicts() {
@@ -251,7 +261,8 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
             catalog.getServer(verdict.incarnation()),
             verdict.finding().evidence(),
             switch (verdict.finding().cause()) {
-              case HOST_SILENT, PARTITIONED, PACKET_LOSS, LOG_STALLED, SLOW_SYNCS -> true;
+              case HOST_SILENT, PARTITIONED, BROKEN_LINK, PACKET_LOSS, LOG_STALLED, SLOW_SYNCS ->
+                  true;
               default -> false;
             });
       }

@@ -19,6 +19,7 @@ import io.froe.protocol.ServerAddress;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -42,13 +43,15 @@ final class HealthView {
   private static final long MIN_LONG_PAUSE_NANOS = MILLISECONDS.toNanos(4000);
   private static final long DRAIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
 
+  /** Such a server may be healthy, and serves its own ranges at full speed. */
+  private static final long BROKEN_LINK_DRAIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(30_000);
+
+  private static final long BROKEN_LINK_SILENCE_MILLIS = 1000;
+
   /** A slow server does not flush more within the drain timeout, so it is fenced at once. */
   private static final long MAX_DRAINED_BYTES = 128 << 20;
 
   private static final int CRASH_LOOP_FAILURE_COUNT = 3;
-
-  private static final ImmutableSet<Cause> LINK_CAUSES =
-      Sets.immutableEnumSet(Cause.PARTITIONED, Cause.PACKET_LOSS);
 
   /** Faults of a host's kernel or link, which its DataNode shares. */
   private static final ImmutableSet<Cause> HOST_CAUSES =
@@ -71,8 +74,11 @@ final class HealthView {
   private final Set<NodeId> reportingServers = new TreeSet<>();
   private LinkAnalysis links = new LinkAnalysis();
   private PipelineAnalysis pipelines = new PipelineAnalysis();
+  private boolean hasTrialSucceeded;
 
   private long roundStartNanos;
+  private boolean needsTrialFile;
+  private boolean hasLastTrialFailed;
 
   /** {@code ownsRanges} tests an incarnation. */
   HealthView(Settings settings, LongPredicate ownsRanges, long now) {
@@ -109,7 +115,7 @@ final class HealthView {
       long incarnation, Heartbeat heartbeat, double operationsPerSecond, long now) {
     ObservedServer server = serversByIncarnation.get(incarnation);
     if (server != null) {
-      server.lastHeartbeatNanos = now;
+      silenceRules.recordHeartbeat(server, now);
       server.heartbeat = heartbeat;
       server.operationsPerSecond = operationsPerSecond;
     }
@@ -122,9 +128,10 @@ final class HealthView {
     }
   }
 
-  /** Only a sync that succeeds tells the stall of a server from an outage of the file store. */
-  void recordCatalogSync() {
-    stallRules.recordCatalogSync();
+  /** Records whether the coordinator could sync a new log file. If not, no writer is at fault. */
+  void recordTrialFile(boolean isSynced) {
+    hasTrialSucceeded |= isSynced;
+    hasLastTrialFailed = !isSynced;
   }
 
   void recordReport(HealthReport report, long now) {
@@ -139,10 +146,14 @@ final class HealthView {
     witness.cpuUsage = report.getCpuUsage();
     witness.logBytesPerSecond = report.getLogBytesPerSecond();
     report.getPipelinesList().forEach(evidence -> pipelines.addEvidence(witness.id, evidence));
+    witness.reportDelay = Duration.of(report.getReportDelayMicros(), ChronoUnit.MICROS);
+    witness.isCutOffFromDrain = false;
     for (PeerEvidence evidence : report.getPeersList()) {
       ObservedServer peer = serversByIncarnation.get(evidence.getIncarnation());
       if (peer != null) {
         links.addEvidence(witness.id, peer.id, evidence);
+        witness.isCutOffFromDrain |=
+            peer.drain != null && evidence.getHostSilenceMillis() >= BROKEN_LINK_SILENCE_MILLIS;
         if (evidence.hasPings()) {
           peer.reportsByWitness.put(
               witness.getIncarnation(), new ObservedServer.WitnessReport(witness, evidence, now));
@@ -163,10 +174,10 @@ final class HealthView {
       links = new LinkAnalysis();
       pipelines = new PipelineAnalysis();
       reportingServers.clear();
-
+      hasTrialSucceeded = false;
       roundStartNanos = now;
     }
-    fenceUndrainedServers(now);
+    finishDrains(now);
     return isRoundOver;
   }
 
@@ -177,11 +188,9 @@ final class HealthView {
     return result;
   }
 
-  /**
-   * Returns whether the current round needs {@link #recordCatalogSync} to judge a stalled server.
-   */
-  boolean needsCatalogSync() {
-    return stallRules.needsCatalogSync();
+  /** Returns whether the current round needs {@link #recordTrialFile}. */
+  boolean needsTrialFile() {
+    return needsTrialFile;
   }
 
   boolean isCoordinatorCutOff(LockView locks, long now) {
@@ -196,6 +205,14 @@ final class HealthView {
             .map(ObservedServer::getIncarnation)
             .collect(ImmutableSet.toImmutableSet());
     return 2 * incarnations.size() > servers.size() ? ImmutableSet.of() : incarnations;
+  }
+
+  /** Returns whether a server cannot forward to one that is being drained, while others can. */
+  boolean isCutOffFromDrain(long incarnation) {
+    ObservedServer server = serversByIncarnation.get(incarnation);
+    return server != null
+        && server.isCutOffFromDrain
+        && servers.stream().anyMatch(other -> !other.isCutOffFromDrain && !isEvicted(other.id));
   }
 
   List<PipelineProbe> getProbes(long incarnation) {
@@ -218,11 +235,18 @@ final class HealthView {
   }
 
   private void evaluateRound(long now) {
+    if (servers.size() == 2) {
+      for (ObservedServer server : servers) {
+        links.addCoordinatorLink(
+            server.id, reportingServers.contains(server.id) ? server.reportDelay : ROUND_DURATION);
+      }
+    }
     LoadRatios loads = new LoadRatios(servers);
     Map<NodeId, Finding> findings = links.findFaultyServers(loads, this::isEvicted);
     PipelineAnalysis.Result syncs =
         pipelines.findFaultyNodes(loads, node -> isEvicted(node) || findings.containsKey(node));
-    syncs.findings().forEach(findings::putIfAbsent);
+    Maps.filterKeys(syncs.findings(), node -> !hasLastTrialFailed || isEvicted(node))
+        .forEach(findings::putIfAbsent);
     // A server that was fenced during the round keeps the evidence for that.
     Set<NodeId> liveServers =
         servers.stream().map(server -> server.id).collect(ImmutableSet.toImmutableSet());
@@ -237,7 +261,11 @@ final class HealthView {
     servers.stream()
         .filter(server -> isInAllowedPause(server, now))
         .forEach(server -> findings.remove(server.id));
-    Map<ObservedServer, Finding> stalls = stallRules.finishRound();
+    Map<ObservedServer, Finding> stalls = stallRules.finishRound(hasTrialSucceeded);
+    needsTrialFile =
+        hasLastTrialFailed
+            || stallRules.hasStalledServer()
+            || !syncs.findings().keySet().stream().allMatch(this::isEvicted);
     Maps.filterKeys(stalls, server -> isEvicted(server.id))
         .forEach((server, finding) -> findings.put(server.id, finding));
 
@@ -288,21 +316,27 @@ final class HealthView {
   }
 
   private void startDrain(ObservedServer server, Finding finding, long now) {
-    // Requests on a broken link end only when their server leaves the routes.
-    boolean canDrain =
-        !LINK_CAUSES.contains(finding.cause())
-            && server.heartbeat.getUnflushedBytes() <= MAX_DRAINED_BYTES;
-    server.drainDeadlineNanos = now + (canDrain ? DRAIN_TIMEOUT_NANOS : 0);
+    long timeoutNanos =
+        switch (finding.cause()) {
+          case BROKEN_LINK -> BROKEN_LINK_DRAIN_TIMEOUT_NANOS;
+          case PARTITIONED, PACKET_LOSS -> 0;
+          default ->
+              server.heartbeat.getUnflushedBytes() <= MAX_DRAINED_BYTES ? DRAIN_TIMEOUT_NANOS : 0;
+        };
+    server.drain = new ObservedServer.Drain(finding, now + timeoutNanos);
     evictDataNodesOfHost(server, finding);
   }
 
-  private void fenceUndrainedServers(long now) {
+  private void finishDrains(long now) {
     for (ObservedServer server : List.copyOf(servers)) {
-      if (server.drainDeadlineNanos != null && now - server.drainDeadlineNanos >= 0) {
-        server.drainDeadlineNanos = null;
-        if (ownsRanges.test(server.getIncarnation())
+      ObservedServer.Drain drain = server.drain;
+      boolean hasRanges = drain != null && ownsRanges.test(server.getIncarnation());
+      if (drain != null && (!hasRanges || now - drain.deadlineNanos() >= 0)) {
+        server.drain = null;
+        // Requests on a broken link end only when their server leaves the routes.
+        if ((hasRanges || drain.finding().cause() == Cause.BROKEN_LINK)
             && getEvictedIncarnations().contains(server.getIncarnation())) {
-          fenceServer(server, getHistory(server.id).getFinding());
+          fenceServer(server, drain.finding());
         }
       }
     }

@@ -3,6 +3,7 @@ package io.froe.coordinator.health;
 import io.froe.protocol.Latency;
 import io.froe.protocol.NodeHealth.Cause;
 import io.froe.protocol.PeerEvidence;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -23,6 +24,9 @@ final class LinkAnalysis {
   private static final double MIN_LOSS_PERCENT = 2;
   private static final double MIN_PING_MILLIS = 25;
   private static final int MIN_BROKEN_LINK_CONNECT_COUNT = 3;
+
+  /** No server has this name. */
+  private static final NodeId COORDINATOR = NodeId.createServerId("");
 
   /** A sum of measurements, and their number. */
   private record Total(double sum, long count) {
@@ -130,6 +134,11 @@ final class LinkAnalysis {
     }
   }
 
+  /** Makes the coordinator a third node, without which two servers look alike. */
+  void addCoordinatorLink(NodeId server, Duration delay) {
+    pingMillis.addLink(server, COORDINATOR, new Total(delay.toNanos() / 1e6, 1));
+  }
+
   /** Consumes the evidence. A broken link counts against an end that {@code isEvicted}, if any. */
   Map<NodeId, Finding> findFaultyServers(LoadRatios loads, Predicate<NodeId> isEvicted) {
     Map<NodeId, Finding> findings = findPartitionedServers(isEvicted);
@@ -175,7 +184,7 @@ final class LinkAnalysis {
       findings.put(
           server,
           Finding.formatFinding(
-              Cause.PARTITIONED,
+              broken.getLinks(server).size() > 1 ? Cause.PARTITIONED : Cause.BROKEN_LINK,
               "it has no connection with peers=%s",
               broken.getLinks(server).keySet().stream().map(NodeId::name).toList()));
       broken.removeServer(server);

@@ -13,6 +13,9 @@ final class ObservedServer {
   /** One witness's latest probes of this server. */
   record WitnessReport(ObservedServer witness, PeerEvidence evidence, long receivedNanos) {}
 
+  /** The handover of an evicted server's ranges, which a fence replaces at the deadline. */
+  record Drain(Finding finding, long deadlineNanos) {}
+
   final ServerAddress address;
   final NodeId id;
   final Map<Long, WitnessReport> reportsByWitness = new TreeMap<>();
@@ -22,10 +25,15 @@ final class ObservedServer {
   @Nullable Long lastHeartbeatNanos;
   // Set from a first registration until the lock is seen: a lock not yet taken has not expired.
   boolean isTakingLock;
+  // By how much the latest of its recent heartbeats was overdue, and when that one arrived.
+  long maxLatenessNanos;
+  long maxLatenessTimeNanos;
   // Set from an eviction until the server has no ranges.
-  @Nullable Long drainDeadlineNanos;
+  @Nullable Drain drain;
+  boolean isCutOffFromDrain;
 
   Heartbeat heartbeat = Heartbeat.getDefaultInstance();
+  Duration reportDelay = Duration.ZERO;
   long nameNodeSilenceMillis;
   int stalledRoundCount;
   // In the current round. An overloaded log has old records too, but it advances.

@@ -49,7 +49,7 @@ final class ProbePlanner {
         Comparator.comparing(isEvicted::test).thenComparing(isSuspect::test);
     List<NodeId> admitted = servers.stream().filter(isEvicted.negate()).toList();
     List<NodeId> unsuspected = admitted.stream().filter(isSuspect.negate()).toList();
-    List<NodeId> probers = unsuspected.size() > 1 ? unsuspected : admitted;
+    List<NodeId> probers = unsuspected.isEmpty() ? admitted : unsuspected;
     int probeLimit =
         probers.isEmpty() ? 0 : Math.max(MIN_PROBE_LIMIT, MAX_PROBES_PER_SERVER * probers.size());
 

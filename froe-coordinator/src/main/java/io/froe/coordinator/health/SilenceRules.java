@@ -26,6 +26,9 @@ import java.util.function.ToLongFunction;
 final class SilenceRules {
   private static final int REQUIRED_WITNESS_COUNT = 2;
 
+  /** The longest pause among starved processes is many times the typical one. */
+  private static final int PEER_LATENESS_FACTOR = 10;
+
   private final Collection<ObservedServer> servers;
   private final long heartbeatNanos;
   private final long unresponsiveNanos;
@@ -50,6 +53,34 @@ final class SilenceRules {
     observingSinceNanos = now;
     lastCheckNanos = now;
     majoritySilentNanos = now;
+  }
+
+  void recordHeartbeat(ObservedServer server, long now) {
+    long latenessNanos =
+        server.lastHeartbeatNanos == null ? 0 : now - server.lastHeartbeatNanos - heartbeatNanos;
+    if (latenessNanos >= server.maxLatenessNanos
+        || now - server.maxLatenessTimeNanos >= graceNanos) {
+      server.maxLatenessNanos = latenessNanos;
+      server.maxLatenessTimeNanos = now;
+    }
+    server.lastHeartbeatNanos = now;
+  }
+
+  /**
+   * Returns the silence of a process that the recent pauses of most other servers explain. It
+   * exceeds the timeouts only while the whole cluster is slow, or after an outage of its network,
+   * when TCP's backoff stalls some connections for longer.
+   */
+  private long computeToleratedSilence(ObservedServer server) {
+    long[] latenessNanos =
+        servers.stream()
+            .filter(other -> !other.equals(server))
+            .mapToLong(other -> other.maxLatenessNanos)
+            .sorted()
+            .toArray();
+    return latenessNanos.length == 0
+        ? 0
+        : Math.min(graceNanos, PEER_LATENESS_FACTOR * latenessNanos[latenessNanos.length / 2]);
   }
 
   /**
@@ -88,6 +119,10 @@ final class SilenceRules {
       if (isLate(server, now)) {
         (trustsWitnesses ? checkWitnesses(server, now) : Optional.<Finding>empty())
             .or(() -> checkLock(server, locks, isMajoritySilent, now))
+            .filter(
+                finding ->
+                    finding.cause() == Cause.HOST_SILENT
+                        || measureSilence(server, now) >= computeToleratedSilence(server))
             .ifPresent(finding -> findings.put(server, finding));
       }
     }
@@ -112,8 +147,7 @@ final class SilenceRules {
     witnesses =
         findAgreeingWitnesses(
             server, PeerEvidence::getProcessSilenceMillis, processTimeoutNanos, now);
-    // After an outage of the network, TCP's backoff stalls connections for a while longer.
-    if (!witnesses.isEmpty() && now - majoritySilentNanos >= graceNanos) {
+    if (!witnesses.isEmpty()) {
       return Optional.of(
           Finding.formatFinding(
               Cause.PROCESS_HUNG,

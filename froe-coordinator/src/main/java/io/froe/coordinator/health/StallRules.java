@@ -16,29 +16,27 @@ final class StallRules {
   private static final int FENCED_ROUND_COUNT = 6;
 
   private final Collection<ObservedServer> servers;
-  private boolean needsCatalogSync;
-  private boolean hasCatalogSynced;
+  private boolean hasStalledServer;
 
   /** {@code servers} is a live view. */
   StallRules(Collection<ObservedServer> servers) {
     this.servers = servers;
   }
 
-  boolean needsCatalogSync() {
-    return needsCatalogSync;
+  boolean hasStalledServer() {
+    return hasStalledServer;
   }
 
-  void recordCatalogSync() {
-    hasCatalogSynced = true;
-  }
-
-  /** Ends the round, and returns the servers whose stall is their own fault. */
-  Map<ObservedServer, Finding> finishRound() {
+  /**
+   * Ends the round, and returns the servers whose stall is their own fault.
+   *
+   * @param hasTrialSucceeded whether the coordinator has synced a new log file in this round
+   */
+  Map<ObservedServer, Finding> finishRound(boolean hasTrialSucceeded) {
     List<ObservedServer> stalled = servers.stream().filter(StallRules::isStalled).toList();
     boolean isStoreWorking =
-        hasCatalogSynced && !SilenceRules.isMajority(stalled.size(), servers.size());
-    needsCatalogSync = !stalled.isEmpty();
-    hasCatalogSynced = false;
+        hasTrialSucceeded && !SilenceRules.isMajority(stalled.size(), servers.size());
+    hasStalledServer = !stalled.isEmpty();
     Map<ObservedServer, Finding> findings = new LinkedHashMap<>();
     for (ObservedServer server : servers) {
       if (!isStalled(server)) {

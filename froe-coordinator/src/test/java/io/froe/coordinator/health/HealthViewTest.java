@@ -73,7 +73,7 @@ final class HealthViewTest {
       view.recordReport(
           createReport(0, host -> false).toBuilder().setHasLogAdvanced(isAdvancing).build(),
           nowNanos);
-      view.recordCatalogSync();
+      view.recordTrialFile(/* isSynced= */ true);
       nowNanos += HealthView.ROUND_DURATION.toNanos();
       view.advanceTime(LockView.UNREACHABLE, /* isElected= */ true, nowNanos);
     }

@@ -1,5 +1,7 @@
 package io.froe.server.health;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.common.collect.ImmutableSet;
 import io.froe.client.dispatch.Dispatcher;
 import io.froe.protocol.HealthReport;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -47,6 +50,7 @@ public final class HealthReporter {
   private final PipelineProber pipelines;
   private final Duration sessionTimeout;
   private final AtomicBoolean isReporting = new AtomicBoolean();
+  private final AtomicLong reportDelayNanos = new AtomicLong();
 
   private volatile HealthVerdicts verdicts = HealthVerdicts.getDefaultInstance();
   private volatile Supplier<String> exitToken = () -> "";
@@ -57,6 +61,7 @@ public final class HealthReporter {
 
   // Confined to the timer.
   private long intervalCount;
+  private long intervalStartNanos;
   private long loadSampleNanos;
   private long sampledCpuNanos;
   private long sampledLogPosition;
@@ -98,6 +103,7 @@ public final class HealthReporter {
   /** {@code exitToken} supplies {@link HealthReport#getExitToken}. */
   public void startReports(Supplier<String> exitToken) {
     this.exitToken = exitToken;
+    intervalStartNanos = environment.getMonotonicNanos();
     environment.scheduleRepeatedly(PeerProbe.INTERVAL, this::runInterval);
   }
 
@@ -107,6 +113,9 @@ public final class HealthReporter {
   }
 
   private void runInterval() {
+    long dueNanos = intervalStartNanos + PeerProbe.INTERVAL.toNanos();
+    intervalStartNanos = environment.getMonotonicNanos();
+    reportDelayNanos.addAndGet(Math.max(0, intervalStartNanos - dueNanos));
     if (++intervalCount % INTERVALS_PER_LOAD_SAMPLE == 0) {
       sampleLoad();
     }
@@ -139,6 +148,7 @@ public final class HealthReporter {
             .setSessionTimeoutMillis(sessionTimeout.toMillis())
             .setNameNodeSilenceMillis(log.getNameNodeSilence().toMillis())
             .setCpuUsage(cpuUsage)
+            .setReportDelayMicros(NANOSECONDS.toMicros(reportDelayNanos.getAndSet(0)))
             .setHasLogAdvanced(durablePosition > reportedDurablePosition)
             .setExitToken(exitToken.get())
             .setLogBytesPerSecond(logBytesPerSecond)
@@ -150,10 +160,12 @@ public final class HealthReporter {
       // This report may wait in a stalled connection, and would then describe the past.
       report.clearPeers().clearPipelines();
     }
+    long startNanos = environment.getMonotonicNanos();
     locator
         .callOnce(HealthViewServiceGrpc.getReportHealthMethod(), report.build(), REPORT_TIMEOUT)
         .whenComplete(
             (response, failure) -> {
+              reportDelayNanos.addAndGet(environment.getMonotonicNanos() - startNanos);
               hasReportFailed = failure != null;
               if (failure != null) {
                 pipelines.setProbes(List.of());
@@ -170,7 +182,8 @@ public final class HealthReporter {
   private void applyVerdicts(HealthVerdicts response) {
     if (response.getIsEvicted() != isEvicted()) {
       logger.warn(
-          "The coordinator has {} this server", response.getIsEvicted() ? "evicted" : "readmitted");
+          "The coordinator directs clients {} this server",
+          response.getIsEvicted() ? "away from" : "back to");
       evictionListener.accept(response.getIsEvicted());
     }
     verdicts = response;

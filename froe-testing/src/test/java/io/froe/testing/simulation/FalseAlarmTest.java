@@ -3,11 +3,17 @@ package io.froe.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.protocol.NodeHealth;
+import io.froe.runtime.Cancellable;
+import io.froe.simulation.FileFault;
+import io.froe.simulation.FileOperation;
 import io.froe.simulation.LinkQuality;
+import io.froe.simulation.SimulatedHdfs;
 import io.froe.simulation.StorageNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -137,6 +143,43 @@ final class FalseAlarmTest {
     cluster.getHdfs().setNameNodeAvailable(false);
     load.runSeconds(15);
     cluster.getHdfs().setNameNodeAvailable(true);
+
+    assertNoServerEvicted();
+  }
+
+  @Test
+  void sparesServersThatNeedANewLogFileWhileAllDisksAreFull() {
+    SimulatedHdfs hdfs = cluster.getHdfs();
+    // Open files have reserved their space, which those of the first two servers have used up.
+    Set<String> writablePaths = new HashSet<>(hdfs.listFiles("/catalog"));
+    writablePaths.addAll(hdfs.listFiles("/logs"));
+    writablePaths.removeIf(path -> path.matches("/logs/[12]/.*"));
+    int fileCount = hdfs.listFiles("/logs").size();
+    Cancellable fault =
+        hdfs.addFaultInjector(
+            (process, operation, path) ->
+                operation == FileOperation.SYNC && !writablePaths.contains(path)
+                    ? FileFault.FAIL_BEFORE
+                    : null);
+    load.runSeconds(30);
+
+    assertThat(hdfs.listFiles("/logs")).hasSizeLessThan(fileCount + 30);
+    fault.cancel();
+    assertNoServerEvicted();
+  }
+
+  @Test
+  void sparesServerThatPausesLongestWhileAllAreStarved() {
+    List<Runnable> repairs =
+        cluster.getServerNames().stream()
+            .skip(1)
+            .map(name -> load.faults.starveProcess(name, Duration.ofSeconds(1)))
+            .toList();
+    load.runSeconds(3);
+    cluster.getProcess("server-0").pause();
+    load.runSeconds(4);
+    cluster.getProcess("server-0").resume();
+    repairs.forEach(Runnable::run);
 
     assertNoServerEvicted();
   }

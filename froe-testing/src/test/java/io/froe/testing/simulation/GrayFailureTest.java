@@ -7,6 +7,8 @@ import com.google.common.base.Ascii;
 import io.froe.protocol.NodeHealth;
 import io.froe.protocol.NodeHealth.Cause;
 import io.froe.runtime.filestore.StorePaths;
+import io.froe.simulation.Breakpoint;
+import io.froe.simulation.FileOperation;
 import io.froe.simulation.LinkQuality;
 import io.froe.simulation.SimulatedHdfs;
 import io.froe.simulation.StorageNode;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -124,6 +127,50 @@ final class GrayFailureTest {
       assertThat(load.listEvictedNodes()).isEmpty();
       assertThat(load.countVerdicts("evict")).isEqualTo(1);
       assertThat(load.cluster.createTable().findOwner("")).isEqualTo(VICTIM);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DELAYED_LINK", "STARVED_PROCESS", "SLOW_FILE_STORE_ACCESS"})
+  void evictsTheSlowOneOfTwoServers(ServerFault fault) throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, 2, 6)) {
+      fault.injectFault(load);
+      load.runSeconds(10);
+
+      assertThat(load.measureMaxLatency(15)).isLessThan(HEALTHY_LATENCY_SECONDS);
+      assertThat(load.listEvictedNodes()).extracting(NodeHealth::getName).containsExactly(VICTIM);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 6})
+  void pausesNoRangeOfEitherEndOfBrokenLink(int serverCount) throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, serverCount, 6)) {
+      load.cluster.setLinkOpen("server-0", "server-1", false);
+
+      assertThat(load.measureMaxLatency(10)).isLessThan(0.1);
+      assertThat(load.countVerdicts("evict.broken-link")).isEqualTo(1);
+      for (int index = 0; index < serverCount; index++) {
+        load.table.routeThrough("server-1").putRow("row-" + (100 + index) + "-forwarded", "value");
+      }
+    }
+  }
+
+  @Test
+  void directsClientsAwayFromBothEndsOfBrokenLinkUntilOneIsDrained() throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, 3, 6)) {
+      Breakpoint flush = load.cluster.getHdfs().addBreakpoint(FileOperation.CREATE_FILE, "/data/");
+      load.cluster.setLinkOpen("server-0", "server-1", false);
+
+      assertThat(load.measureMaxLatency(20)).isLessThan(0.1);
+      assertThat(load.cluster.getServerNames())
+          .filteredOn(load::isAvoided)
+          .containsExactly("server-0", "server-1");
+
+      flush.resume();
+      load.runSeconds(2);
+
+      assertThat(load.isAvoided("server-1")).isFalse();
     }
   }
 

@@ -1,16 +1,21 @@
 package io.froe.testing.simulation;
 
 import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.GetRoutesRequest;
+import io.froe.protocol.GetRoutesResponse;
 import io.froe.protocol.NodeHealth;
+import io.froe.protocol.RoutingServiceGrpc;
 import io.froe.protocol.ServerList;
 import io.froe.protocol.ServerQuery;
 import io.froe.protocol.ServerStatus;
 import io.froe.simulation.Simulation;
+import io.froe.transport.UnaryCalls;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -87,6 +92,18 @@ final class LoadedCluster implements AutoCloseable {
         .filter(node -> node.getState() == NodeHealth.State.EVICTED)
         .distinct()
         .toList();
+  }
+
+  /** Returns whether a server directs clients and load balancers to others. */
+  boolean isAvoided(String serverName) {
+    CompletableFuture<GetRoutesResponse> call =
+        UnaryCalls.startCall(
+            cluster.getClientTransport().getChannel(SimulatedCluster.getEndpoint(serverName)),
+            RoutingServiceGrpc.getGetRoutesMethod(),
+            GetRoutesRequest.getDefaultInstance(),
+            cluster.getClientTransport().createDeadline(Duration.ofSeconds(1)));
+    cluster.runUntil(call::isDone);
+    return call.join().getIsEvicted();
   }
 
   /** Counts the verdicts with {@code action}, such as {@code evict}, of any cause. */

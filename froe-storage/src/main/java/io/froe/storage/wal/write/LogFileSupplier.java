@@ -46,6 +46,9 @@ final class LogFileSupplier {
   private static final int MAX_ABANDONED_SYNC_COUNT = 8;
 
   private static final int MAX_FAILED_PIPELINE_COUNT = 12;
+  /** Each abandoned file stays until the log is trimmed, so later attempts need a trial first. */
+  private static final int MAX_UNTRIED_FILE_COUNT = 4;
+
   private static final int CLOSE_THREAD_COUNT = 4;
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
@@ -73,15 +76,18 @@ final class LogFileSupplier {
     this.settings = settings;
     this.directory = directory;
     syncRecorder = new SyncRecorder(environment);
-    // A file below the size limit has room for a link and for the longest batch.
-    maxFileLength =
-        Chunks.roundUpToChunk(settings.get(LogSettings.FILE_SIZE))
-            + 3 * Chunks.LENGTH
-            + Chunks.getStoredLength(BatchHeader.MAX_UNCOMPRESSED_LENGTH);
+    maxFileLength = computeMaxFileLength(settings);
     headerSyncTimeout = settings.get(LogSettings.SLOW_SYNC_TIMEOUT).multipliedBy(2);
     syncExecutor = environment.createExecutor("log-header", MAX_ABANDONED_SYNC_COUNT + 1);
     closeExecutor = environment.createExecutor("log-close", CLOSE_THREAD_COUNT);
     prefixCopier = new PrefixCopier(environment, fileStore);
+  }
+
+  /** A file below the size limit has room for a link and for the longest batch. */
+  static long computeMaxFileLength(Settings settings) {
+    return Chunks.roundUpToChunk(settings.get(LogSettings.FILE_SIZE))
+        + 3 * Chunks.LENGTH
+        + Chunks.getStoredLength(BatchHeader.MAX_UNCOMPRESSED_LENGTH);
   }
 
   SyncRecorder getSyncRecorder() {
@@ -108,9 +114,13 @@ final class LogFileSupplier {
   LogFile createFile(Set<String> avoidedNodes) throws FileNotFoundException {
     Queue<Set<String>> failedPipelines = EvictingQueue.create(MAX_FAILED_PIPELINE_COUNT);
     Duration syncTimeout = headerSyncTimeout;
+    long firstFileNumber = nextFileNumber;
     for (int failureCount = 0; !isStopped; failureCount++) {
       String path = LogFileNames.getPath(directory, nextFileNumber);
       try {
+        if (nextFileNumber - firstFileNumber >= MAX_UNTRIED_FILE_COUNT) {
+          TrialLogFile.writeFile(environment, fileStore, settings, avoidedNodes);
+        }
         environment.reachProbe("wal.create-file");
         LogFile file =
             new LogFile(
