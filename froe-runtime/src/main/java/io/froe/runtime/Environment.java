@@ -32,6 +32,11 @@ public interface Environment {
     return 0;
   }
 
+  /** Returns the recent busy share of the host's processors, from 0 to 1; 0 if it is unknown. */
+  default double getHostCpuLoad() {
+    return 0;
+  }
+
   /** Creates a pool that starts tasks in submission order, at most {@code threadCount} at once. */
   Executor createExecutor(String name, int threadCount);
 

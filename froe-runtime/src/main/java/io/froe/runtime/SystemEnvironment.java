@@ -5,10 +5,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.management.OperatingSystemMXBean;
 import io.froe.runtime.network.TimeSlice;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Queue;
@@ -85,6 +87,12 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public int getProcessorCount() {
     return Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
+  public double getHostCpuLoad() {
+    double load = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
+    return load > 0 ? load : 0; // Negative or NaN if it is unknown.
   }
 
   @Override

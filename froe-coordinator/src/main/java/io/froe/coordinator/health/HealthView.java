@@ -143,6 +143,7 @@ final class HealthView {
     witness.sessionTimeoutNanos = MILLISECONDS.toNanos(report.getSessionTimeoutMillis());
     witness.nameNodeSilenceMillis = report.getNameNodeSilenceMillis();
     witness.hasLogAdvanced |= report.getHasLogAdvanced();
+    witness.hostCpuLoad = report.getHostCpuLoad();
     witness.cpuUsage = report.getCpuUsage();
     witness.logBytesPerSecond = report.getLogBytesPerSecond();
     report.getPipelinesList().forEach(evidence -> pipelines.addEvidence(witness.id, evidence));

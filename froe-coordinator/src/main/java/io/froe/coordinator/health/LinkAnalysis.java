@@ -153,7 +153,9 @@ final class LinkAnalysis {
               outlier.peerValue));
     }
     findings.keySet().forEach(pingMillis::removeServer);
-    for (Outlier outlier : pingMillis.removeOutliers(MIN_PING_MILLIS, loads::getLatencyFactor)) {
+    for (Outlier outlier :
+        pingMillis.removeOutliers(
+            loads.scaleMinLatency(MIN_PING_MILLIS), loads::getLatencyFactor)) {
       findings.put(
           outlier.server,
           Finding.formatFinding(

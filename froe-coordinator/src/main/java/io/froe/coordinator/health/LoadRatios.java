@@ -15,9 +15,13 @@ final class LoadRatios {
   private static final double BASE_CPU_USAGE = 0.25;
   private static final double BASE_LOG_BYTES_PER_SECOND = 20_000;
 
+  private static final double MIN_IDLE_SHARE = 0.2;
+
+  private final double idleShare;
   private final Map<NodeId, Double> ratiosByServer = new TreeMap<>();
 
   LoadRatios(Collection<ObservedServer> servers) {
+    idleShare = Math.max(MIN_IDLE_SHARE, 1 - computeMedian(servers, server -> server.hostCpuLoad));
     addRatios(servers, server -> server.operationsPerSecond + BASE_OPERATIONS_PER_SECOND);
     addRatios(servers, server -> server.cpuUsage + BASE_CPU_USAGE);
     addRatios(servers, server -> server.logBytesPerSecond + BASE_LOG_BYTES_PER_SECOND);
@@ -36,12 +40,25 @@ final class LoadRatios {
     return getRatio(server) * getRatio(server);
   }
 
-  private void addRatios(
+  /**
+   * Returns the latency up to which no node is slow, given that of an idle cluster. A busy cluster
+   * queues at whichever host saturates first, and has no capacity to replace it.
+   */
+  double scaleMinLatency(double idleMillis) {
+    return idleMillis / idleShare;
+  }
+
+  private static double computeMedian(
       Collection<ObservedServer> servers, ToDoubleFunction<ObservedServer> load) {
     double[] loads = servers.stream().mapToDouble(load).sorted().toArray();
+    return loads.length == 0 ? 0 : loads[(loads.length - 1) / 2];
+  }
+
+  private void addRatios(
+      Collection<ObservedServer> servers, ToDoubleFunction<ObservedServer> load) {
+    double median = computeMedian(servers, load);
     for (ObservedServer server : servers) {
-      ratiosByServer.merge(
-          server.id, load.applyAsDouble(server) / loads[(loads.length - 1) / 2], Math::max);
+      ratiosByServer.merge(server.id, load.applyAsDouble(server) / median, Math::max);
     }
   }
 }

@@ -39,6 +39,7 @@ final class ObservedServer {
   // In the current round. An overloaded log has old records too, but it advances.
   boolean hasLogAdvanced;
   double cpuUsage;
+  double hostCpuLoad;
   double logBytesPerSecond;
   // A moving average, which follows a new hot range only after several seconds.
   double operationsPerSecond;

@@ -83,7 +83,7 @@ final class PipelineAnalysis {
                           sample -> sample.millis / loads.getLatencyFactor(sample.pipeline.server))
                       .max()
                       .orElseThrow());
-          if (bestMillis <= MIN_SYNC_MILLIS) {
+          if (bestMillis <= loads.scaleMinLatency(MIN_SYNC_MILLIS)) {
             return;
           }
           double[] others =

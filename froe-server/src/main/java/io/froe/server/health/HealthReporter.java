@@ -56,6 +56,7 @@ public final class HealthReporter {
   private volatile Supplier<String> exitToken = () -> "";
   private volatile boolean hasReportFailed;
   private volatile double cpuUsage;
+  private volatile double hostCpuLoad;
   private volatile long reportedDurablePosition;
   private volatile double logBytesPerSecond;
 
@@ -87,6 +88,7 @@ public final class HealthReporter {
     sessionTimeout = settings.get(RuntimeSettings.LOCK_SESSION_TIMEOUT);
     loadSampleNanos = environment.getMonotonicNanos();
     sampledCpuNanos = environment.getProcessCpuNanos();
+    hostCpuLoad = environment.getHostCpuLoad();
   }
 
   /** Returns the service that answers the pings of other servers. */
@@ -133,6 +135,7 @@ public final class HealthReporter {
     long now = environment.getMonotonicNanos();
     long cpuNanos = environment.getProcessCpuNanos();
     cpuUsage = (double) (cpuNanos - sampledCpuNanos) / (now - loadSampleNanos);
+    hostCpuLoad = environment.getHostCpuLoad();
     long logPosition = log.getAppendPosition();
     logBytesPerSecond = (logPosition - sampledLogPosition) * 1e9 / (now - loadSampleNanos);
     sampledLogPosition = logPosition;
@@ -148,6 +151,7 @@ public final class HealthReporter {
             .setSessionTimeoutMillis(sessionTimeout.toMillis())
             .setNameNodeSilenceMillis(log.getNameNodeSilence().toMillis())
             .setCpuUsage(cpuUsage)
+            .setHostCpuLoad(hostCpuLoad)
             .setReportDelayMicros(NANOSECONDS.toMicros(reportDelayNanos.getAndSet(0)))
             .setHasLogAdvanced(durablePosition > reportedDurablePosition)
             .setExitToken(exitToken.get())
