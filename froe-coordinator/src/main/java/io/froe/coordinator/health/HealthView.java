@@ -90,7 +90,7 @@ final class HealthView {
 
   /** Adds a live server; {@code isNew} unless it registered in an earlier term. */
   void addServer(ServerAddress address, boolean isNew) {
-    ObservedServer server = new ObservedServer(address, defaultSessionTimeout);
+    ObservedServer server = new ObservedServer(address, defaultSessionTimeout, roundStartNanos);
     server.isTakingLock = isNew;
     for (ObservedServer other : List.copyOf(servers)) {
       if (isNew && other.address.getEndpoint().equals(address.getEndpoint())) {

@@ -18,6 +18,7 @@ final class ObservedServer {
 
   final ServerAddress address;
   final NodeId id;
+  final long addedNanos;
   final Map<Long, WitnessReport> reportsByWitness = new TreeMap<>();
 
   long sessionTimeoutNanos;
@@ -44,7 +45,8 @@ final class ObservedServer {
   // A moving average, which follows a new hot range only after several seconds.
   double operationsPerSecond;
 
-  ObservedServer(ServerAddress address, Duration sessionTimeout) {
+  ObservedServer(ServerAddress address, Duration sessionTimeout, long addedNanos) {
+ this.addedNanos = addedNanos;
     this.address = address;
     id = NodeId.createServerId(address.getName());
     sessionTimeoutNanos = sessionTimeout.toNanos();

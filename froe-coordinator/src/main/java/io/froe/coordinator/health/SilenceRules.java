@@ -147,7 +147,8 @@ final class SilenceRules {
     witnesses =
         findAgreeingWitnesses(
             server, PeerEvidence::getProcessSilenceMillis, processTimeoutNanos, now);
-    if (!witnesses.isEmpty()) {
+    // A new process runs cold code, so at first only its lock decides.
+    if (!witnesses.isEmpty() && now - server.addedNanos >= graceNanos) {
       return Optional.of(
           Finding.formatFinding(
               Cause.PROCESS_HUNG,
