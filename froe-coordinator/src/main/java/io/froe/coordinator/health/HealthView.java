@@ -40,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 final class HealthView {
   static final Duration ROUND_DURATION = Duration.ofSeconds(1);
 
-  private static final long MIN_LONG_PAUSE_NANOS = MILLISECONDS.toNanos(4000);
   private static final long DRAIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
 
   /** Such a server may be healthy, and serves its own ranges at full speed. */
@@ -260,7 +259,7 @@ final class HealthView {
       }
     }
     servers.stream()
-        .filter(server -> isInAllowedPause(server, now))
+        .filter(server -> silenceRules.isInAllowedPause(server, now))
         .forEach(server -> findings.remove(server.id));
     Map<ObservedServer, Finding> stalls = stallRules.finishRound(hasTrialSucceeded);
     needsTrialFile =
@@ -308,12 +307,6 @@ final class HealthView {
     } else if (!wasSuspect && history.getBadRoundCount() >= NodeHistory.SUSPECT_ROUND_COUNT) {
       verdicts.add(new Verdict(Action.SUSPECT, node, 0, finding));
     }
-  }
-
-  /** A server with a long session timeout may pause for that long, which is not slowness. */
-  private static boolean isInAllowedPause(ObservedServer server, long now) {
-    long silenceNanos = server.lastHeartbeatNanos == null ? 0 : now - server.lastHeartbeatNanos;
-    return silenceNanos > MIN_LONG_PAUSE_NANOS && silenceNanos < server.sessionTimeoutNanos;
   }
 
   private void startDrain(ObservedServer server, Finding finding, long now) {

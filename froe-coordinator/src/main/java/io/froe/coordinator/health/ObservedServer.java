@@ -46,7 +46,7 @@ final class ObservedServer {
   double operationsPerSecond;
 
   ObservedServer(ServerAddress address, Duration sessionTimeout, long addedNanos) {
- this.addedNanos = addedNanos;
+    this.addedNanos = addedNanos;
     this.address = address;
     id = NodeId.createServerId(address.getName());
     sessionTimeoutNanos = sessionTimeout.toNanos();

@@ -25,6 +25,7 @@ import java.util.function.ToLongFunction;
  */
 final class SilenceRules {
   private static final int REQUIRED_WITNESS_COUNT = 2;
+  private static final long MIN_LONG_PAUSE_NANOS = MILLISECONDS.toNanos(4000);
 
   /** The longest pause among starved processes is many times the typical one. */
   private static final int PEER_LATENESS_FACTOR = 10;
@@ -64,6 +65,13 @@ final class SilenceRules {
       server.maxLatenessTimeNanos = now;
     }
     server.lastHeartbeatNanos = now;
+  }
+
+  /** A pause that a long session timeout or the pauses of its peers allow is not slowness. */
+  boolean isInAllowedPause(ObservedServer server, long now) {
+    long silenceNanos = server.lastHeartbeatNanos == null ? 0 : now - server.lastHeartbeatNanos;
+    return (silenceNanos > MIN_LONG_PAUSE_NANOS && silenceNanos < server.sessionTimeoutNanos)
+        || (silenceNanos >= 2 * heartbeatNanos && silenceNanos < computeToleratedSilence(server));
   }
 
   /**

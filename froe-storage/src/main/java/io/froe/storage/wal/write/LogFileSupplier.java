@@ -46,6 +46,7 @@ final class LogFileSupplier {
   private static final int MAX_ABANDONED_SYNC_COUNT = 8;
 
   private static final int MAX_FAILED_PIPELINE_COUNT = 12;
+
   /** Each abandoned file stays until the log is trimmed, so later attempts need a trial first. */
   private static final int MAX_UNTRIED_FILE_COUNT = 4;
 
