@@ -32,6 +32,9 @@
     <micrometer.version>1.18.0</micrometer.version>
     <slf4j.version>2.0.17</slf4j.version>
     <excludedGroups>full</excludedGroups>
+    <integration.excluded.groups>full</integration.excluded.groups>
+    <!-- One cluster under test for every 8 cores, and at least one. -->
+    <integration.fork.count>0.125C</integration.fork.count>
     <!-- Leaves the processors to the clusters under test. The load tests of the full profile need the optimizing compiler. -->
     <integration.jvm.options>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</integration.jvm.options>
     <!-- Callback registration returns a future that is rarely needed, and records hold byte arrays to avoid copies. -->
@@ -430,6 +433,7 @@
         <configuration>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <argLine>-Xmx3g -XX:+UseParallelGC</argLine>
+          <forkCount>0.25C</forkCount>
         </configuration>
       </plugin>
       <plugin>
@@ -438,6 +442,8 @@
         <configuration>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <argLine>-Xmx3g ${integration.jvm.options}</argLine>
+          <!-- Hadoop's client keeps connections and logins in static fields. -->
+          <reuseForks>false</reuseForks>
         </configuration>
         <executions>
           <execution>
@@ -445,6 +451,10 @@
               <goal>integration-test</goal>
               <goal>verify</goal>
             </goals>
+            <configuration>
+              <excludedGroups>${integration.excluded.groups}</excludedGroups>
+              <forkCount>${integration.fork.count}</forkCount>
+            </configuration>
           </execution>
         </executions>
       </plugin>
@@ -477,6 +487,7 @@
       <id>full</id>
       <properties>
         <excludedGroups />
+        <integration.excluded.groups>exclusive</integration.excluded.groups>
         <integration.jvm.options />
       </properties>
       <modules>

@@ -48,6 +48,7 @@ import org.junit.jupiter.api.Test;
  * neither happened.
  */
 @Tag("full")
+@Tag("exclusive")
 class OverloadIT {
   private static final String PARENT = "projects/test/instances/test";
   private static final int BATCH_ROW_COUNT = 200;

@@ -55,6 +55,7 @@ import org.junit.jupiter.api.io.TempDir;
  * lines that start with "scale:".
  */
 @Tag("full")
+@Tag("exclusive")
 final class ControlPlaneScaleIT {
   private static final int SERVER_COUNT = Integer.getInteger("froe.scale.servers", 400);
   private static final int RANGE_COUNT = Integer.getInteger("froe.scale.ranges", 80_000);

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
 @Tag("full")
+@Tag("exclusive")
 class StressIT {
   @Test
   void serversWithSmallHeapsSurviveExtremeRequests(@TempDir Path directory) throws IOException {
