@@ -47,6 +47,8 @@ final class FroeDaemons {
     LockService lockService = CuratorLockService.connect(settings);
     VerdictTracker tracker = new VerdictTracker(settings, transport);
     transport.addService(tracker.bindService());
+    ClassPreloader.preloadJars(
+        List.of(GrpcTransport.class, HdfsFileStore.class, FroeClient.class, TableServer.class));
     TableServer server =
         TableServer.start(
             environment,
@@ -58,9 +60,6 @@ final class FroeDaemons {
     String exitToken = UUID.randomUUID().toString();
     server.setExitToken(exitToken);
     lockService.watchCoordinator(ExitNotices.startWatcher(exitToken));
-    ClassPreloader.schedulePreload(
-        environment,
-        List.of(GrpcTransport.class, HdfsFileStore.class, FroeClient.class, TableServer.class));
     ServingWarmUp.scheduleWarmUp(environment, settings, fileStore, server);
     Duration stopTimeout = settings.get(DaemonSettings.SERVER_STOP_TIMEOUT);
     Runtime.getRuntime()
@@ -97,6 +96,7 @@ final class FroeDaemons {
     LockService lockService = CuratorLockService.connect(settings);
     VerdictTracker tracker = new VerdictTracker(settings, transport);
     transport.addService(tracker.bindService());
+    ClassPreloader.preloadJars(List.of(GrpcTransport.class, Coordinator.class));
     Coordinator coordinator =
         Coordinator.start(environment, settings, fileStore, lockService, transport);
     ExitNotices.startReceiver(
@@ -104,7 +104,6 @@ final class FroeDaemons {
             new InetSocketAddress(
                 settings.get(RuntimeSettings.NODE_HOST), settings.get(RuntimeSettings.NODE_PORT))),
         coordinator::submitExitNotice);
-    ClassPreloader.schedulePreload(environment, List.of(GrpcTransport.class, Coordinator.class));
     tracker.startPolls(
         environment,
         lockService,

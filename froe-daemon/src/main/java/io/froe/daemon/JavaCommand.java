@@ -66,6 +66,8 @@ public final class JavaCommand {
     if (role == Role.SERVER && settings.get(DaemonSettings.SERVER_PRE_TOUCH)) {
       command.add("-XX:+AlwaysPreTouch");
     }
+    // Otherwise the classes that a daemon loads in its first minute cause several collections.
+    command.add("-XX:MetaspaceSize=256m");
     command.add("-XX:+ExitOnOutOfMemoryError");
     if (Runtime.version().feature() < FIRST_JDK_WITH_REGION_PINNING) {
       // The native codecs hold off collections. By default an allocation that is delayed three
