@@ -32,6 +32,9 @@
     <micrometer.version>1.18.0</micrometer.version>
     <slf4j.version>2.0.17</slf4j.version>
     <excludedGroups>full</excludedGroups>
+    <!-- On two cores, a second fork gains more than the optimizing compiler. -->
+    <unit.fork.count>2</unit.fork.count>
+    <unit.jvm.options>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m</unit.jvm.options>
     <integration.excluded.groups>full</integration.excluded.groups>
     <!-- One cluster under test for every 8 cores, and at least one. -->
     <integration.fork.count>0.125C</integration.fork.count>
@@ -432,8 +435,8 @@
         <version>3.6.1</version>
         <configuration>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
-          <argLine>-Xmx3g -XX:+UseParallelGC</argLine>
-          <forkCount>0.25C</forkCount>
+          <argLine>-Xmx3g -XX:+UseParallelGC ${unit.jvm.options}</argLine>
+          <forkCount>${unit.fork.count}</forkCount>
         </configuration>
       </plugin>
       <plugin>
@@ -487,6 +490,8 @@
       <id>full</id>
       <properties>
         <excludedGroups />
+        <unit.fork.count>0.25C</unit.fork.count>
+        <unit.jvm.options />
         <integration.excluded.groups>exclusive</integration.excluded.groups>
         <integration.jvm.options />
       </properties>

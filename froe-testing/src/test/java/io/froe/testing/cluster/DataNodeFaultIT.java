@@ -1,6 +1,7 @@
 package io.froe.testing.cluster;
 
 import static io.froe.testing.cluster.TestClusters.TIMEOUT;
+import static io.froe.testing.cluster.TestClusters.startStoppedNodes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.cli.admin.ReplicaWaiter;
@@ -64,7 +65,7 @@ final class DataNodeFaultIT {
       scenario.verifyHistory();
     } finally {
       Files.deleteIfExists(StalledDiskPlugin.getMarkerFile(dataNodes.get(2)));
-      startStoppedNodes();
+      startStoppedNodes(cluster);
     }
   }
 
@@ -93,7 +94,7 @@ final class DataNodeFaultIT {
       cluster.killNodes(cluster.getNodes().stream().map(Node::name).toList());
       cluster.destroyNode(dataNodes.get(2).name());
       cluster.destroyNode(dataNodes.get(3).name());
-      startStoppedNodes();
+      startStoppedNodes(cluster);
 
       scenario.verifyHistory();
       ReplicaWaiter.awaitReplicas(cluster.getAdminClient(), TIMEOUT, progress -> {});
@@ -119,14 +120,5 @@ final class DataNodeFaultIT {
     } finally {
       Files.writeString(excludeFile, "");
     }
-  }
-
-  private static void startStoppedNodes() throws IOException {
-    for (Node node : cluster.getNodes()) {
-      if (!cluster.isRunning(node.name())) {
-        cluster.startNode(node.name());
-      }
-    }
-    cluster.awaitServing(TIMEOUT);
   }
 }

@@ -2,6 +2,7 @@ package io.froe.testing.cluster;
 
 import static io.froe.runtime.Failures.joinFuture;
 import static io.froe.testing.cluster.TestClusters.TIMEOUT;
+import static io.froe.testing.cluster.TestClusters.startStoppedNodes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -38,6 +39,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 
@@ -85,7 +87,7 @@ class RecoveryIT {
 
   @BeforeEach
   void writeBacklog(TestInfo test) throws IOException {
-    startStoppedNodes();
+    startStoppedNodes(cluster);
     scenario = new Scenario(cluster, test.getTestMethod().orElseThrow().getName());
     backlog = scenario.getBacklog();
     backlog.writeEdits(3000);
@@ -126,6 +128,7 @@ class RecoveryIT {
   }
 
   @Test
+  @Tag("full")
   void recoversRangeWhoseNewOwnerIsKilledBeforeItsFlush() throws IOException {
     try (FileSystem hdfs =
         FileSystem.newInstance(HdfsDefaults.createConfiguration(cluster.getSettings()))) {
@@ -154,11 +157,12 @@ class RecoveryIT {
   }
 
   @Test
+  @Tag("full")
   void recoversAfterEveryServerAndCoordinatorIsKilledAtOnce() throws IOException {
     List<ServerAddress> victims = scenario.listLiveServers();
 
     cluster.killNodes(listNames(Role.SERVER, Role.COORDINATOR));
-    startStoppedNodes();
+    startStoppedNodes(cluster);
 
     scenario.verifyService();
     assertThat(scenario.listLiveServers()).hasSize(4).doesNotContainAnyElementsOf(victims);
@@ -176,6 +180,7 @@ class RecoveryIT {
   }
 
   @Test
+  @Tag("full")
   void coordinatorPausedDuringSplitYieldsWhenResumed() throws IOException {
     Node coordinator = cluster.findActiveCoordinator().orElseThrow();
     ServerAddress victim = startLongSplit();
@@ -189,6 +194,7 @@ class RecoveryIT {
   }
 
   @Test
+  @Tag("full")
   void workerPausedPastItsClaimResumesAfterAnotherFinishedItsTask() throws IOException {
     ServerAddress victim = startLongSplit();
     ServerAddress worker = scenario.findServer(PAUSED_WORKER);
@@ -252,6 +258,7 @@ class RecoveryIT {
   }
 
   @Test
+  @Tag("full")
   void acknowledgesNoWriteWithTwoDataNodes() throws IOException {
     List<MutateRowRequest> writes = new ArrayList<>();
     for (String server : listNames(Role.SERVER)) {
@@ -265,17 +272,18 @@ class RecoveryIT {
     try {
       results.forEach(result -> assertThatIOException().isThrownBy(() -> joinFuture(result)));
     } finally {
-      startStoppedNodes();
+      startStoppedNodes(cluster);
     }
   }
 
   @Test
+  @Tag("full")
   void servesThroughWipeOfZooKeeperAndStillRecovers() throws IOException {
     List<ServerAddress> servers = scenario.listLiveServers();
 
     cluster.destroyNode("zookeeper-0");
     scenario.verifyService();
-    startStoppedNodes();
+    startStoppedNodes(cluster);
 
     assertThat(scenario.listLiveServers()).isEqualTo(servers);
     cluster.killNode(cluster.findActiveCoordinator().orElseThrow().name());
@@ -331,14 +339,5 @@ class RecoveryIT {
         .flatMap(role -> cluster.getNodes(role).stream())
         .map(Node::name)
         .toList();
-  }
-
-  private static void startStoppedNodes() throws IOException {
-    for (Node node : cluster.getNodes()) {
-      if (!cluster.isRunning(node.name())) {
-        cluster.startNode(node.name());
-      }
-    }
-    cluster.awaitServing(TIMEOUT);
   }
 }

@@ -3,6 +3,11 @@ package io.froe.testing.cluster;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.froe.cli.cluster.LocalCluster;
+import io.froe.cli.cluster.Node;
+import io.froe.protocol.CoordinatorQuery;
+import io.froe.protocol.CoordinatorStatus;
+import io.froe.runtime.process.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,9 +18,12 @@ public final class TestClusters {
   /** Bounds every wait. It is no promise of speed: the machine may have two loaded cores. */
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-  /** The optimizing compiler and the verifier cost short-lived processes more than they gain. */
+  /**
+   * The optimizing compiler and the verifier cost short-lived processes more than they gain. A
+   * server's low compiler priority is meant for that compiler, and would starve the remaining one.
+   */
   public static final String JVM_OPTIONS =
-      "-XX:TieredStopAtLevel=1 -XX:-BytecodeVerificationRemote";
+      "-XX:TieredStopAtLevel=1 -XX:CompilerThreadPriority=0 -XX:-BytecodeVerificationRemote";
 
   public static final ImmutableMap<String, String> SMALL_MACHINE_SETTINGS =
       ImmutableMap.of(
@@ -32,6 +40,31 @@ public final class TestClusters {
     Path directory = Path.of("target", "clusters", testClass.getSimpleName()).toAbsolutePath();
     deleteDirectory(directory);
     return Files.createDirectories(directory);
+  }
+
+  /**
+   * Returns when every node runs and none is evicted. A server that consecutive tests kill is
+   * evicted, and would get neither ranges nor connections in the next test.
+   */
+  public static void startStoppedNodes(LocalCluster cluster) throws IOException {
+    for (Node node : cluster.getNodes()) {
+      if (!cluster.isRunning(node.name())) {
+        cluster.startNode(node.name());
+      }
+    }
+    cluster.awaitServing(TIMEOUT);
+    Polling.waitUntil(
+        "no node is evicted",
+        TIMEOUT,
+        () -> {
+          CoordinatorStatus status =
+              cluster
+                  .getAdminClient()
+                  .callAdmin(
+                      TIMEOUT,
+                      stub -> stub.getCoordinatorStatus(CoordinatorQuery.getDefaultInstance()));
+          return status.getEvictedServerCount() + status.getEvictedDataNodeCount() == 0;
+        });
   }
 
   static void deleteDirectory(Path directory) throws IOException {

@@ -12,6 +12,7 @@ import io.froe.daemon.config.Role;
 import io.froe.runtime.Failures;
 import io.froe.runtime.Settings;
 import io.froe.runtime.process.PortRange;
+import io.froe.testing.cluster.TestClusters;
 import io.froe.transport.GrpcTransport;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
@@ -65,12 +66,7 @@ final class GoogleClientsIT {
 
   @BeforeEach
   void restartKilledServers() throws IOException {
-    for (var server : cluster.getNodes(Role.SERVER)) {
-      if (!cluster.isRunning(server.name())) {
-        cluster.startNode(server.name());
-      }
-    }
-    cluster.awaitServing(LocalCluster.START_TIMEOUT);
+    TestClusters.startStoppedNodes(cluster);
   }
 
   @Test
