@@ -1,7 +1,7 @@
 package io.froe.transport;
 
 import com.google.common.collect.Streams;
-import io.froe.runtime.network.TimeSlice;
+import io.froe.runtime.TimeSlice;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelFuture;
 import io.grpc.netty.shaded.io.netty.channel.IoEventLoop;

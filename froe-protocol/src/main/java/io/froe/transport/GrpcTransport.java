@@ -65,6 +65,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   }
 
   private final Credentials credentials;
+  private final int networkThreadCount;
   private final SocketBulkStreams bulkStreams;
 
   private final PartialRequestLimiter partialRequestLimiter;
@@ -83,7 +84,11 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   private record Peer(ManagedChannel channel, AtomicLong lastReconnectNanos) {}
 
   private GrpcTransport(
-      Credentials credentials, MemoryPlan.DirectLimits limits, int pollingThreadCount) {
+      Credentials credentials,
+      MemoryPlan.DirectLimits limits,
+      int pollingThreadCount,
+      int networkThreadCount) {
+    this.networkThreadCount = networkThreadCount;
     dataLoops = pollingThreadCount == 0 ? null : EventLoops.createPollingLoops(pollingThreadCount);
     BufferPoolMXBean directMemory =
         ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
@@ -104,11 +109,17 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   }
 
   public static GrpcTransport create(Settings settings) {
+    return create(settings, Runtime.getRuntime().availableProcessors());
+  }
+
+  /** Each network thread of a listening transport holds three file descriptors. */
+  public static GrpcTransport create(Settings settings, int networkThreadCount) {
 
     return new GrpcTransport(
         Credentials.loadFrom(settings),
         MemoryPlan.getDirectLimits(settings, Runtime.getRuntime().maxMemory()),
-        settings.get(RuntimeSettings.POLLING_THREADS));
+        settings.get(RuntimeSettings.POLLING_THREADS),
+        networkThreadCount);
   }
 
   @Override
@@ -217,8 +228,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
 
   private synchronized EventLoops getDataLoops() {
     if (dataLoops == null) {
-      dataLoops =
-          EventLoops.createBlockingLoops("network", Runtime.getRuntime().availableProcessors());
+      dataLoops = EventLoops.createBlockingLoops("network", networkThreadCount);
     }
     return dataLoops;
   }

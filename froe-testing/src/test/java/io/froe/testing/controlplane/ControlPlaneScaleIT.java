@@ -255,7 +255,7 @@ final class ControlPlaneScaleIT {
             .withValue(RuntimeSettings.NODE_HOST, host)
             .withValue(RuntimeSettings.NODE_PORT, Integer.toString(port));
     SystemEnvironment stubEnvironment = SystemEnvironment.createEmbedded();
-    GrpcTransport transport = GrpcTransport.create(settings);
+    GrpcTransport transport = GrpcTransport.create(settings, /* networkThreadCount= */ 1);
     CuratorLockService locks = CuratorLockService.connect(settings);
     return new StubProcess(
         StubServer.startServer(stubEnvironment, settings, fileStore, locks, transport, behavior),

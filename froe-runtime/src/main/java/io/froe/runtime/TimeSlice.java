@@ -1,4 +1,4 @@
-package io.froe.runtime.network;
+package io.froe.runtime;
 
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
