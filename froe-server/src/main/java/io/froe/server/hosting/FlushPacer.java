@@ -21,6 +21,11 @@ final class FlushPacer {
   /** A further thread starts when this many flushes are overdue for each active thread. */
   private static final int OVERDUE_FLUSHES_PER_THREAD = 3;
 
+  /** A flush at this rate delays no sync noticeably. */
+  private static final long MIN_BYTES_PER_SECOND = 8 << 20;
+
+  private static final double RATE_WINDOW_SECONDS = 2;
+
   /**
    * A range that is past the limit.
    *
@@ -34,6 +39,8 @@ final class FlushPacer {
   private long lastAppendPosition;
   private long lastStartNanos;
   private double creditBytes;
+  private long lastUpdateNanos;
+  private double creditBytesPerSecond;
   private boolean isLate;
   private boolean isLogIdle;
 
@@ -46,6 +53,7 @@ final class FlushPacer {
     this.environment = environment;
     this.deadlineAgeBytes = deadlineAgeBytes;
     maxGapNanos = maxGap.toNanos();
+    lastUpdateNanos = environment.getMonotonicNanos();
     lastStartNanos = environment.getMonotonicNanos();
   }
 
@@ -62,10 +70,28 @@ final class FlushPacer {
         ratio = Math.max(ratio, overdueBytes / (ageBytes * Math.log(deadlineAgeBytes / ageBytes)));
       }
     }
-    creditBytes =
-        Math.min(overdueBytes, creditBytes + ratio * (appendPosition - lastAppendPosition));
+    double earnedBytes = ratio * (appendPosition - lastAppendPosition);
+    long nowNanos = environment.getMonotonicNanos();
+    creditBytesPerSecond =
+        (creditBytesPerSecond * RATE_WINDOW_SECONDS + earnedBytes)
+            / (RATE_WINDOW_SECONDS + (nowNanos - lastUpdateNanos) / 1e9);
+    lastUpdateNanos = nowNanos;
+    creditBytes = Math.min(overdueBytes, creditBytes + earnedBytes);
     isLogIdle = appendPosition == lastAppendPosition;
     lastAppendPosition = appendPosition;
+  }
+
+  /**
+   * Returns the rate at which a flush keeps up with the credit even if its edits are
+   * incompressible, or 0 for no limit.
+   */
+  long getBytesPerSecond() {
+    return isLate ? 0 : Math.max(MIN_BYTES_PER_SECOND, (long) creditBytesPerSecond);
+  }
+
+  /** Returns whether nothing was appended between the last two updates. */
+  boolean isLogIdle() {
+    return isLogIdle;
   }
 
   /** Returns whether a flush may start beside {@code activeCount} others, and if so debits it. */

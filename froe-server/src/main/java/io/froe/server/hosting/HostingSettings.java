@@ -51,7 +51,7 @@ public final class HostingSettings {
       Setting.defineSize(
           "flush.recovered-bytes-per-second",
           "16MB",
-          "Rate of each such flush, while neither memory nor log space is short. 0: no limit.");
+          "Highest rate of each such flush, while neither memory nor log space is short. It falls to a fifth while log syncs are slow. 0: no limit.");
   public static final Setting<Duration> RECOVERED_FLUSH_DEFERRAL =
       Setting.defineDuration(
           "flush.recovered-deferral",

@@ -40,10 +40,11 @@ final class MaintenanceScheduler {
   private final RangeTasks flushes;
   private final RangeTasks compactions;
   private final FlushPacer pacer;
+  private final ColdFlushPacer coldPacer;
   private final long flushSize;
 
   private final int recoveredFlushLimit;
-  private final long recoveredFlushRate;
+
   private final long recoveredDeferralNanos;
   private volatile int largestFileCount;
   private volatile long debtBytes;
@@ -86,7 +87,7 @@ final class MaintenanceScheduler {
     flushSize = settings.get(HostingSettings.FLUSH_SIZE);
 
     recoveredFlushLimit = settings.get(HostingSettings.RECOVERED_FLUSH_THREADS);
-    recoveredFlushRate = settings.get(HostingSettings.RECOVERED_FLUSH_RATE);
+    coldPacer = new ColdFlushPacer(environment, settings);
     recoveredDeferralNanos = settings.get(HostingSettings.RECOVERED_FLUSH_DEFERRAL).toNanos();
     debtSampleNanos = environment.getMonotonicNanos();
     Gauge.builder("froe.compaction.debt.bytes", () -> debtBytes)
@@ -107,10 +108,8 @@ final class MaintenanceScheduler {
     for (HostedRange hosted : ranges.getRanges()) {
       RangeStatistics statistics = hosted.range.getStatistics();
       candidates.add(new Candidate(hosted, statistics));
-      if (hosted.isFlushing
-          && (context.getMemoryBytes() > flushMemoryBytes
-              || backlog.isPastLimit(statistics.oldestLogPosition()))) {
-        hosted.range.removeFlushRateLimit();
+      if (hosted.isFlushing) {
+        hosted.range.changeFlushRate(getFlushRate(statistics));
       }
       oldestPosition = Math.min(oldestPosition, statistics.oldestLogPosition());
       // Files that no compaction may merge must not throttle the writes of other ranges.
@@ -133,9 +132,7 @@ final class MaintenanceScheduler {
                 && candidate.statistics.unflushedEdits() > 0
                 && !candidate.statistics.hasRecoveredRun()
                 && candidate.statistics.memoryBytes() >= flushSize);
-    if (candidates.stream().noneMatch(this::defersRecoveredFlushes)) {
-      startRecoveredFlushes(candidates);
-    }
+    startRecoveredFlushes(candidates);
     startCompactions(candidates);
     sampleCompactionDebt();
   }
@@ -189,7 +186,7 @@ final class MaintenanceScheduler {
         if (!pacer.admitFlush(candidate.statistics.unflushedBytes(), activeCount++)) {
           return;
         }
-        startFlush(candidate.hosted);
+        startFlush(candidate.hosted, getFlushRate(candidate.statistics));
       }
     }
   }
@@ -203,12 +200,29 @@ final class MaintenanceScheduler {
                     candidate.statistics.hasRecoveredRun()
                         || (isServing(candidate) && standbys.needsFlush(candidate.hosted.range)))
             .toList();
+    coldPacer.updateRate(
+        pacer.isLogIdle() ? 0 : context.getLog().getRecentSyncNanos(),
+        !coldRanges.isEmpty(),
+        candidates.stream().anyMatch(this::defersRecoveredFlushes));
+    if (!coldPacer.allowsFlush()) {
+      return;
+    }
     long activeCount = coldRanges.stream().filter(candidate -> candidate.hosted.isFlushing).count();
     coldRanges.stream()
         .filter(candidate -> !candidate.hosted.isFlushing)
         .sorted(RECOVERED_FIRST)
         .limit(Math.max(0, recoveredFlushLimit - activeCount))
-        .forEach(candidate -> startFlush(candidate.hosted, recoveredFlushRate));
+        .forEach(candidate -> startFlush(candidate.hosted, getFlushRate(candidate.statistics)));
+  }
+
+  /** Returns the limit of a paced flush in bytes per second, or 0 for none. */
+  private long getFlushRate(RangeStatistics statistics) {
+    if (context.getMemoryBytes() > context.getMemoryPool().getFlushBytes()) {
+      return 0;
+    }
+    return backlog.isPastLimit(statistics.oldestLogPosition())
+        ? pacer.getBytesPerSecond()
+        : coldPacer.getBytesPerSecond();
   }
 
   private void startFlushes(

@@ -269,14 +269,15 @@ public final class Range {
 
   /**
    * Does what {@link #flush} does, but writes at most {@code maxBytesPerSecond}, unless that is 0.
-   * The limit ends when another flush is requested, or with {@link #removeFlushRateLimit}.
+   * The limit ends when another flush is requested.
    */
   public void flushAtRate(long maxBytesPerSecond) throws IOException {
     flusher.flushAtRate(maxBytesPerSecond);
   }
 
-  public void removeFlushRateLimit() {
-    flusher.removeRateLimit();
+  /** Changes the limit of the running flush, if it still has one. 0 removes it. */
+  public void changeFlushRate(long maxBytesPerSecond) {
+    flusher.changeRate(maxBytesPerSecond);
   }
 
   /** Returns whether {@code compact(false)} has work to do. Idle ranges must be asked too. */

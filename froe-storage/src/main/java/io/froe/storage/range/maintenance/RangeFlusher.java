@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,7 +66,7 @@ public final class RangeFlusher {
   private final TaskMutex mutex;
 
   /** The limit of the running flush, or 0. */
-  private volatile long bytesPerSecond;
+  private final AtomicLong bytesPerSecond = new AtomicLong();
 
   // Guarded by the mutex.
   private SequenceNumber flushedSequence;
@@ -84,13 +85,14 @@ public final class RangeFlusher {
     flushAtRate(0);
   }
 
-  public void removeRateLimit() {
-    bytesPerSecond = 0;
+  /** See {@link Range#changeFlushRate}. */
+  public void changeRate(long maxBytesPerSecond) {
+    bytesPerSecond.updateAndGet(rate -> rate == 0 ? 0 : maxBytesPerSecond);
   }
 
   /** See {@link Range#flushAtRate}. */
   public void flushAtRate(long maxBytesPerSecond) throws IOException {
-    bytesPerSecond = maxBytesPerSecond;
+    bytesPerSecond.set(maxBytesPerSecond);
     mutex.runExclusively(
         () -> {
           if (core.getState() == RangeState.RECOVERING) {
@@ -112,7 +114,7 @@ public final class RangeFlusher {
   /** Replaces the run between two flushes; returns false if the range has none. Blocks. */
   public boolean replaceRun(RecoveredRun run) throws IOException {
     AtomicBoolean isReplaced = new AtomicBoolean();
-    removeRateLimit();
+    changeRate(0);
     mutex.runExclusively(() -> isReplaced.set(stateMachine.replaceRun(run)));
     return isReplaced.get();
   }
@@ -221,7 +223,7 @@ public final class RangeFlusher {
             ? resolver.openContiguousCompaction(bufferBytes)
             : resolver.openPartialCompaction(bufferBytes)) {
       return new DataFileWriter(
-              core, schema, /* isFullCompaction= */ false, "flush", () -> bytesPerSecond)
+              core, schema, /* isFullCompaction= */ false, "flush", bytesPerSecond::get)
           .writeFile(attempt, entries, savedTokens, lastSequence);
     }
   }

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * the log, so their callbacks must not block.
  */
 public final class LogWriter implements AutoCloseable {
+  private static final double RECENT_SYNC_WINDOW_NANOS = 0.5e9;
+
   private final Environment environment;
   private final FileStore fileStore;
   private final String directory;
@@ -59,6 +61,8 @@ public final class LogWriter implements AutoCloseable {
   private @Nullable Cancellable idleTimer;
 
   private volatile Consumer<AcknowledgedSync> syncListener = sync -> {};
+  private long lastAcknowledgmentNanos;
+  private volatile double recentSyncNanos;
   private volatile long durablePosition;
   private volatile long leaseExpiryNanos;
   private volatile boolean isLeaseRenewalRequested;
@@ -79,6 +83,7 @@ public final class LogWriter implements AutoCloseable {
     minSyncIntervalNanos = settings.get(LogSettings.MIN_SYNC_INTERVAL).toNanos();
     maxSyncSize = settings.get(LogSettings.MAX_SYNC_SIZE);
     earliestSyncNanos = environment.getMonotonicNanos();
+    lastAcknowledgmentNanos = earliestSyncNanos;
     queue = new AppendQueue(environment, settings);
     files = new LogFileChain(environment, fileStore, settings, directory, lock, this::advanceState);
     directoryMonitor =
@@ -210,6 +215,11 @@ public final class LogWriter implements AutoCloseable {
     }
   }
 
+  /** Returns a moving average of the syncs' durations, weighted by time as writes experience it. */
+  public double getRecentSyncNanos() {
+    return recentSyncNanos;
+  }
+
   public Duration getNameNodeSilence() {
     return directoryMonitor.getNameNodeSilence();
   }
@@ -313,7 +323,17 @@ public final class LogWriter implements AutoCloseable {
     completeWaiters();
   }
 
+  private void recordSyncDuration(LogFileChain.Sync sync) {
+    long nowNanos = environment.getMonotonicNanos();
+    double weight = Math.min(1, (nowNanos - lastAcknowledgmentNanos) / RECENT_SYNC_WINDOW_NANOS);
+    double averageNanos =
+        (1 - weight) * recentSyncNanos + weight * (double) (nowNanos - sync.startNanos());
+    recentSyncNanos = averageNanos;
+    lastAcknowledgmentNanos = nowNanos;
+  }
+
   private void acknowledgeSync(LogFileChain.Sync sync) {
+    recordSyncDuration(sync);
     files.clearFinishedSync();
     List<byte[]> batches = queue.removeBatchesThrough(sync.endPosition());
     if (!batches.isEmpty()) {
