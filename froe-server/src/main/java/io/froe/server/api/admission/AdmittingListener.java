@@ -116,7 +116,7 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
     }
     // Without memory for the queue, the busy thread slows the sender, which is better than a
     // refusal.
-    return request.hasTimeSlice() || !request.tryReserveForQueue() ? null : pools.overflow;
+    return request.fitsTimeSlice() || !request.tryReserveForQueue() ? null : pools.overflow;
   }
 
   /** An event takes the listener as its argument, so that its lambda needs no allocation. */

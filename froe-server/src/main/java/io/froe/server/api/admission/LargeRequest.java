@@ -39,6 +39,9 @@ final class LargeRequest implements Closeable {
   /** Longer than that of reads, because one thread applies batches with less CPU than several. */
   private static final Duration TIME_SLICE = Duration.ofMillis(10);
 
+  /** A larger batch would delay the reads on its network thread by over a millisecond. */
+  private static final int MAX_SHORT_REQUEST_BYTES = 32 << 10;
+
   /** A write is at once a parsed message, an edit, an entry and a log record. */
   private static final int COPY_COUNT = 4;
 
@@ -109,7 +112,11 @@ final class LargeRequest implements Closeable {
         && objectBytes <= MAX_INLINE_OBJECT_BYTES;
   }
 
-  boolean hasTimeSlice() {
+  boolean fitsTimeSlice() {
+    return serializedBytes <= MAX_SHORT_REQUEST_BYTES && hasTimeSlice();
+  }
+
+  private boolean hasTimeSlice() {
     return limits.environment.hasTimeSlice(TIME_SLICE);
   }
 
