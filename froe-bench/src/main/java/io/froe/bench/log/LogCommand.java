@@ -91,7 +91,10 @@ public final class LogCommand implements Callable<Integer> {
   @Option(names = "--datanodes", description = "Number of DataNodes, in three racks.")
   int dataNodeCount = 6;
 
-  @Option(names = "--rate", description = "136-byte records per second in all; 0 is a closed loop.")
+  @Option(names = "--record-bytes", description = "Length of a record; a row of ten 8-byte cells takes 320.")
+int recordBytes = 136;
+
+@Option(names = "--rate", description = "Records per second in all; 0 is a closed loop.")
   long rate = 1_500_000;
 
   @Option(names = "--batch", description = "Records for each request.")
@@ -121,8 +124,8 @@ public final class LogCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    checkArgument(
-        logCount > 0 && batchSize > 0 && concurrency > 0 && rate >= 0,
+    checkArgument(recordBytes >= LogLoad.RANDOM_END, "--record-bytes must be at least %s, got %s", LogLoad.RANDOM_END, recordBytes);
+checkArgument(logCount > 0 && batchSize > 0 && concurrency > 0 && rate >= 0,
         "--logs, --batch and --concurrency must be positive, and --rate not negative");
     ClusterSpec spec =
         ClusterSpec.createBuilder(Files.createTempDirectory("froe-bench"))
@@ -149,7 +152,7 @@ public final class LogCommand implements Callable<Integer> {
     DataFileLoad dataFiles = new DataFileLoad(HdfsFileStore.connect(settings));
     List<LogLoad> logs = new ArrayList<>();
     for (int index = 0; index < logCount; index++) {
-      logs.add(new LogLoad(settings, meters, "/log-" + index));
+      logs.add(new LogLoad(settings, meters, "/log-" + index, recordBytes));
     }
     CpuMeter hdfsCpu =
         new CpuMeter(cluster.getStatus().stream().map(status -> status.pid()).toList());

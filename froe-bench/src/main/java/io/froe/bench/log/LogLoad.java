@@ -18,11 +18,10 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Writes numbered records to one log, then seals and checks it. One thread uses it at a time. */
 final class LogLoad {
-  private static final int RECORD_BYTES = 136;
+  /** After the number: a hashed key and the random part of the values. The rest is constant. */
+  static final int RANDOM_END = 72;
 
-  /** After the number: a hashed key and half of the value. The rest is constant. */
-  private static final int RANDOM_END = 72;
-
+  private final int recordBytes;
   private final Settings settings;
   private final String directory;
   private final HdfsFileStore store;
@@ -31,7 +30,9 @@ final class LogLoad {
   private long recordCount;
   private long readCount;
 
-  LogLoad(Settings settings, MeterRegistry meters, String directory) throws IOException {
+  LogLoad(Settings settings, MeterRegistry meters, String directory, int recordBytes)
+      throws IOException {
+    this.recordBytes = recordBytes;
     this.settings = settings;
     this.directory = directory;
     store = HdfsFileStore.connect(settings);
@@ -48,7 +49,7 @@ final class LogLoad {
   long writeRecords(
       int batchSize, int concurrency, long intervalNanos, long endNanos, LatencyLog latencies) {
     SplittableRandom random = new SplittableRandom();
-    ByteBuffer record = ByteBuffer.allocate(RECORD_BYTES);
+    ByteBuffer record = ByteBuffer.allocate(recordBytes);
     Semaphore permits = new Semaphore(concurrency);
     for (long dueNanos = System.nanoTime(); dueNanos - endNanos < 0; dueNanos += intervalNanos) {
       while (dueNanos - System.nanoTime() > 0) {
@@ -64,7 +65,7 @@ final class LogLoad {
         while (record.position() < RANDOM_END) {
           record.putLong(random.nextLong());
         }
-        position = writer.append(record.array(), 0, RECORD_BYTES);
+        position = writer.append(record.array(), 0, recordBytes);
       }
       long startNanos = dueNanos;
       writer
@@ -95,7 +96,7 @@ final class LogLoad {
         log,
         (bytes, offset, length) -> {
           long number = ByteBuffer.wrap(bytes).getLong(offset);
-          if (number != readCount++ || length != RECORD_BYTES) {
+          if (number != readCount++ || length != recordBytes) {
             throw new IOException(directory + " has record " + number + " at " + (readCount - 1));
           }
         });

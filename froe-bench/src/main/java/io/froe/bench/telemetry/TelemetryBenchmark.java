@@ -47,7 +47,13 @@ final class TelemetryBenchmark {
   private final Map<String, Double> bytesPerValue = new LinkedHashMap<>();
   private final List<Phase> phases = new ArrayList<>();
 
-  private TelemetryBenchmark(BenchCluster cluster, TelemetryOptions options, Progress progress)
+  private record Query(String name, int concurrency, Supplier<CompletableFuture<Integer>> sender) {
+  LoadRunner startLoad(int inFlightCount) {
+    return LoadRunner.start(new Plan(1, 0, inFlightCount, 2, Long.MAX_VALUE), index -> sender.get());
+  }
+}
+
+private TelemetryBenchmark(BenchCluster cluster, TelemetryOptions options, Progress progress)
       throws IOException {
     this.cluster = cluster;
     this.options = options;
@@ -102,8 +108,9 @@ final class TelemetryBenchmark {
                 options.getMaxAge());
     LiveTable live =
         new LiveTable(table, metrics, options.deviceCount, options.getMaxAge(), wrongAnswerCount);
-    AmplificationMeter meter =
-        new AmplificationMeter(cluster, clusterOptions.getServerCount(), table, live);
+    List<Query> queries = listQueries(live);
+warmUpQueries(queries);
+AmplificationMeter meter = new AmplificationMeter(cluster, clusterOptions.getServerCount(), table, live);
     double fixedRate = Math.max(1, FIXED_RATE_FRACTION * measureFullRate(live, meter));
     long liveFileBytes = table.getFileBytes();
     LoadRunner load =
@@ -114,7 +121,7 @@ final class TelemetryBenchmark {
     progress.followLoad(
         "Values at a fixed rate", load, WINDOW, options.getQueryDuration().multipliedBy(3));
     long queryStartNanos = System.nanoTime();
-    measureQueries(live);
+    queries.forEach(this::measureQuery);
     long endNanos = System.nanoTime();
     load.stop();
     progress.printStep("Verifying the unexpired samples");
@@ -161,31 +168,37 @@ final class TelemetryBenchmark {
     return phase.requests().rowsPerSecond();
   }
 
-  private void measureQueries(LiveTable live) {
-    measureQuery("live, latest", options.readerCount, live::readLatestSample);
+  private List<Query> listQueries(LiveTable live) {
+    List<Query> queries = new ArrayList<>();
+    queries.add(new Query("live, latest", options.readerCount, live::readLatestSample));
     histories.forEach(
         (name, history) -> {
-          measureQuery(name + ", latest", options.readerCount, () -> history.readLastSamples(1, 1));
-          measureQuery(
+          queries.add(new Query(name + ", latest", options.readerCount, () -> history.readLastSamples(1, 1)));
+          queries.add(new Query(
               name + ", hour",
               options.readerCount,
-              () -> history.readLastSamples(1, SAMPLES_PER_HOUR));
-          measureQuery(
+              () -> history.readLastSamples(1, SAMPLES_PER_HOUR)));
+          queries.add(new Query(
               name + ", hour of 500",
               Math.max(1, options.readerCount / 8),
-              () -> history.readLastSamples(FLEET_DEVICE_COUNT, SAMPLES_PER_HOUR));
+              () -> history.readLastSamples(FLEET_DEVICE_COUNT, SAMPLES_PER_HOUR)));
         });
+    return queries;
+  }
+
+  /** Has the JVMs compile the read path while their processors are free. */
+  private void warmUpQueries(List<Query> queries) {
+    List<LoadRunner> loads = queries.stream().map(query -> query.startLoad(1)).toList();
+    Uninterruptibles.sleepUninterruptibly(options.getQueryDuration());
+    loads.forEach(LoadRunner::stop);
   }
 
   /** The phase's CPU time includes that of the ingest. */
-  private void measureQuery(
-      String name, int concurrency, Supplier<CompletableFuture<Integer>> sendQuery) {
-    LoadRunner load =
-        LoadRunner.start(new Plan(1, 0, concurrency, 2, Long.MAX_VALUE), index -> sendQuery.get());
+  private void measureQuery(Query query) {
+    LoadRunner load = query.startLoad(query.concurrency);
     Duration warmUp = options.getQueryDuration().dividedBy(3);
     addPhase(
-        Phase.measureLoad(
-            name,
+        Phase.measureLoad(query.name,
             "queries",
             load,
             cpuMeter::readCpuSeconds,

@@ -7,7 +7,7 @@ import site.ycsb.WorkloadException;
 import site.ycsb.measurements.Measurements;
 import site.ycsb.workloads.CoreWorkload;
 
-/** The operation mixes of YCSB's workload files. Records have YCSB's 10 fields of 100 bytes. */
+/** The operation mixes of YCSB's workload files. Records have YCSB's 10 fields. */
 enum CoreWorkloads {
   A("zipfian", Map.of("read", 0.5, "update", 0.5)),
   B("zipfian", Map.of("read", 0.95, "update", 0.05)),
@@ -27,12 +27,13 @@ enum CoreWorkloads {
   }
 
   /** Creates this workload for a table of {@code recordCount} records; it can also load them. */
-  CoreWorkload createWorkload(long recordCount) {
+  CoreWorkload createWorkload(long recordCount, int fieldBytes) {
     Properties properties = new Properties();
     properties.setProperty("recordcount", Long.toString(recordCount));
     // The run has a duration instead. This only sizes the key space of inserts in a zipfian mix.
     properties.setProperty("operationcount", Long.toString(recordCount));
     properties.setProperty("fieldcount", Integer.toString(FIELD_COUNT));
+    properties.setProperty("fieldlength", Integer.toString(fieldBytes));
     properties.setProperty("requestdistribution", distribution);
     properties.setProperty("maxscanlength", "100");
     properties.setProperty("readproportion", "0");

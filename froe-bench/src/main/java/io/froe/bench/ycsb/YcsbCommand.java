@@ -47,8 +47,13 @@ public final class YcsbCommand implements Callable<Integer> {
   @Mixin private final ClusterOptions clusterOptions = new ClusterOptions();
   @Mixin private final OutputOptions output = new OutputOptions();
 
-  @Option(names = "--records", description = "Records of 10 fields of 100 bytes.")
+  @Option(names = "--records", description = "Records of 10 fields.")
   int recordCount = 1_000_000;
+
+  @Option(
+      names = "--field-bytes",
+      description = "Length of a field; 8 gives the cells of a sample.")
+  int fieldBytes = 100;
 
   @Option(names = "--workloads", split = ",", description = "The workloads, in order.")
   List<CoreWorkloads> workloads = List.of(A, B, C, F, D, E);
@@ -65,13 +70,15 @@ public final class YcsbCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     checkArgument(recordCount > 0 && threadCount > 0, "--records and --threads must be positive");
+    checkArgument(
+        fieldBytes >= Integer.BYTES, "--field-bytes must be at least 4, got %s", fieldBytes);
     clusterOptions.addReadDefaults();
     Progress progress = output.createProgress();
     try (BenchCluster cluster =
         clusterOptions.startCluster(progress, YcsbCommand::createSplitKeys)) {
       DriverBinding binding = new DriverBinding(cluster.getDriver());
       CpuMeter cpuMeter = new CpuMeter(cluster.getProcessIds());
-      CoreWorkload loader = A.createWorkload(recordCount);
+      CoreWorkload loader = A.createWorkload(recordCount, fieldBytes);
       LoadRunner inserts = startThreads(recordCount, () -> loader.doInsert(binding, null));
       Phase load =
           Phase.measureLoad(
@@ -85,7 +92,7 @@ public final class YcsbCommand implements Callable<Integer> {
 
       List<Phase> phases = new ArrayList<>(List.of(load));
       for (CoreWorkloads definition : workloads) {
-        CoreWorkload workload = definition.createWorkload(recordCount);
+        CoreWorkload workload = definition.createWorkload(recordCount, fieldBytes);
         LoadRunner operations =
             startThreads(Long.MAX_VALUE, () -> workload.doTransaction(binding, null));
         Phase phase =

@@ -15,7 +15,7 @@ class DriverBindingTest {
   void acceptsCorrectRecordsAndDetectsMisplacedValues(CoreWorkloads definition) {
     InMemoryTable store = new InMemoryTable();
     DriverBinding binding = new DriverBinding(store.createDriver());
-    CoreWorkload workload = definition.createWorkload(RECORD_COUNT);
+    CoreWorkload workload = definition.createWorkload(RECORD_COUNT, /* fieldBytes= */ 100);
     for (int i = 0; i < RECORD_COUNT; i++) {
       workload.doInsert(binding, null);
     }
