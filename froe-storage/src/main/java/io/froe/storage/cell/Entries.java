@@ -66,7 +66,7 @@ public final class Entries {
     return key;
   }
 
-  static int getTimestampOffset(byte[] buffer, int offset) {
+  public static int getTimestampOffset(byte[] buffer, int offset) {
     int rowEnd = offset + ROW_OFFSET + getRowLength(buffer, offset);
     int qualifierLength = Bytes.getUnsignedShort(buffer, rowEnd + QUALIFIER_LENGTH_OFFSET);
     return rowEnd + QUALIFIER_OFFSET + qualifierLength;

@@ -125,12 +125,15 @@ final class ResidualCodec {
 
   private static void writeRiceCode(StreamWriter output, long value, int parameter) {
     long quotient = value >>> parameter;
-    if (quotient >= 0 && quotient < ESCAPE_QUOTIENT) {
-      output.writeBits(1L << quotient, (int) quotient + 1);
-      output.writeBits(value & ((1L << parameter) - 1), parameter);
-    } else {
+    long remainder = value & ((1L << parameter) - 1);
+    if (quotient < 0 || quotient >= ESCAPE_QUOTIENT) {
       output.writeBits(0, ESCAPE_QUOTIENT);
       output.writeUnsigned(value);
+    } else if (parameter <= Long.SIZE - ESCAPE_QUOTIENT) {
+      output.writeBits((2 * remainder + 1) << quotient, (int) quotient + 1 + parameter);
+    } else {
+      output.writeBits(1L << quotient, (int) quotient + 1);
+      output.writeBits(remainder, parameter);
     }
   }
 

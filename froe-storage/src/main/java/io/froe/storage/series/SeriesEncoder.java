@@ -1,13 +1,16 @@
 package io.froe.storage.series;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.Entries;
 import io.froe.storage.cell.Entry;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes blocks of entries as separate streams; {@link SeriesDecoder} restores each by itself. One
@@ -24,7 +27,7 @@ public final class SeriesEncoder {
   private int entriesPerColumn;
 
   /** The entries of a block that have one type, family and qualifier. */
-  private record Column(int index, Entry firstEntry, int hash) {}
+  private record Column(int index, Entry firstEntry, int nameOffset, int nameLength, int hash) {}
 
   /** The fields of a block's entries, each in its own array. */
   private static final class Block {
@@ -51,71 +54,76 @@ public final class SeriesEncoder {
       mutationIndexes = new long[entryCount];
       entryCounts = new LongList(entryCount);
       columnIndexes = new LongList(entryCount);
-      Entry entry = Entry.of(content, 0);
-      Entry rowEntry = new Entry();
-      int columnIndex = -1;
+      int offset = 0;
+      int rowOffset = 0;
+      int rowLength = -1;
+      Column column = null;
       for (int i = 0; i < entryCount; i++) {
-        boolean startsRow = i == 0 || !entry.hasSameRow(rowEntry);
+        // A column's name is its type, family id and qualifier, which are adjacent in an entry.
+        int nameOffset = offset + Entries.ROW_OFFSET + Entries.getRowLength(content, offset);
+        int nameEnd = Entries.getTimestampOffset(content, offset);
+        boolean startsRow = !isEqual(offset + Entries.ROW_OFFSET, nameOffset, rowOffset, rowLength);
         if (startsRow) {
-          rowEntry.moveTo(entry);
-          rows.addSlice(entry.getRowOffset(), getNameOffset(entry));
+          rowOffset = offset + Entries.ROW_OFFSET;
+          rowLength = nameOffset - rowOffset;
+          rows.addSlice(rowOffset, nameOffset);
           runCounts.addValue(0);
         }
-        if (startsRow || !isInColumn(entry, columnIndex)) {
-          columnIndex = findColumnIndex(entry, columnIndex);
-          columnIndexes.addValue(columnIndex);
+        if (column == null
+            || startsRow
+            || !isEqual(nameOffset, nameEnd, column.nameOffset, column.nameLength)) {
+          column = findColumn(offset, nameOffset, nameEnd, column);
+          columnIndexes.addValue(column.index);
           runCounts.incrementLastValue();
-          entryCounts.addValue(0);
+          entryCounts.addValue(1);
+        } else {
+          entryCounts.incrementLastValue();
         }
-        entryCounts.incrementLastValue();
-        addFields(i, entry);
-        entry.wrap(content, values.getEnd(i));
+        offset += Entries.getLength(content, offset);
+        addFields(i, /* offset= */ nameEnd, /* entryEnd= */ offset);
       }
     }
 
-    private void addFields(int index, Entry entry) {
-      int offset = entry.getQualifierOffset() + entry.getQualifierLength();
+    private void addFields(int index, int offset, int entryEnd) {
       timestamps[index] = Bytes.getLong(content, offset);
-      offset += Long.BYTES;
-      epochs[index] = Bytes.getVarint(content, offset);
-      offset = Bytes.skipVarint(content, offset);
-      counters[index] = Bytes.getVarint(content, offset);
-      offset = Bytes.skipVarint(content, offset);
-      mutationIndexes[index] = Bytes.getVarint(content, offset);
-      values.addSlice(Bytes.skipVarint(content, offset), entry.getOffset() + entry.getLength());
+      offset = readVarint(offset + Long.BYTES, epochs, index);
+      offset = readVarint(offset, counters, index);
+      values.addSlice(readVarint(offset, mutationIndexes, index), entryEnd);
     }
 
-    private boolean isInColumn(Entry entry, int columnIndex) {
-      Entry other = columns.get(columnIndex).firstEntry;
-      int length = getNameLength(entry);
-      return length == getNameLength(other)
-          && Bytes.compare(
-                  content, getNameOffset(entry), length, content, getNameOffset(other), length)
-              == 0;
+    /** Returns the offset after the varint. */
+    private int readVarint(int offset, long[] numbers, int index) {
+      numbers[index] = Bytes.getVarint(content, offset);
+      return offset + Bytes.getVarintLength(numbers[index]);
     }
 
-    private int findColumnIndex(Entry entry, int previousIndex) {
-      int expectedIndex = previousIndex + 1 == columns.size() ? 0 : previousIndex + 1;
-      if (!columns.isEmpty() && isInColumn(entry, expectedIndex)) {
-        return expectedIndex;
+    private boolean isEqual(int start, int end, int otherStart, int otherLength) {
+      return end - start == otherLength
+          && Arrays.equals(content, start, end, content, otherStart, otherStart + otherLength);
+    }
+
+    private Column findColumn(
+        int entryOffset, int nameOffset, int nameEnd, @Nullable Column previous) {
+      if (previous != null) {
+        Column expected =
+            columns.get(previous.index + 1 == columns.size() ? 0 : previous.index + 1);
+        if (isEqual(nameOffset, nameEnd, expected.nameOffset, expected.nameLength)) {
+          return expected;
+        }
       }
-      ByteString name = ByteString.copyFrom(content, getNameOffset(entry), getNameLength(entry));
-      Column column = columnsByName.get(name);
-      if (column == null) {
-        column = new Column(columns.size(), entry.duplicate(), name.hashCode());
-        columnsByName.put(name, column);
-        columns.add(column);
-      }
-      return column.index;
-    }
-
-    /** A column's name is its type, family id and qualifier, which are adjacent in an entry. */
-    private static int getNameOffset(Entry entry) {
-      return entry.getQualifierOffset() - Entries.QUALIFIER_OFFSET;
-    }
-
-    private static int getNameLength(Entry entry) {
-      return Entries.QUALIFIER_OFFSET + entry.getQualifierLength();
+      return columnsByName.computeIfAbsent(
+          UnsafeByteOperations.unsafeWrap(content, nameOffset, nameEnd - nameOffset),
+          name -> {
+            Column column =
+                new Column(
+                    columns.size(),
+                    Entry.of(content, entryOffset),
+                    nameOffset,
+                    name.size(),
+                    name.hashCode());
+            columns.add(column);
+            return column;
+          });
     }
   }
 
