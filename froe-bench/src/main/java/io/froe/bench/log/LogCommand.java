@@ -91,10 +91,12 @@ public final class LogCommand implements Callable<Integer> {
   @Option(names = "--datanodes", description = "Number of DataNodes, in three racks.")
   int dataNodeCount = 6;
 
-  @Option(names = "--record-bytes", description = "Length of a record; a row of ten 8-byte cells takes 320.")
-int recordBytes = 136;
+  @Option(
+      names = "--record-bytes",
+      description = "Length of a record; a row of ten 8-byte cells takes 320.")
+  int recordBytes = 136;
 
-@Option(names = "--rate", description = "Records per second in all; 0 is a closed loop.")
+  @Option(names = "--rate", description = "Records per second in all; 0 is a closed loop.")
   long rate = 1_500_000;
 
   @Option(names = "--batch", description = "Records for each request.")
@@ -124,8 +126,13 @@ int recordBytes = 136;
 
   @Override
   public Integer call() throws IOException {
-    checkArgument(recordBytes >= LogLoad.RANDOM_END, "--record-bytes must be at least %s, got %s", LogLoad.RANDOM_END, recordBytes);
-checkArgument(logCount > 0 && batchSize > 0 && concurrency > 0 && rate >= 0,
+    checkArgument(
+        recordBytes >= LogLoad.RANDOM_END,
+        "--record-bytes must be at least %s, got %s",
+        LogLoad.RANDOM_END,
+        recordBytes);
+    checkArgument(
+        logCount > 0 && batchSize > 0 && concurrency > 0 && rate >= 0,
         "--logs, --batch and --concurrency must be positive, and --rate not negative");
     ClusterSpec spec =
         ClusterSpec.createBuilder(Files.createTempDirectory("froe-bench"))

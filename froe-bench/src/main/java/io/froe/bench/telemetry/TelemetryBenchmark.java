@@ -48,12 +48,13 @@ final class TelemetryBenchmark {
   private final List<Phase> phases = new ArrayList<>();
 
   private record Query(String name, int concurrency, Supplier<CompletableFuture<Integer>> sender) {
-  LoadRunner startLoad(int inFlightCount) {
-    return LoadRunner.start(new Plan(1, 0, inFlightCount, 2, Long.MAX_VALUE), index -> sender.get());
+    LoadRunner startLoad(int inFlightCount) {
+      return LoadRunner.start(
+          new Plan(1, 0, inFlightCount, 2, Long.MAX_VALUE), index -> sender.get());
+    }
   }
-}
 
-private TelemetryBenchmark(BenchCluster cluster, TelemetryOptions options, Progress progress)
+  private TelemetryBenchmark(BenchCluster cluster, TelemetryOptions options, Progress progress)
       throws IOException {
     this.cluster = cluster;
     this.options = options;
@@ -109,8 +110,9 @@ private TelemetryBenchmark(BenchCluster cluster, TelemetryOptions options, Progr
     LiveTable live =
         new LiveTable(table, metrics, options.deviceCount, options.getMaxAge(), wrongAnswerCount);
     List<Query> queries = listQueries(live);
-warmUpQueries(queries);
-AmplificationMeter meter = new AmplificationMeter(cluster, clusterOptions.getServerCount(), table, live);
+    warmUpQueries(queries);
+    AmplificationMeter meter =
+        new AmplificationMeter(cluster, clusterOptions.getServerCount(), table, live);
     double fixedRate = Math.max(1, FIXED_RATE_FRACTION * measureFullRate(live, meter));
     long liveFileBytes = table.getFileBytes();
     LoadRunner load =
@@ -173,15 +175,19 @@ AmplificationMeter meter = new AmplificationMeter(cluster, clusterOptions.getSer
     queries.add(new Query("live, latest", options.readerCount, live::readLatestSample));
     histories.forEach(
         (name, history) -> {
-          queries.add(new Query(name + ", latest", options.readerCount, () -> history.readLastSamples(1, 1)));
-          queries.add(new Query(
-              name + ", hour",
-              options.readerCount,
-              () -> history.readLastSamples(1, SAMPLES_PER_HOUR)));
-          queries.add(new Query(
-              name + ", hour of 500",
-              Math.max(1, options.readerCount / 8),
-              () -> history.readLastSamples(FLEET_DEVICE_COUNT, SAMPLES_PER_HOUR)));
+          queries.add(
+              new Query(
+                  name + ", latest", options.readerCount, () -> history.readLastSamples(1, 1)));
+          queries.add(
+              new Query(
+                  name + ", hour",
+                  options.readerCount,
+                  () -> history.readLastSamples(1, SAMPLES_PER_HOUR)));
+          queries.add(
+              new Query(
+                  name + ", hour of 500",
+                  Math.max(1, options.readerCount / 8),
+                  () -> history.readLastSamples(FLEET_DEVICE_COUNT, SAMPLES_PER_HOUR)));
         });
     return queries;
   }
@@ -198,7 +204,8 @@ AmplificationMeter meter = new AmplificationMeter(cluster, clusterOptions.getSer
     LoadRunner load = query.startLoad(query.concurrency);
     Duration warmUp = options.getQueryDuration().dividedBy(3);
     addPhase(
-        Phase.measureLoad(query.name,
+        Phase.measureLoad(
+            query.name,
             "queries",
             load,
             cpuMeter::readCpuSeconds,

@@ -355,7 +355,7 @@ public final class Range {
   /** Takes no lock, so that no write can delay a heartbeat. */
   public RangeStatistics getStatistics() {
     RangeView view = core.peekView();
-    return view == null ? RangeStatistics.RELEASED : view.getStatistics(reader.getReadCount());
+    return view == null ? RangeStatistics.RELEASED : view.getStatistics(core.getReadCount());
   }
 
   /** Blocks to find the key that halves the range's bytes; null if it has too few rows. */

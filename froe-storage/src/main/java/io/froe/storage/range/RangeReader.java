@@ -12,7 +12,6 @@ import io.froe.storage.row.Row;
 import io.froe.storage.row.RowCursor;
 import io.froe.storage.row.RowResolver;
 import java.io.IOException;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,14 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RangeReader {
   private final RangeCore core;
-  private final AtomicLong readCount = new AtomicLong();
 
   RangeReader(RangeCore core) {
     this.core = core;
-  }
-
-  long getReadCount() {
-    return readCount.get();
   }
 
   @Nullable Row readRow(ByteString rowKey, ReadHints hints, ReadBudget budget)
@@ -41,7 +35,7 @@ final class RangeReader {
     core.checkServing();
     try (RangeView view = core.acquireView()) {
       Row row = createResolver(view, hints).readRow(key, hints, budget);
-      countRead(key);
+      core.countRead(key);
       return row;
     }
   }
@@ -56,7 +50,7 @@ final class RangeReader {
       rows =
           createResolver(view, hints)
               .scanRows(bounds.getStartKey(), bounds.getEndKey(), isReversed, hints, budget);
-      countRead(bounds.getStartKey());
+      core.countRead(bounds.getStartKey());
       return new ViewCursor(view, rows);
     } finally {
       if (rows == null) {
@@ -70,10 +64,6 @@ final class RangeReader {
     long counter = core.getVisibleCounter();
     core.checkServing();
     return core.createResolver(view, counter, hints);
-  }
-
-  private void countRead(byte[] key) {
-    core.getKeySampler().offerKey(readCount.incrementAndGet(), key, 0, key.length);
   }
 
   /** Holds a view for as long as its cursor is open. */

@@ -9,6 +9,7 @@ import static io.froe.storage.range.RangeFixture.setCell;
 import static io.froe.storage.range.RangeFixture.toBytes;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.bigtable.admin.v2.GcRule;
@@ -16,10 +17,14 @@ import com.google.protobuf.ByteString;
 import io.froe.protocol.DataFile;
 import io.froe.runtime.Settings;
 import io.froe.simulation.Breakpoint;
+import io.froe.storage.cell.ReadMode;
+import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.range.RangeFixture.Server;
 import io.froe.storage.range.context.RangeSettings;
 import io.froe.storage.range.maintenance.CompactionPolicy;
 import io.froe.storage.range.maintenance.FileSummary;
+import io.froe.storage.row.ReadBudget;
+import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.RowCursor;
 import io.froe.storage.row.TableSchema;
 import java.time.Duration;
@@ -27,6 +32,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -252,5 +258,22 @@ class RangeCompactionTest extends RangeTestBase {
       batch.add(range, toBytes(prefix + index), List.of(setCell(timestampMicros, value)), null);
     }
     simulation.await(batch.commit());
+  }
+
+  @Test
+  void opensNewFilesOnlyIfTheRangeIsRead() throws Exception {
+    Range range = fixture.createRange();
+    ThrowingCallable cachedRead =
+        () -> range.readRow(toBytes("absent"), ReadHints.ALL, new ReadBudget(ReadMode.CACHED_ONLY));
+    fixture.putRow(range, "a", "1");
+    range.flush();
+    assertThatThrownBy(cachedRead).isInstanceOf(WouldBlockException.class);
+
+    scanValues(range);
+    fixture.putRow(range, "a", "2");
+    range.flush();
+    assertThatCode(cachedRead).doesNotThrowAnyException();
+    range.compact(true);
+    assertThatCode(cachedRead).doesNotThrowAnyException();
   }
 }

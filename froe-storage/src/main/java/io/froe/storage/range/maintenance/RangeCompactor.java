@@ -34,6 +34,7 @@ public final class RangeCompactor {
   private final RangeFlusher flusher;
   private final CompactionPolicy policy;
   private final TaskMutex mutex;
+  private final FilePreloader preloader;
 
   @GuardedBy("this")
   private long observedCounter;
@@ -47,6 +48,7 @@ public final class RangeCompactor {
     this.flusher = flusher;
     context = core.getContext();
     policy = new CompactionPolicy(context.getSettings());
+    preloader = new FilePreloader(core);
     mutex = new TaskMutex(context.getEnvironment());
     observedNanos = context.getEnvironment().getMonotonicNanos();
   }
@@ -156,10 +158,12 @@ public final class RangeCompactor {
         long rateLimit =
             isFull ? 0 : policy.getRateLimit(FileSummary.summarizeFiles(files), selection);
         try (FileAttempt attempt = context.getCatalog().allocateFile()) {
-          commitCompaction(
-              selection.getInputs(files),
+          List<DataFile> outputs =
               core.runWork(
-                  RangeWork.Kind.COMPACTION, "", () -> job.writeOutput(attempt, rateLimit)));
+                  RangeWork.Kind.COMPACTION, "", () -> job.writeOutput(attempt, rateLimit));
+          preloader.runWithOpenFiles(
+              preloader.pollReads() ? outputs : List.of(),
+              () -> commitCompaction(selection.getInputs(files), outputs));
         }
       }
     }

@@ -27,8 +27,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Moves a range's edits from memory to committed files.
@@ -38,7 +36,6 @@ import org.slf4j.LoggerFactory;
  * the same snapshot to a new file before it takes another. Thread-safe: flushes run one at a time.
  */
 public final class RangeFlusher {
-  private static final Logger logger = LoggerFactory.getLogger(RangeFlusher.class);
 
   public static final Comparator<SequenceNumber> SEQUENCE_ORDER =
       Comparator.comparingLong(SequenceNumber::getEpoch)
@@ -64,6 +61,7 @@ public final class RangeFlusher {
   private final RangeContext context;
   private final RangeStateMachine stateMachine;
   private final TaskMutex mutex;
+  private final FilePreloader preloader;
 
   /** The limit of the running flush, or 0. */
   private final AtomicLong bytesPerSecond = new AtomicLong();
@@ -77,6 +75,7 @@ public final class RangeFlusher {
     this.stateMachine = stateMachine;
     context = core.getContext();
     mutex = new TaskMutex(context.getEnvironment());
+    preloader = new FilePreloader(core);
     flushedSequence = core.getDescriptor().getFlushedSequence();
   }
 
@@ -186,14 +185,12 @@ public final class RangeFlusher {
                       snapshot.commit().getTo(),
                       /* isContiguous= */ run == null || run.files().isEmpty());
                 });
-        List<DataFile> openedFiles =
-            snapshot.commit().getCoveredLogsCount() > 0 ? files : List.of();
-        openedFiles.forEach(this::openFile);
-        try {
-          commitFlush(commit.addAllFiles(files).build());
-        } finally {
-          openedFiles.forEach(file -> context.getOpenFiles().releaseFile(file.getId()));
-        }
+        // All recovered ranges get a new file within seconds. A suspended range is about to close.
+        boolean expectsReads =
+            commit.getCoveredLogsCount() > 0
+                || (preloader.pollReads() && !stateMachine.areWritesSuspended());
+        preloader.runWithOpenFiles(
+            expectsReads ? files : List.of(), () -> commitFlush(commit.addAllFiles(files).build()));
       }
     }
     uncommittedSnapshot = null;
@@ -225,18 +222,6 @@ public final class RangeFlusher {
       return new DataFileWriter(
               core, schema, /* isFullCompaction= */ false, "flush", bytesPerSecond::get)
           .writeFile(attempt, entries, savedTokens, lastSequence);
-    }
-  }
-
-  /**
-   * Retains a file and reads its index. All recovered ranges get a new file within seconds, so the
-   * reads that would open them exceed 1% of all.
-   */
-  private void openFile(DataFile file) {
-    try {
-      context.getOpenFiles().retainFile(file).sampleRowKeys();
-    } catch (IOException e) {
-      logger.warn("{} cannot read the index of its new file; the first read tries again", core, e);
     }
   }
 

@@ -33,6 +33,7 @@ public final class RangeCore {
   private final KeyBounds bounds;
   private final RetentionClock tokenClock;
   private final KeySampler keySampler = new KeySampler();
+  private final AtomicLong readCount = new AtomicLong();
   private final AtomicLong visibleCounter = new AtomicLong();
 
   private volatile RangeState state;
@@ -246,5 +247,13 @@ public final class RangeCore {
 
   public KeySampler getKeySampler() {
     return keySampler;
+  }
+
+  public void countRead(byte[] key) {
+    keySampler.offerKey(readCount.incrementAndGet(), key, 0, key.length);
+  }
+
+  public long getReadCount() {
+    return readCount.get();
   }
 }

@@ -342,6 +342,12 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
     }
   }
 
+  public boolean areWritesSuspended() {
+    synchronized (lock) {
+      return !writeSuspension.isDone();
+    }
+  }
+
   /** Stops serving unless writes have resumed, and returns whether the range is stopped. */
   public boolean stopIfSuspended() {
     synchronized (lock) {
