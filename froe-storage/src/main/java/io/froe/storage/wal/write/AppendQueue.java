@@ -59,6 +59,7 @@ final class AppendQueue {
         byte[] record =
             ByteBuffer.allocate(framedLength).putInt(length).put(bytes, offset, length).array();
         batches.add(new RecordBatch(record, position, environment.getMonotonicNanos(), codec));
+        compressionExecutor.execute(batches.getLast()::getPayload);
       } else {
         reserveSpace(framedLength);
         openBatch.putInt(length).put(bytes, offset, length);
