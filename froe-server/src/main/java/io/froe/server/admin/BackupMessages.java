@@ -12,6 +12,7 @@ import io.froe.protocol.SavedTable;
 import io.froe.transport.ApiTimes;
 import io.grpc.Status;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Converts the coordinator's backups to the messages of the Bigtable API. */
 final class BackupMessages {
@@ -37,10 +38,10 @@ final class BackupMessages {
 
   /** Lists the newest first. A page token is the id of the previous page's last backup. */
   static ListBackupsResponse createPage(ListBackupsRequest request, List<SavedTable> savedTables) {
-    if (!request.getFilter().isEmpty()
-        || !List.of("", "start_time desc").contains(request.getOrderBy())) {
+    Predicate<Backup> filter = BackupFilterParser.parseFilter(request.getFilter());
+    if (!List.of("", "start_time desc").contains(request.getOrderBy())) {
       throw Status.UNIMPLEMENTED
-          .withDescription("ListBackups supports no filter, and no order_by but 'start_time desc'")
+          .withDescription("ListBackups supports no order_by but 'start_time desc'")
           .asRuntimeException();
     }
     Long lastId =
@@ -62,6 +63,7 @@ final class BackupMessages {
             .filter(
                 saved ->
                     saved.getBackupName().startsWith(prefix) && saved.getTable().getId() < lastId)
+            .filter(saved -> filter.test(convertBackup(saved)))
             .toList();
     ListBackupsResponse.Builder page = ListBackupsResponse.newBuilder();
     if (request.getPageSize() > 0 && request.getPageSize() < remaining.size()) {
