@@ -83,13 +83,9 @@ public final class ReplicaMonitor {
     long nowNanos = environment.getMonotonicNanos();
     return DurabilityReport.newBuilder()
         .setDeficitCount(logCycle.getDeficits().size() + dataCycle.getDeficits().size())
-        .setMinReplicaCount(
-            streamDeficits()
-                .mapToInt(deficit -> deficit.count().usableCount())
-                .min()
-                .orElse(FileStore.REPLICA_COUNT))
+        .setMinReplicaCount(Math.min(logCycle.getMinReplicaCount(), dataCycle.getMinReplicaCount()))
         .setMaxDeficitAgeSeconds(
-            streamDeficits().mapToLong(deficit -> deficit.getAge().toSeconds()).max().orElse(0))
+            Math.max(logCycle.getMaxAgeSeconds(), dataCycle.getMaxAgeSeconds()))
         .setScanAgeSeconds(
             NANOSECONDS.toSeconds(
                 Math.max(

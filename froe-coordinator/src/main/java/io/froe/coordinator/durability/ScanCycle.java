@@ -45,6 +45,9 @@ final class ScanCycle {
   private final Supplier<FileScan> scanFactory;
   private final Consumer<List<Deficit>> listener;
   private List<Deficit> deficits = List.of();
+  // Computed once for each scan, because every verdict needs them.
+  private int minReplicaCount = FileStore.REPLICA_COUNT;
+  private long maxAgeSeconds;
   private long lastSuccessNanos;
   private long startedCount;
   private boolean isRunning;
@@ -69,6 +72,14 @@ final class ScanCycle {
 
   List<Deficit> getDeficits() {
     return deficits;
+  }
+
+  int getMinReplicaCount() {
+    return minReplicaCount;
+  }
+
+  long getMaxAgeSeconds() {
+    return maxAgeSeconds;
   }
 
   long getLastSuccessNanos() {
@@ -154,5 +165,9 @@ final class ScanCycle {
                         firstNanosByPath.getOrDefault(count.path(), lastSuccessNanos),
                         lastSuccessNanos))
             .toList();
+    minReplicaCount =
+        counts.stream().mapToInt(ReplicaCount::usableCount).min().orElse(FileStore.REPLICA_COUNT);
+    maxAgeSeconds =
+        deficits.stream().mapToLong(deficit -> deficit.getAge().toSeconds()).max().orElse(0);
   }
 }
