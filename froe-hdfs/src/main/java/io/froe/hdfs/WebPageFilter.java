@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -29,6 +30,10 @@ import org.apache.hadoop.http.FilterInitializer;
  */
 public final class WebPageFilter extends FilterInitializer implements Filter {
   private static final String PAGES_KEY = "froe.status-pages";
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A port with TLS answers this by closing the connection. */
+  private static final String PROBE_REQUEST = "GET /health HTTP/1.0\r\n\r\n";
 
   /** Hadoop exports these changing values as labels, so each scrape would create new series. */
   private static final Pattern VALUE_LABEL =
@@ -85,7 +90,8 @@ public final class WebPageFilter extends FilterInitializer implements Filter {
 
   private void redirectToStatusPage(HttpServletResponse response) throws IOException {
     for (URI page : statusPages) {
-      if (Ports.isListening(HostAndPort.fromString(page.getAuthority()))) {
+      if (Ports.isAnswering(
+          HostAndPort.fromString(page.getAuthority()), PROBE_REQUEST, PROBE_TIMEOUT)) {
         response.sendRedirect(page.toString());
         return;
       }

@@ -1,20 +1,13 @@
 package io.froe.daemon.verdict;
 
-import com.google.common.io.ByteStreams;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.runtime.process.DaemonThreads;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.nio.charset.StandardCharsets;
+import io.froe.runtime.process.Ports;
 import java.time.Duration;
 import java.util.List;
 
-/**
- * Watches one member of a redundant group, whose failure no call of Froe reveals. It needs a reply,
- * because the kernel of a hung process still accepts connections. Thread-safe.
- */
+/** Watches one member of a redundant group, whose failure no call of Froe reveals. Thread-safe. */
 final class MemberProbe {
   /** Hadoop's RPC port answers this with a short text, without authentication or a log entry. */
   static final String HADOOP_REQUEST = "GET / \n";
@@ -23,7 +16,7 @@ final class MemberProbe {
   static final String ZOOKEEPER_REQUEST = "srvr";
 
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
-  private static final int TIMEOUT_MILLIS = 2000;
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_FAILURE_COUNT = 3;
 
   private final HostAndPort endpoint;
@@ -55,21 +48,9 @@ final class MemberProbe {
   private void repeatProbes() {
     long failureCount = 0;
     while (true) {
-      failureCount = isAnswering() ? 0 : failureCount + 1;
+      failureCount = Ports.isAnswering(endpoint, request, TIMEOUT) ? 0 : failureCount + 1;
       isDown = failureCount >= MAX_FAILURE_COUNT;
       Uninterruptibles.sleepUninterruptibly(PROBE_INTERVAL);
-    }
-  }
-
-  private boolean isAnswering() {
-    try (Socket socket = new Socket()) {
-      socket.connect(new InetSocketAddress(endpoint.getHost(), endpoint.getPort()), TIMEOUT_MILLIS);
-      socket.setSoTimeout(TIMEOUT_MILLIS);
-      socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
-      ByteStreams.exhaust(socket.getInputStream());
-      return true;
-    } catch (IOException e) {
-      return false;
     }
   }
 }

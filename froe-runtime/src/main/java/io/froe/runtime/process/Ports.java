@@ -1,10 +1,13 @@
 package io.froe.runtime.process;
 
+import com.google.common.io.ByteStreams;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 
 /** Checks TCP ports. */
 public final class Ports {
@@ -39,6 +42,23 @@ public final class Ports {
     } catch (IOException e) {
       socket.close();
       throw e;
+    }
+  }
+
+  /**
+   * Returns whether the process ends the connection after {@code request}, within {@code timeout}
+   * for each step. The kernel of a hung process still accepts connections.
+   */
+  public static boolean isAnswering(HostAndPort endpoint, String request, Duration timeout) {
+    int timeoutMillis = Math.toIntExact(timeout.toMillis());
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(endpoint.getHost(), endpoint.getPort()), timeoutMillis);
+      socket.setSoTimeout(timeoutMillis);
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+      ByteStreams.exhaust(socket.getInputStream());
+      return true;
+    } catch (IOException e) {
+      return false;
     }
   }
 

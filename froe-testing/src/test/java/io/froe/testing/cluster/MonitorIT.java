@@ -109,6 +109,8 @@ class MonitorIT {
 
       HttpClient client =
           HttpClient.newBuilder()
+              .version(HttpClient.Version.HTTP_1_1)
+              .followRedirects(HttpClient.Redirect.NORMAL)
               .sslContext(Credentials.loadFrom(Settings.createFrom(reader)).createSslContext())
               .build();
       String base = "https://" + cluster.getNode("coordinator-0").getHttpEndpoint();
@@ -116,6 +118,10 @@ class MonitorIT {
         assertThat(fetchUrl(client, base + path, "wrong").statusCode()).isEqualTo(401);
         assertThat(fetchUrl(client, base + path, "secret").statusCode()).isEqualTo(200);
       }
+      assertThat(
+              fetchUrl(client, "http://" + cluster.getNode("datanode-0").getHttpEndpoint(), "")
+                  .uri())
+          .hasToString(base + "/");
       assertThat(fetchUrl(client, base + "/health", "").statusCode()).isEqualTo(200);
       assertThat(fetchUrl(client, base + "/ready", "").statusCode()).isEqualTo(200);
     }

@@ -69,6 +69,8 @@ class VerdictIT {
 
       assertThat(runCommand(cluster, Map.of(), "admin status")).isEqualTo(ExitCodes.UNAVAILABLE);
       awaitReadiness(cluster.getNode("server-0"), 200, "verdict: critical\nno_coordinator: ");
+      assertThat(fetchUrl("http://" + cluster.getNode("datanode-1").getHttpEndpoint()).body())
+          .contains("No coordinator answers");
     }
   }
 
