@@ -36,7 +36,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 |---|---|
 | [Where the catalog is stored](catalog-in-own-log.md) | In the coordinator's own log on HDFS |
 | [A truncated catalog](truncated-catalog.md) | Names outside the log reveal it, and it is refused |
-| [The catalog's mirror](catalog-mirror.md) | An asynchronous copy that deletions wait for |
+| [The catalog's mirror](catalog-mirror.md) | An asynchronous copy that deletions wait for, copied in turn to each coordinator's disk |
 | [Backups and undeletion](backups.md) | Both are ranges without owners, which share the table's files |
 | [Changes of tables](schema-change-order.md) | Check that all servers answer, suspend the table, then commit |
 | [Balancing](balancing.md) | One weight for range count and load |

@@ -29,6 +29,8 @@ File ids repeat across clusters, so an id alone would let one cluster's export s
 
 An import uploads outside `/data`, and the coordinator renames the directory in. Uploading under an allocated incarnation would have lost the files of any import that took over an hour.
 
-## A bug found
+## Bugs found
+
+Only Google's Java client had been tried. The Python client adds `source_table:NAME` to every ListBackups, so the unimplemented filter made `Table.list_backups` fail. A relative directory with a colon, such as `export-10:00`, was parsed as a URI.
 
 `admin flush` waited for a silent owner until its 24 h timeout, even after that server was fenced. Such calls now fail at the fence, and go to the new owner.

@@ -42,7 +42,7 @@ Recording one request took 180 to 232 ns of thread CPU time and allocated nothin
 
 ## Alerts
 
-Prometheus 2.42 ran with the shipped rules and the configuration from `deploy`. In about 2 minutes of health, one of them at 5,000 writes/s, no alert was even pending, and all 27 dashboard queries returned data. The dashboard was not opened in Grafana.
+Prometheus 2.42 ran with the shipped rules and the configuration from `deploy`. In 11 minutes at 5,000 writes/s, no alert was even pending once every node had been scraped. All 32 alerts have fired on real processes, each in at least one run.
 
 | Fault | Alerts, without their prefix, and the seconds until they fired |
 |---|---|
@@ -57,8 +57,32 @@ Prometheus 2.42 ran with the shipped rules and the configuration from `deploy`. 
 | One unverified replica of an open log | `RangesUnavailable` 69; `RecoveryBlocked`, `LastReplica` 80; `ReplicaDeficit` 329 |
 | Three owners killed during one compaction | `WorkIsolated` within 15 |
 | The catalog's blocks deleted | `NoActiveCoordinator` 20 after the coordinators' restart |
+| A server's clock 5 minutes ahead | `WrongClock` 75 |
+| Every DataNode's fsync delayed by 0.7 s | `SlowWrites` 208, `SlowLogSyncs` 308 |
+| Two of three servers cut off from the DataNodes | `LogStalled` 46. A single one is fenced within 22 s, and fires `ServerDown` |
+| Two DataNodes killed right after that, under Bigtable API writes | `RequestErrors` 176 |
+| The only coordinator cut off from HDFS | `CatalogStalled` 47, `ReplicaScanStale` 908. Two that are cut off from the DataNodes yield, and fire `NoActiveCoordinator` at 61 |
+| 103 MB free on each DataNode | `LowSpace` 73, beside `TooFewDataNodes` |
+| 80 files in one range, with `compaction.min-files` and `max-files` at 99 | `CompactionBehind` 303 |
+| A file in place of the coordinator's `mirror` directory | `CatalogCopyStale` 311 |
 
-`NoServer` also fired during these runs. `CatalogStalled`, `LogStalled`, `CompactionBehind`, `LowSpace`, `ReplicaScanStale`, `RequestErrors`, `SlowLogSyncs`, `SlowWrites` and `WrongClock` have fired only on synthetic series, in `AlertRulesIT`.
+`NoServer` also fired during these runs. A preloaded library supplied the clock offset, the fsync delay, the failing sockets and the free space.
+
+## Dashboard
+
+It has not been opened in Grafana, of which neither Debian nor the available part of conda-forge had a package. All 27 queries and their legends were compared with a known load instead. Two panels misled: four memory budgets of a fixed size always showed 100%, and a table with 207 MB of unflushed edits had the size 0.
+
+## Cost at 80,000 ranges
+
+400 stub servers, as in `ControlPlaneScaleIT`, whose 800,000 files do not exist and so count as deficits. The figures are milliseconds of the event thread's CPU time for each of 100 calls, less its idle rate. The machine was loaded, and the noise reached 5 ms.
+
+| Call of the page | Before | After | Change |
+|---|---|---|---|
+| Table totals, also for the gauges | 26 | within the noise | The query thread reads the load reports; the answer still takes 50 ms |
+| One server's ranges | 24 | 0.4 to 0.9 | It starts from the server's range ids |
+| The verdict | 33 | 1.2 | Deficits are summarized once for each scan |
+
+Running totals for each table were rejected: they would add work to every report, and the hottest ranges would still need a pass.
 
 ## Bugs and wrong guesses
 
@@ -67,4 +91,6 @@ Prometheus 2.42 ran with the shipped rules and the configuration from `deploy`. 
 - The next step for a blocked recovery named `accept-loss`, which accepted nothing while one unverified replica was readable. It now names the runbook, which has both cases.
 - A failed takeover put a DataNode's stack trace into the verdict. Descriptions are now one bounded line.
 - `froe_server_backlog_bytes` was -1 without unflushed edits, because the oldest position is then one past the log's end.
+- `MonitorIT` failed with "Log 0 B, 0 of 0 tasks". The figures were true: its two rows were in the first and the fifth range, which round-robin assignment gives to whichever of two servers registered first. It now writes to every range.
+- A DataNode's page redirected to a paused coordinator, because a TCP connect succeeded. It now needs an answer.
 - Hadoop exports `totalsynctimes` and `numopenconnectionsperuser` as labels. A servlet filter removes both, so that it also works with an operator's own scrape configuration.
