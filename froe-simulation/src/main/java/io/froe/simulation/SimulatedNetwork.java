@@ -183,7 +183,7 @@ public final class SimulatedNetwork {
   }
 
   /** Returns the time until a packet has arrived, after one retransmission if it is lost. */
-  long drawTransitNanos(String sourceHost, String destinationHost, int byteCount) {
+  public long drawTransitNanos(String sourceHost, String destinationHost, int byteCount) {
     if (qualitiesByHost.isEmpty() || sourceHost.equals(destinationHost)) {
       return drawLatencyNanos();
     }

@@ -186,12 +186,20 @@ final class FaultActions {
     return NO_REPAIR;
   }
 
-  Runnable failScratchDisk() {
-    var scratch = cluster.getScratchStore(drawServer());
-    scratch.setFull(random.nextBoolean());
-    scratch.setErrorProbability(0.1);
-    scratch.setCorruptionProbability(0.3);
+  /** Makes the disk of the server's standby runs and split pieces full, slow or unreliable. */
+  Runnable failScratchDisk(String server) {
+    var scratch = cluster.getScratchStore(server);
+    switch (random.nextInt(4)) {
+      case 0 -> scratch.setFull(true);
+      case 1 -> scratch.setDelay(Duration.ofMillis(simulation.drawLogUniform(10, 200_000)));
+      default -> {
+        scratch.setFull(random.nextBoolean());
+        scratch.setErrorProbability(0.1);
+        scratch.setCorruptionProbability(0.3);
+      }
+    }
     return () -> {
+      scratch.setDelay(Duration.ZERO);
       scratch.setFull(false);
       scratch.setErrorProbability(0);
       scratch.setCorruptionProbability(0);

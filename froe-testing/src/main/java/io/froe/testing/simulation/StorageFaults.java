@@ -71,16 +71,19 @@ final class StorageFaults {
     }
   }
 
-  Runnable slowDisk() {
-    StorageNode node = drawDataNode();
+  Runnable slowDisk(StorageNode node) {
     node.setDiskDelay(Duration.ofMillis(simulation.drawLogUniform(5, 2000)));
     return () -> node.setDiskDelay(Duration.ZERO);
   }
 
   Runnable stallDisks() {
     List<StorageNode> nodes = drawTargets().subList(0, 1 + random.nextInt(2));
-    nodes.forEach(node -> node.setDiskStalled(true));
-    return () -> nodes.forEach(node -> node.setDiskStalled(false));
+    return combineRepairs(nodes.stream().map(this::stallDisk).toList());
+  }
+
+  Runnable stallDisk(StorageNode node) {
+    node.setDiskStalled(true);
+    return () -> node.setDiskStalled(false);
   }
 
   Runnable pauseTwoDataNodes() {

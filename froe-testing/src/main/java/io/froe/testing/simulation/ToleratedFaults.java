@@ -14,8 +14,8 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 
 /**
- * Fails one server, and with it or during its recovery other nodes that P4 covers. Nothing is
- * repaired until every range serves again.
+ * Fails one server, and before it, with it or during its recovery other nodes that P4 covers.
+ * Nothing is repaired until every range serves again.
  */
 final class ToleratedFaults {
   private final SimulatedCluster cluster;
@@ -40,6 +40,15 @@ final class ToleratedFaults {
     String server = actions.drawServer();
     Set<String> servers = new TreeSet<>(Set.of(server));
     List<Runnable> repairs = new ArrayList<>();
+    boolean hasSpareServer = cluster.getServerNames().size() > 2;
+    if (random.nextInt(4) == 0 && hasSpareServer) {
+      String standby = drawStandby(server);
+      servers.add(standby);
+      simulation.countProbe("fault.standby-before-owner");
+      repairs.add(
+          random.nextInt(3) == 0 ? actions.failNode(standby) : actions.failScratchDisk(standby));
+      waitAtRandom();
+    }
     repairs.add(
         switch (random.nextInt(10)) {
           case 0 -> actions.cutFileStore(server);
@@ -55,14 +64,20 @@ final class ToleratedFaults {
       StorageNode node = dataNodes.remove(random.nextInt(dataNodes.size()));
       failedDataNodes.add(node);
       if (actions.storage.isLossTolerated(failedDataNodes)) {
-        repairs.add(actions.storage.failDataNode(node));
+        // Stock DataNodes do not report a slow disk, so data files keep using it.
+        repairs.add(
+            switch (random.nextInt(cluster.getHdfs().hasStockDataNodes() ? 2 : 0, 6)) {
+              case 0 -> actions.storage.slowDisk(node);
+              case 1 -> actions.storage.stallDisk(node);
+              default -> actions.storage.failDataNode(node);
+            });
       }
     }
     if (random.nextInt(3) == 0 && cluster.getCoordinatorNames().size() > 1) {
       waitAtRandom();
       repairs.add(actions.failNode(actions.drawCoordinator()));
     }
-    if (random.nextInt(3) == 0 && cluster.getServerNames().size() > 2) {
+    if (random.nextInt(3) == 0 && hasSpareServer && servers.size() == 1) {
       waitAtRandom();
       String worker = actions.drawServer();
       if (servers.add(worker)) {
@@ -83,6 +98,16 @@ final class ToleratedFaults {
                 true,
                 true,
                 servers));
+  }
+
+  /** Draws the standby of one of the ranges of {@code owner}, or any server if there is none. */
+  private String drawStandby(String owner) {
+    List<String> standbys =
+        cluster.getAdmin().listRanges("").stream()
+            .filter(range -> range.getServer().equals(owner) && range.hasStandby())
+            .map(range -> range.getStandby().getServer())
+            .toList();
+    return standbys.isEmpty() ? actions.drawServer() : actions.drawElement(standbys);
   }
 
   /** Returns before, during or after the server's eviction. */
