@@ -41,11 +41,9 @@ final class NamespaceNetwork implements LocalNetwork {
   private static final String HOST_DEVICE = "eth0";
 
   /** Reserved for network tests by RFC 2544. */
-  private static final String SUBNET_PREFIX = "198.18.0.";
+  private static final String NETWORK_PREFIX = "198.18.";
 
-  private static final String ROUTER_ADDRESS = SUBNET_PREFIX + 1;
-  private static final String CONTROL_HOST = SUBNET_PREFIX + 2;
-  private static final int FIRST_HOST_NUMBER = 10;
+  private static final int CONTROL_HOST_INDEX = 255;
 
   private final boolean isHighlyAvailable;
 
@@ -90,9 +88,8 @@ final class NamespaceNetwork implements LocalNetwork {
 
   @Override
   public String getHost(Role role, int index) {
-    return !isHighlyAvailable && (role == Role.NAMENODE || role == Role.ZOOKEEPER)
-        ? CONTROL_HOST
-        : SUBNET_PREFIX + (FIRST_HOST_NUMBER + index);
+    boolean hasNoPeers = !isHighlyAvailable && (role == Role.NAMENODE || role == Role.ZOOKEEPER);
+    return NETWORK_PREFIX + (hasNoPeers ? CONTROL_HOST_INDEX : index) + ".2";
   }
 
   @Override
@@ -109,7 +106,8 @@ final class NamespaceNetwork implements LocalNetwork {
   }
 
   LinkEnd getRouterEnd(String host) {
-    return new LinkEnd(List.of(), "host" + host.substring(SUBNET_PREFIX.length()));
+    return new LinkEnd(
+        List.of(), "host" + host.substring(NETWORK_PREFIX.length(), host.lastIndexOf('.')));
   }
 
   private void createHost(String host) throws IOException {
@@ -122,14 +120,14 @@ final class NamespaceNetwork implements LocalNetwork {
     router.runCommand(
         "ip link add %s up type veth peer name %s netns %d"
             .formatted(router.device(), HOST_DEVICE, holder.pid()));
-    router.runCommand(
-        "ip address add %s peer %s dev %s".formatted(ROUTER_ADDRESS, host, router.device()));
+    String gateway = host.replaceFirst("2$", "1");
+    router.runCommand("ip address add %s/24 dev %s".formatted(gateway, router.device()));
     LinkEnd end = getHostEnd(host);
     end.runCommand("ip link set lo up");
     end.runCommand("ip link set %s up".formatted(HOST_DEVICE));
-    end.runCommand("ip address add %s peer %s dev %s".formatted(host, ROUTER_ADDRESS, HOST_DEVICE));
+    end.runCommand("ip address add %s/24 dev %s".formatted(host, HOST_DEVICE));
     // Without a default route, Hadoop's reverse DNS queries fail at once instead of timing out.
-    end.runCommand("ip route add %s0/24 via %s".formatted(SUBNET_PREFIX, ROUTER_ADDRESS));
+    end.runCommand("ip route add %s0.0/16 via %s".formatted(NETWORK_PREFIX, gateway));
   }
 
   private static List<String> splitWords(String command) {

@@ -17,6 +17,7 @@ class ChaosIT {
   @ParameterizedTest
   @CsvSource({
     "25s, 0, 'pause-server,kill-server-then-coordinator,pause-datanode'",
+    "15s, 0, 'silence-host,corrupt-standby-disk,full-datanode-disk'",
     "1s, 1, kill-server"
   })
   void shortRunKeepsAllPromises(
