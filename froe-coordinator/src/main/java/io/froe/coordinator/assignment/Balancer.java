@@ -144,7 +144,8 @@ public final class Balancer {
       if (heaviest.weight <= mean || isBalanced(lightest, heaviest, mean, STOP_TOLERANCE)) {
         break;
       }
-      if (isTakingItsLimit(lightest.server)) {
+      // A server that joins during an older imbalance has not finished its warm-up yet.
+      if (isTakingItsLimit(lightest.server) || !pool.isConnectedFor(lightest.server, delay)) {
         break;
       }
       ranking.remove(heaviest);

@@ -86,6 +86,12 @@ public final class ServerPool implements SessionListener {
     evictedIncarnations = incarnations;
   }
 
+  boolean isConnectedFor(CatalogServer server, Duration duration) {
+    ServerSession session = sessions.findSession(server.getIncarnation());
+    return session != null
+        && environment.getMonotonicNanos() - session.getOpenedNanos() >= duration.toNanos();
+  }
+
   boolean shouldDrain(CatalogServer server) {
     return server.isDraining()
         || hasWrongClock(server)

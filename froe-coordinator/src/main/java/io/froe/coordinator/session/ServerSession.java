@@ -11,6 +11,7 @@ import java.util.Set;
 /** The soft state of one server's current stream. Confined to the event loop. */
 public final class ServerSession {
   private final CatalogServer server;
+  private final long openedNanos;
   final SessionStream stream;
   // What the next message has to carry.
   final Set<Long> changedRangeIds = new LinkedHashSet<>();
@@ -27,6 +28,7 @@ public final class ServerSession {
     this.server = server;
     this.stream = stream;
     this.routingIndex = routingIndex;
+    openedNanos = nowNanos;
     lastMessageNanos = nowNanos;
   }
 
@@ -54,6 +56,10 @@ public final class ServerSession {
   /** Returns the server's reported wall time minus this process's monotonic time. */
   public long getClockOffsetMicros() {
     return clockOffsetMicros;
+  }
+
+  public long getOpenedNanos() {
+    return openedNanos;
   }
 
   public long getLastMessageNanos() {

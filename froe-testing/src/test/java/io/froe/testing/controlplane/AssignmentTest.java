@@ -117,6 +117,19 @@ final class AssignmentTest {
   }
 
   @Test
+  void delaysMovesToServerThatJoinsDuringAnOlderImbalance() {
+    startCluster(4, 100, Map.of());
+    cluster.startServers(4, 1);
+    cluster.runSeconds(4);
+
+    cluster.startServers(5, 1);
+    cluster.runSeconds(4);
+
+    assertThat(cluster.getServer(5).getRanges()).isEmpty();
+    cluster.waitUntil(() -> cluster.getServer(5).getRanges().size() >= 15);
+  }
+
+  @Test
   void evensOutSkewedLoad() {
     startCluster(6, 120, Map.of());
     // Half of all writes go to the first range, and a quarter to the ranges of the first server.
