@@ -24,6 +24,7 @@ import io.froe.server.hosting.CoordinatorLocator;
 import io.froe.server.hosting.CoordinatorSession;
 import io.froe.server.hosting.FenceWatchdog;
 import io.froe.server.hosting.HostingSettings;
+import io.froe.server.hosting.MonitoredScratchStore;
 import io.froe.server.hosting.RangeHosting;
 import io.froe.server.hosting.WorkReporter;
 import io.froe.server.recovery.RangeReplayer;
@@ -52,7 +53,7 @@ public final class TableServer {
   private final Environment environment;
   private final Settings settings;
   private final FileStore fileStore;
-  private final ScratchStore scratchStore;
+  private final MonitoredScratchStore scratchStore;
   private final LockService lockService;
   private final Transport transport;
   private final CoordinatorLocator locator;
@@ -74,7 +75,7 @@ public final class TableServer {
     this.environment = environment;
     this.settings = settings;
     this.fileStore = fileStore;
-    this.scratchStore = scratchStore;
+    this.scratchStore = new MonitoredScratchStore(environment, scratchStore);
     this.lockService = lockService;
     this.transport = transport;
     locator = CoordinatorLocator.start(environment, settings, lockService, transport);
@@ -196,7 +197,15 @@ public final class TableServer {
     RangeReplayer replayer = new RangeReplayer(context, transport, session, worker, standbyStore);
     RangeHosting hosting =
         new RangeHosting(
-            environment, settings, address, session, commits, context, replayer, standbys);
+            environment,
+            settings,
+            address,
+            session,
+            commits,
+            context,
+            replayer,
+            standbys,
+            scratchStore);
     hasRanges = hosting::hasRanges;
     condition =
         () ->

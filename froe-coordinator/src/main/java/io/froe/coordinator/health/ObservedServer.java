@@ -1,5 +1,6 @@
 package io.froe.coordinator.health;
 
+import com.google.common.primitives.Longs;
 import io.froe.protocol.Heartbeat;
 import io.froe.protocol.PeerEvidence;
 import io.froe.protocol.ServerAddress;
@@ -56,8 +57,11 @@ final class ObservedServer {
     return address.getIncarnation();
   }
 
-  /** Returns for how long the server has been unable to use the file store. */
+  /** Returns for how long the server has been unable to use the file store or its own disk. */
   long getStallMillis() {
-    return Math.max(hasLogAdvanced ? 0 : heartbeat.getLogStallMillis(), nameNodeSilenceMillis);
+    return Longs.max(
+        hasLogAdvanced ? 0 : heartbeat.getLogStallMillis(),
+        nameNodeSilenceMillis,
+        heartbeat.getScratchStallMillis() - StallRules.SCRATCH_SLACK_MILLIS);
   }
 }

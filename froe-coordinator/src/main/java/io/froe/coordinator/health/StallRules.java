@@ -11,6 +11,9 @@ import java.util.Map;
  * of the {@link HealthView}.
  */
 final class StallRules {
+  /** A recovery can keep a healthy scratch disk busy for seconds. */
+  static final long SCRATCH_SLACK_MILLIS = 10_000;
+
   private static final long MIN_STALL_MILLIS = 1000;
   private static final long FENCED_STALL_MILLIS = 5000;
   private static final int FENCED_ROUND_COUNT = 6;
@@ -47,9 +50,11 @@ final class StallRules {
             server,
             Finding.formatFinding(
                 Cause.LOG_STALLED,
-                "it cannot sync its log: logStallMillis=%d, nameNodeSilenceMillis=%d",
+                "it cannot sync its log or use its disk: logStallMillis=%d, nameNodeSilenceMillis=%d,"
+                    + " scratchStallMillis=%d",
                 server.heartbeat.getLogStallMillis(),
-                server.nameNodeSilenceMillis));
+                server.nameNodeSilenceMillis,
+                server.heartbeat.getScratchStallMillis()));
       }
       server.hasLogAdvanced = false;
     }

@@ -20,6 +20,7 @@ final class HeartbeatSender {
   private final Standbys standbys;
   private final CommitClient commits;
   private final LogBacklog backlog;
+  private final MonitoredScratchStore scratchStore;
   private final long reportIntervalNanos;
   private long fullReportNanos;
   private long appliedIndex;
@@ -33,7 +34,8 @@ final class HeartbeatSender {
       Replayer replayer,
       Standbys standbys,
       CommitClient commits,
-      LogBacklog backlog) {
+      LogBacklog backlog,
+      MonitoredScratchStore scratchStore) {
     this.environment = environment;
     this.session = session;
     this.ranges = ranges;
@@ -42,6 +44,7 @@ final class HeartbeatSender {
     this.standbys = standbys;
     this.commits = commits;
     this.backlog = backlog;
+    this.scratchStore = scratchStore;
     reportIntervalNanos = settings.get(HostingSettings.RANGE_REPORT_INTERVAL).toNanos();
     fullReportNanos = environment.getMonotonicNanos();
   }
@@ -85,6 +88,9 @@ final class HeartbeatSender {
         .setUnflushedBytes(heartbeat.getUnflushedBytes() + statistics.unflushedBytes())
         .setUnflushedEdits(heartbeat.getUnflushedEdits() + statistics.unflushedEdits());
     RangeState state = range.getState();
+    if (state == RangeState.RECOVERING || statistics.hasRecoveredRun()) {
+      heartbeat.setScratchStallMillis(scratchStore.getStallDuration().toMillis());
+    }
     RangeReport report =
         RangeReport.newBuilder()
             .setRangeId(range.getDescriptor().getId())

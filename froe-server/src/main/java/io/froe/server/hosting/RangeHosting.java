@@ -45,7 +45,8 @@ public final class RangeHosting implements RangeHost {
       CommitClient commits,
       RangeContext context,
       Replayer replayer,
-      Standbys standbys) {
+      Standbys standbys,
+      MonitoredScratchStore scratchStore) {
     this.environment = environment;
     this.settings = settings;
     this.address = address;
@@ -62,7 +63,16 @@ public final class RangeHosting implements RangeHost {
     throttle = new WriteThrottle(environment, settings, context, backlog, scheduler);
     heartbeats =
         new HeartbeatSender(
-            environment, settings, session, ranges, context, replayer, standbys, commits, backlog);
+            environment,
+            settings,
+            session,
+            ranges,
+            context,
+            replayer,
+            standbys,
+            commits,
+            backlog,
+            scratchStore);
     applier =
         new AssignmentApplier(
             environment,

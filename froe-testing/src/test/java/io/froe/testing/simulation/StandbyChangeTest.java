@@ -1,17 +1,22 @@
 package io.froe.testing.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.MoveRangeRequest;
 import io.froe.protocol.RangeSelection;
 import io.froe.protocol.SplitRangeRequest;
 import io.grpc.MethodDescriptor;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A standby fails in the middle of each operation that changes what it must hold. */
 @Tag("full")
@@ -65,6 +70,33 @@ class StandbyChangeTest extends StandbyTestBase {
     table.deleteRow("row-3");
 
     crashAndVerify(table.findOwner(""));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 1000})
+  void healsWhileTheDiskOfTheNewOwnerIsStalled(int delaySeconds) throws IOException {
+    startCluster(createBuilder());
+    writeBacklog();
+    String standby = findStandby("");
+    cluster.getScratchStore(standby).setDelay(Duration.ofSeconds(delaySeconds));
+
+    cluster.getProcess(OWNER).crash();
+
+    cluster.getAdmin().awaitDeath(cluster.getAdmin().findIncarnation(standby));
+    table.verifyRows();
+    assertThat(countProbe("health.fence.log-stalled")).isOne();
+  }
+
+  @Test
+  void sparesAServerWhoseRangesDoNotNeedItsStalledDisk() throws IOException {
+    startCluster(createBuilder());
+    writeBacklog();
+    cluster.getScratchStore(findStandby("")).setDelay(Duration.ofHours(1));
+
+    table.putRows("row", 20);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.getAdmin().listRecoveries()).isEmpty();
   }
 
   private void startOperation(Operation operation) {
