@@ -80,6 +80,9 @@ public final class ChaosCommand implements Subcommand {
   @Option(names = "--duration", description = "Time in which faults start.")
   private String duration = "5m";
 
+@Option(names = "--min-faults", description = "Faults that start even after --duration.")
+private int minFaultCount;
+
   @Option(names = "--dir", description = "New cluster directory. It is kept only after a failure.")
   private @Nullable Path directory;
 
@@ -224,7 +227,7 @@ public final class ChaosCommand implements Subcommand {
               faults,
               diskLossProbability,
               this::printProgress)
-          .injectFaults(faultTime);
+          .injectFaults(faultTime, minFaultCount);
       finishWorkload(workload);
       if (workload.getHistory().getViolations().isEmpty()) {
         checkCatalog(cluster, workload.getHistory());

@@ -88,10 +88,10 @@ final class FaultSchedule {
   }
 
   /** Injects faults for {@code duration}, or until the cluster fails to recover from one. */
-  void injectFaults(Duration duration) throws IOException {
+  void injectFaults(Duration duration, int minFaultCount) throws IOException {
     long endNanos = workload.getNowNanos() + duration.toNanos();
     List<Fault> round = new ArrayList<>();
-    while (workload.getNowNanos() < endNanos && workload.getHistory().getViolations().isEmpty()) {
+    for (int count = 0; (count < minFaultCount || workload.getNowNanos() < endNanos) && workload.getHistory().getViolations().isEmpty(); count++) {
       if (round.isEmpty()) {
         round.addAll(faults);
         Collections.shuffle(round, random);

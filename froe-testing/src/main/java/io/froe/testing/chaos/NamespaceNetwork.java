@@ -38,7 +38,10 @@ final class NamespaceNetwork implements LocalNetwork {
   /** The user namespace gives an unprivileged user the right to configure the network. */
   private static final String UNSHARE_COMMAND = "unshare --map-root-user --net ";
 
-  private static final String HOST_DEVICE = "eth0";
+  /** Each network namespace has its own. */
+private static final Path FORWARDING_FILE = Path.of("/proc/sys/net/ipv4/ip_forward");
+
+private static final String HOST_DEVICE = "eth0";
 
   /** Reserved for network tests by RFC 2544. */
   private static final String NETWORK_PREFIX = "198.18.";
@@ -66,7 +69,9 @@ final class NamespaceNetwork implements LocalNetwork {
    */
   static int runInNewNamespace(List<String> arguments) throws IOException {
     List<String> command = splitWords(UNSHARE_COMMAND + "setpriv --pdeathsig KILL");
-    new LinkEnd(command, HOST_DEVICE).runCommand("ip link add type veth");
+    List<String> check = new ArrayList<>(command);
+check.addAll(List.of("sh", "-ec", "ip link add type veth; nsenter --version; echo 1 >" + FORWARDING_FILE));
+Tools.runTool(check);
     command.add("env");
     command.add("CLASSPATH=" + System.getProperty("java.class.path"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -82,7 +87,7 @@ final class NamespaceNetwork implements LocalNetwork {
   static NamespaceNetwork createNetwork(boolean isHighlyAvailable) throws IOException {
     checkState(isNamespaceUnused(), "the network namespace of this process is in use");
     Tools.runTool(splitWords("ip link set lo up"));
-    Files.writeString(Path.of("/proc/sys/net/ipv4/ip_forward"), "1");
+    Files.writeString(FORWARDING_FILE, "1");
     return new NamespaceNetwork(isHighlyAvailable);
   }
 

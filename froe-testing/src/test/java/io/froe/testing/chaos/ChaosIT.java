@@ -16,12 +16,12 @@ class ChaosIT {
   /** The cluster is small and the pause limit is that of P4, because a test asserts no speed. */
   @ParameterizedTest
   @CsvSource({
-    "25s, 0, 'pause-server,kill-server-then-coordinator,pause-datanode'",
-    "15s, 0, 'silence-host,corrupt-standby-disk,full-datanode-disk'",
-    "1s, 1, kill-server"
+    "25s, 1, 0, 'pause-server,kill-server-then-coordinator,pause-datanode'",
+    "1s, 3, 0, 'silence-host,corrupt-standby-disk,full-datanode-disk'",
+    "1s, 1, 1, kill-server"
   })
   void shortRunKeepsAllPromises(
-      String duration, String diskLossProbability, String faults, @TempDir Path directory)
+      String duration, int minFaultCount, String diskLossProbability, String faults, @TempDir Path directory)
       throws IOException {
     Path history = directory.resolve("history.tsv");
 
@@ -30,7 +30,7 @@ class ChaosIT {
             .execute(
                 "--dir=" + directory.resolve("cluster"),
                 "--history=" + history,
-                "--duration=" + duration,
+                "--duration=" + duration, "--min-faults=" + minFaultCount,
                 "--servers=3",
                 "--datanodes=4",
                 "--rate=50",
