@@ -80,8 +80,8 @@ public final class ChaosCommand implements Subcommand {
   @Option(names = "--duration", description = "Time in which faults start.")
   private String duration = "5m";
 
-@Option(names = "--min-faults", description = "Faults that start even after --duration.")
-private int minFaultCount;
+  @Option(names = "--min-faults", description = "Faults that start even after --duration.")
+  private int minFaultCount;
 
   @Option(names = "--dir", description = "New cluster directory. It is kept only after a failure.")
   private @Nullable Path directory;

@@ -91,7 +91,10 @@ final class FaultSchedule {
   void injectFaults(Duration duration, int minFaultCount) throws IOException {
     long endNanos = workload.getNowNanos() + duration.toNanos();
     List<Fault> round = new ArrayList<>();
-    for (int count = 0; (count < minFaultCount || workload.getNowNanos() < endNanos) && workload.getHistory().getViolations().isEmpty(); count++) {
+    for (int count = 0;
+        (count < minFaultCount || workload.getNowNanos() < endNanos)
+            && workload.getHistory().getViolations().isEmpty();
+        count++) {
       if (round.isEmpty()) {
         round.addAll(faults);
         Collections.shuffle(round, random);

@@ -39,9 +39,9 @@ final class NamespaceNetwork implements LocalNetwork {
   private static final String UNSHARE_COMMAND = "unshare --map-root-user --net ";
 
   /** Each network namespace has its own. */
-private static final Path FORWARDING_FILE = Path.of("/proc/sys/net/ipv4/ip_forward");
+  private static final Path FORWARDING_FILE = Path.of("/proc/sys/net/ipv4/ip_forward");
 
-private static final String HOST_DEVICE = "eth0";
+  private static final String HOST_DEVICE = "eth0";
 
   /** Reserved for network tests by RFC 2544. */
   private static final String NETWORK_PREFIX = "198.18.";
@@ -70,8 +70,10 @@ private static final String HOST_DEVICE = "eth0";
   static int runInNewNamespace(List<String> arguments) throws IOException {
     List<String> command = splitWords(UNSHARE_COMMAND + "setpriv --pdeathsig KILL");
     List<String> check = new ArrayList<>(command);
-check.addAll(List.of("sh", "-ec", "ip link add type veth; nsenter --version; echo 1 >" + FORWARDING_FILE));
-Tools.runTool(check);
+    check.addAll(
+        List.of(
+            "sh", "-ec", "ip link add type veth; nsenter --version; echo 1 >" + FORWARDING_FILE));
+    Tools.runTool(check);
     command.add("env");
     command.add("CLASSPATH=" + System.getProperty("java.class.path"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());

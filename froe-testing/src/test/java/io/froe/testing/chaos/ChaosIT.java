@@ -21,7 +21,11 @@ class ChaosIT {
     "1s, 1, 1, kill-server"
   })
   void shortRunKeepsAllPromises(
-      String duration, int minFaultCount, String diskLossProbability, String faults, @TempDir Path directory)
+      String duration,
+      int minFaultCount,
+      String diskLossProbability,
+      String faults,
+      @TempDir Path directory)
       throws IOException {
     Path history = directory.resolve("history.tsv");
 
@@ -30,7 +34,8 @@ class ChaosIT {
             .execute(
                 "--dir=" + directory.resolve("cluster"),
                 "--history=" + history,
-                "--duration=" + duration, "--min-faults=" + minFaultCount,
+                "--duration=" + duration,
+                "--min-faults=" + minFaultCount,
                 "--servers=3",
                 "--datanodes=4",
                 "--rate=50",

@@ -13,7 +13,7 @@ public final class RangeSettings {
   public static final Setting<Duration> WRITE_SUSPENSION_TIMEOUT =
       Setting.defineDuration(
           "range.write-suspension-timeout",
-          "400ms",
+          "250ms",
           "Time for which a move, split or merge holds writes during its last flush. After it the"
               + " range accepts writes again, and later retries with twice the time.");
 
