@@ -149,6 +149,9 @@ public final class RandomRun {
     cluster.startStoppedNodes();
     if (random.nextInt(8) == 0) {
       injectOverlappingFaults(Duration.ofSeconds(2));
+      if (hasOnlyToleratedFaults) {
+        runSupervised(() -> simulation.runFor(TOLERATED_FAULT_INTERVAL));
+      }
     }
     awaitStableCluster();
     workload.createTable();
