@@ -210,7 +210,7 @@ final class FaultActions {
   Runnable cutRackPower(int rackIndex) {
     return cutPower(
         cluster.getNodeNames().stream()
-            .filter(name -> SimulatedCluster.getRackIndex(name) == rackIndex)
+            .filter(name -> cluster.getRackIndex(name) == rackIndex)
             .toList(),
         hdfs.getNodes().stream().filter(node -> node.getRackIndex() == rackIndex).toList());
   }

@@ -51,7 +51,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimulatedCluster implements AutoCloseable {
   public static final String CLIENT_HOST = "client";
-  private static final int RACK_COUNT = 3;
 
   /** The shipped timeouts, with small sizes. Nothing moves, splits or merges by itself. */
   private static final Map<String, String> DEFAULT_SETTINGS =
@@ -83,6 +82,7 @@ public final class SimulatedCluster implements AutoCloseable {
   private final SimulatedProcess clientProcess;
   private final Transport clientTransport;
   private final SimulatedAdmin admin;
+  private final int rackCount;
   private final double maxClockDrift;
   private @Nullable FroeClient client;
   private int tableCount;
@@ -90,7 +90,8 @@ public final class SimulatedCluster implements AutoCloseable {
   private SimulatedCluster(Builder builder) {
     simulation = builder.simulation;
     settings = Settings.createFrom(builder.values);
-    hdfs = new SimulatedHdfs(simulation, builder.dataNodeCount, RACK_COUNT);
+    hdfs = new SimulatedHdfs(simulation, builder.dataNodeCount, builder.rackCount);
+    rackCount = builder.rackCount;
     network = new SimulatedNetwork(simulation);
     lockService =
         new SimulatedLockService(simulation, settings.get(RuntimeSettings.LOCK_SESSION_TIMEOUT));
@@ -111,8 +112,8 @@ public final class SimulatedCluster implements AutoCloseable {
     return name + ":" + RuntimeSettings.NODE_PORT.defaultValue();
   }
 
-  public static int getRackIndex(String name) {
-    return Integer.parseInt(name.substring(name.indexOf('-') + 1)) % RACK_COUNT;
+  public int getRackIndex(String name) {
+    return Integer.parseInt(name.substring(name.indexOf('-') + 1)) % rackCount;
   }
 
   public Simulation getSimulation() {
@@ -365,6 +366,7 @@ public final class SimulatedCluster implements AutoCloseable {
     private int serverCount = 3;
     private int coordinatorCount = 2;
     private int dataNodeCount = 6;
+    private int rackCount = 3;
     private double maxClockDrift;
 
     private Builder(Simulation simulation) {
@@ -386,6 +388,12 @@ public final class SimulatedCluster implements AutoCloseable {
     @CanIgnoreReturnValue
     public Builder setDataNodeCount(int count) {
       dataNodeCount = count;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder setRackCount(int count) {
+      rackCount = count;
       return this;
     }
 
