@@ -51,11 +51,13 @@ final class PrefixCodec {
     int previousStart = 0;
     int start = 0;
     for (int i = 0; i < count; i++) {
-      int prefixLength = (int) (lengths[i] - suffixLengths[i]);
-      System.arraycopy(buffer, previousStart, buffer, start, prefixLength);
-      input.readLiteral(buffer, start + prefixLength, (int) suffixLengths[i]);
+      int suffixLength = (int) suffixLengths[i];
+      int suffixStart = strings.copyBytes(previousStart, (int) lengths[i] - suffixLength, buffer, start);
+      if (suffixLength != 0) {
+        input.readLiteral(buffer, suffixStart, suffixLength);
+      }
       previousStart = start;
-      start += (int) lengths[i];
+      start = suffixStart + suffixLength;
       strings.addSlice(previousStart, start);
     }
     return strings;

@@ -24,7 +24,10 @@ public final class SeriesEncoder {
   /** Keyed by the column's hash: a collision costs only a new inference. */
   private final Map<Integer, ValueCodec> valueCodecs = new HashMap<>();
 
-  private int entriesPerColumn;
+  private Shape lastShape = new Shape(1, 1, 0);
+
+/** What decides whether a block suits this encoding, and the length of the next. */
+public record Shape(int entriesPerColumn, int rowCount, int valueBytes) {}
 
   /** The entries of a block that have one type, family and qualifier. */
   private record Column(int index, Entry firstEntry, int nameOffset, int nameLength, int hash) {}
@@ -135,7 +138,7 @@ public final class SeriesEncoder {
    */
   public int encodeBlock(byte[] content, int contentLength, int entryCount, byte[] payload) {
     Block block = new Block(content, entryCount);
-    entriesPerColumn = entryCount / block.columns.size();
+    lastShape = new Shape(entryCount / block.columns.size(), block.rows.getCount(), block.values.getTotalLength());
     output.truncateTo(StreamWriter.Position.START);
     Runs runs = Runs.writeRuns(output, block.runCounts.toArray(), block.entryCounts.toArray());
     KeyCodec.writeKeys(output, block.rows);
@@ -151,7 +154,7 @@ public final class SeriesEncoder {
     RunNumbers.writeNumbers(output, runs, block.epochs, noPredictions);
     RunNumbers.writeNumbers(output, runs, block.counters, noPredictions);
     // Where the qualifier is itself data, such as a time, all values are one series.
-    boolean isSingleSeries = entriesPerColumn < ValueCodec.MIN_VALUE_COUNT;
+    boolean isSingleSeries = lastShape.entriesPerColumn < ValueCodec.MIN_VALUE_COUNT;
     output.writeFlag(isSingleSeries);
     if (isSingleSeries) {
       writeSeries(0, block.mutationIndexes, block.values);
@@ -163,10 +166,7 @@ public final class SeriesEncoder {
         : contentLength;
   }
 
-  /** Returns the mean number of entries in a column of the last block. */
-  public int getEntriesPerColumn() {
-    return entriesPerColumn;
-  }
+  public Shape getLastShape() { return lastShape; }
 
   private void writeColumnNames(Block block) {
     Slices qualifiers = new Slices(block.content, block.columns.size());

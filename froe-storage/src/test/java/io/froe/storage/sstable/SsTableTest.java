@@ -298,4 +298,15 @@ class SsTableTest {
           .isTrue();
     }
   }
+
+@Test
+  void leavesRandomValuesToTheCodec() throws IOException {
+    for (Schema schema : Schema.values()) {
+      tables.writeTable(SeriesSamples.createEntries(SeriesSamples.generateSamples(1000), schema, ValueFormat.RANDOM));
+
+      // Series blocks would take 9 to 10.5.
+      assertThat(tables.hdfs.getFileBytes(tables.getLastPath()).length / 10_000.0)
+          .as("bytes for each value, with schema=%s", schema).isGreaterThan(12);
+    }
+  }
 }
