@@ -81,6 +81,15 @@ public final class BoundedSource implements CellSource {
     }
 
     @Override
+    public @Nullable Entry seekLazily(Entry target) throws IOException {
+      if (target.isRangeEdit() || isBeforeStart(target)) {
+        return seek(target);
+      }
+      isAtRangeEdit = false;
+      return applyBounds(cursor.seekLazily(target));
+    }
+
+    @Override
     public @Nullable Entry seekForward(Entry target) throws IOException {
       return applyBounds(cursor.seekForward(target));
     }

@@ -11,6 +11,14 @@ public interface CellCursor extends EntryStream {
   /** Moves, in either direction, to the first entry not below {@code target}; null if none. */
   @Nullable Entry seek(Entry target) throws IOException;
 
+  /**
+   * Like {@link #seek}, but may save work by returning {@link SeekKeys#beforeRow} of that entry's
+   * row, if it is above the target's. The cursor then needs a seek.
+   */
+  default @Nullable Entry seekLazily(Entry target) throws IOException {
+    return seek(target);
+  }
+
   /** Like {@link #seek}, for a target above the current entry, which can be cheaper. */
   default @Nullable Entry seekForward(Entry target) throws IOException {
     return seek(target);

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class MergingCursor implements CellCursor {
   private static final int UNKNOWN = -1;
 
+  /** A read of fewer inputs usually reaches them all. */
+  private static final int MIN_LAZY_INPUT_COUNT = 4;
+
   private final Input[] inputs;
   private final int[] heap;
   private int heapSize;
@@ -30,11 +33,15 @@ public final class MergingCursor implements CellCursor {
     long firstWord;
     long secondWord;
 
+    /** Whether the entry is only a lower bound, to which the cursor has not moved. */
+    boolean needsSeek;
+
     Input(CellCursor cursor) {
       this.cursor = cursor;
     }
 
     boolean setEntry(@Nullable Entry next) {
+      needsSeek = false;
       if (next == null) {
         return false;
       }
@@ -67,23 +74,28 @@ public final class MergingCursor implements CellCursor {
   public @Nullable Entry seek(Entry target) throws IOException {
     secondIndex = UNKNOWN;
     heapSize = 0;
+    boolean isLazy = inputs.length >= MIN_LAZY_INPUT_COUNT;
     for (int i = 0; i < inputs.length; i++) {
-      if (inputs[i].setEntry(inputs[i].cursor.seek(target))) {
+      CellCursor cursor = inputs[i].cursor;
+      if (inputs[i].setEntry(isLazy ? cursor.seekLazily(target) : cursor.seek(target))) {
+        inputs[i].needsSeek = isLazy && SeekKeys.isBeforeRow(inputs[i].entry);
         heap[heapSize++] = i;
       }
     }
     for (int i = heapSize / 2 - 1; i >= 0; i--) {
       siftDown(i);
     }
-    return getSmallest();
+    return loadSmallest();
   }
 
   @Override
   public @Nullable Entry seekForward(Entry target) throws IOException {
     while (heapSize > 0 && inputs[heap[0]].entry.compareKey(target) < 0) {
-      replaceSmallest(inputs[heap[0]].cursor.seekForward(target));
+      Input input = inputs[heap[0]];
+      replaceSmallest(
+          input.needsSeek ? input.cursor.seek(target) : input.cursor.seekForward(target));
     }
-    return getSmallest();
+    return loadSmallest();
   }
 
   @Override
@@ -97,7 +109,7 @@ public final class MergingCursor implements CellCursor {
     long previousWords = input.firstWord ^ input.secondWord;
     while (true) {
       replaceSmallest(input.cursor.next());
-      if (heapSize == 0) {
+      if (loadSmallest() == null) {
         return null;
       }
       Input smallest = inputs[heap[0]];
@@ -146,8 +158,15 @@ public final class MergingCursor implements CellCursor {
     }
   }
 
-  private @Nullable Entry getSmallest() {
-    return heapSize == 0 ? null : inputs[heap[0]].entry;
+  private @Nullable Entry loadSmallest() throws IOException {
+    while (heapSize > 0) {
+      Input input = inputs[heap[0]];
+      if (!input.needsSeek) {
+        return input.entry;
+      }
+      replaceSmallest(input.cursor.seek(input.entry));
+    }
+    return null;
   }
 
   private void replaceSmallest(@Nullable Entry next) {

@@ -28,6 +28,10 @@ public final class SeekKeys {
     return createKeyInRow(entry, 0, EMPTY, EntryType.PUT, Long.MAX_VALUE);
   }
 
+  static boolean isBeforeRow(Entry entry) {
+    return entry.getType() == EntryType.DROP_ROW_RANGE && !entry.isRangeEdit();
+  }
+
   /** Returns the target after all entries of {@code entry}'s row. */
   public static Entry afterRow(Entry entry) {
     // Family ids are not negative and compare as unsigned.

@@ -51,8 +51,9 @@ final class PrefixCodec {
     int previousStart = 0;
     int start = 0;
     for (int i = 0; i < count; i++) {
-      int suffixLength = (int) suffixLengths[i];
-      int suffixStart = strings.copyBytes(previousStart, (int) lengths[i] - suffixLength, buffer, start);
+      int suffixLength = StreamReader.checkCount(suffixLengths[i], lengths[i]);
+      int suffixStart =
+          strings.copyBytes(previousStart, (int) lengths[i] - suffixLength, buffer, start);
       if (suffixLength != 0) {
         input.readLiteral(buffer, suffixStart, suffixLength);
       }

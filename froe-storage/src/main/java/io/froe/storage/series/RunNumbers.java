@@ -70,10 +70,12 @@ final class RunNumbers {
     long[] runDeltas = IntegerCodec.readIntegers(input, input.readCount(changeFlags.length));
     long[] versionDeltas = IntegerCodec.readIntegers(input, input.readCount(numbers.length));
     if (numbers.length == rowNumbers.length) {
-  for (int row = 0; row < numbers.length; row++) { numbers[row] = rowNumbers[row] + rowBases[row]; }
-  return numbers;
-}
-if (runDeltas.length + versionDeltas.length == 0) {
+      for (int row = 0; row < numbers.length; row++) {
+        numbers[row] = rowNumbers[row] + rowBases[row];
+      }
+      return numbers;
+    }
+    if (runDeltas.length + versionDeltas.length == 0) {
       for (int row = 0; row < rowNumbers.length; row++) {
         Arrays.fill(
             numbers,

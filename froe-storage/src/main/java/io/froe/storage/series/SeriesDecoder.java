@@ -5,11 +5,16 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.github.luben.zstd.ZstdException;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.Entries;
+import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.EntryType;
+import java.util.Arrays;
 import java.util.zip.DataFormatException;
+import org.jspecify.annotations.Nullable;
 
 /** Restores the entries of one block that a {@link SeriesEncoder} encoded. */
 public final class SeriesDecoder {
+  private static final int MAX_KEY_LENGTH = 0xFFFF;
+
   private final Runs runs;
   private final Slices rows;
 
@@ -74,7 +79,7 @@ public final class SeriesDecoder {
   }
 
   private static int getKeyLength(Slices keys, int index) {
-    return StreamReader.checkCount(keys.getLength(index), 0xFFFF);
+    return StreamReader.checkCount(keys.getLength(index), MAX_KEY_LENGTH);
   }
 
   /**
@@ -89,6 +94,37 @@ public final class SeriesDecoder {
     } catch (IllegalArgumentException | IndexOutOfBoundsException | ZstdException e) {
       throw new DataFormatException("malformed series block: " + e);
     }
+  }
+
+  /**
+   * Decodes only the row keys, and returns the first that is not below the row of {@code target}.
+   */
+  public static byte @Nullable [] findRow(byte[] payload, int contentLength, Entry target)
+      throws DataFormatException {
+    Slices rows;
+    try {
+      StreamReader input = new StreamReader(payload, 0, payload.length, contentLength);
+      rows =
+          KeyCodec.readKeys(
+              input, Runs.readRuns(input, contentLength / Entries.FIXED_LENGTH).getRowCount());
+    } catch (IllegalArgumentException | IndexOutOfBoundsException | ZstdException e) {
+      throw new DataFormatException("malformed row keys in a series block: " + e);
+    }
+    for (int i = 0; i < rows.getCount(); i++) {
+      if (Bytes.compare(
+              rows.getBuffer(),
+              rows.getStart(i),
+              rows.getLength(i),
+              target.getBuffer(),
+              target.getRowOffset(),
+              target.getRowLength())
+          >= 0) {
+        return rows.getLength(i) > MAX_KEY_LENGTH
+            ? null
+            : Arrays.copyOfRange(rows.getBuffer(), rows.getStart(i), rows.getEnd(i));
+      }
+    }
+    return null;
   }
 
   private int[] putEntries(byte[] content) {

@@ -26,8 +26,8 @@ public final class SeriesEncoder {
 
   private Shape lastShape = new Shape(1, 1, 0);
 
-/** What decides whether a block suits this encoding, and the length of the next. */
-public record Shape(int entriesPerColumn, int rowCount, int valueBytes) {}
+  /** What decides whether a block suits this encoding, and the length of the next. */
+  public record Shape(int entriesPerColumn, int rowCount, int valueBytes) {}
 
   /** The entries of a block that have one type, family and qualifier. */
   private record Column(int index, Entry firstEntry, int nameOffset, int nameLength, int hash) {}
@@ -138,7 +138,11 @@ public record Shape(int entriesPerColumn, int rowCount, int valueBytes) {}
    */
   public int encodeBlock(byte[] content, int contentLength, int entryCount, byte[] payload) {
     Block block = new Block(content, entryCount);
-    lastShape = new Shape(entryCount / block.columns.size(), block.rows.getCount(), block.values.getTotalLength());
+    lastShape =
+        new Shape(
+            entryCount / block.columns.size(),
+            block.rows.getCount(),
+            block.values.getTotalLength());
     output.truncateTo(StreamWriter.Position.START);
     Runs runs = Runs.writeRuns(output, block.runCounts.toArray(), block.entryCounts.toArray());
     KeyCodec.writeKeys(output, block.rows);
@@ -166,7 +170,9 @@ public record Shape(int entriesPerColumn, int rowCount, int valueBytes) {}
         : contentLength;
   }
 
-  public Shape getLastShape() { return lastShape; }
+  public Shape getLastShape() {
+    return lastShape;
+  }
 
   private void writeColumnNames(Block block) {
     Slices qualifiers = new Slices(block.content, block.columns.size());

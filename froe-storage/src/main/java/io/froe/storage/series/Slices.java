@@ -71,13 +71,15 @@ final class Slices {
   int copySlice(int index, byte[] target, int offset) {
     int start = getStart(index);
     return copyBytes(start, getEnd(index) - start, target, offset);
-}
+  }
 
-/** Like {@link #copySlice}, for any part of the buffer. */
-int copyBytes(int start, int length, byte[] target, int offset) {
+  /** Like {@link #copySlice}, for any part of the buffer. */
+  int copyBytes(int start, int length, byte[] target, int offset) {
     if (length <= SHORT_COPY_BYTES && offset <= target.length - SHORT_COPY_BYTES) {
       Bytes.putLong(target, offset, Bytes.getLong(buffer, start));
-if (length > Long.BYTES) { Bytes.putLong(target, offset + Long.BYTES, Bytes.getLong(buffer, start + Long.BYTES)); }
+      if (length > Long.BYTES) {
+        Bytes.putLong(target, offset + Long.BYTES, Bytes.getLong(buffer, start + Long.BYTES));
+      }
     } else {
       System.arraycopy(buffer, start, target, offset, length);
     }

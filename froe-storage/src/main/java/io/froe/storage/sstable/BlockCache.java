@@ -86,6 +86,10 @@ public final class BlockCache {
     return block;
   }
 
+  boolean containsBlock(String path, long offset) {
+    return blocks.asMap().containsKey(new Key(path, offset));
+  }
+
   /** Removes a block, and returns it if it was cached. */
   @CanIgnoreReturnValue
   @Nullable CachedBlock removeBlock(String path, long offset) {

@@ -1,8 +1,8 @@
 package io.froe.storage.sstable;
 
 import io.froe.storage.cell.Bytes;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of every block: {@code payload, u8 codec, u32 content length, u32 checksum}.
@@ -45,17 +45,21 @@ final class BlockFormat {
     return payloadLength + TRAILER_LENGTH;
   }
 
+  /** Verifies and returns the block that starts {@code stored}, if it is a series block. */
+  static @Nullable SeriesBlock findSeries(byte[] stored, BlockHandle handle)
+      throws CorruptBlockException {
+    int payloadLength = handle.length() - TRAILER_LENGTH;
+    if (stored[payloadLength] != SERIES_CODE) {
+      return null;
+    }
+    verifyChecksum(stored, 0, handle);
+    return SeriesBlock.copyFrom(stored, 0, payloadLength, Bytes.getInt(stored, payloadLength + 1));
+  }
+
   /** Verifies the block that starts at {@code stored[offset]}, and parses its content. */
   static <T> T decode(byte[] stored, int offset, BlockHandle handle, BlockReader.Parser<T> parser)
       throws CorruptBlockException, OversizedBlockException {
-    int checkedLength = handle.length() - Integer.BYTES;
-    int expectedChecksum = Bytes.getInt(stored, offset + checkedLength);
-    int actualChecksum = computeChecksum(stored, offset, checkedLength, handle.offset());
-    if (actualChecksum != expectedChecksum) {
-      throw new CorruptBlockException(
-          String.format(
-              "expectedChecksum=%08x, but actualChecksum=%08x", expectedChecksum, actualChecksum));
-    }
+    verifyChecksum(stored, offset, handle);
     int payloadLength = handle.length() - TRAILER_LENGTH;
     int code = stored[offset + payloadLength];
     int contentLength = Bytes.getInt(stored, offset + payloadLength + 1);
@@ -66,14 +70,24 @@ final class BlockFormat {
       throw new OversizedBlockException(parser.getMaxContentLength());
     }
     if (code == SERIES_CODE) {
-      return parser.parseSeries(
-          new SeriesBlock(
-              Arrays.copyOfRange(stored, offset, offset + payloadLength), contentLength));
+      return parser.parseSeries(SeriesBlock.copyFrom(stored, offset, payloadLength, contentLength));
     }
     Codec codec = Codec.forCode(code);
     byte[] content = codec.allocateContent(stored, offset, payloadLength, contentLength);
     codec.decompress(stored, offset, payloadLength, content);
     return parser.parse(content);
+  }
+
+  private static void verifyChecksum(byte[] stored, int offset, BlockHandle handle)
+      throws CorruptBlockException {
+    int checkedLength = handle.length() - Integer.BYTES;
+    int expectedChecksum = Bytes.getInt(stored, offset + checkedLength);
+    int actualChecksum = computeChecksum(stored, offset, checkedLength, handle.offset());
+    if (actualChecksum != expectedChecksum) {
+      throw new CorruptBlockException(
+          String.format(
+              "expectedChecksum=%08x, but actualChecksum=%08x", expectedChecksum, actualChecksum));
+    }
   }
 
   private static int computeChecksum(byte[] bytes, int offset, int length, long fileOffset) {

@@ -64,6 +64,19 @@ final class BlockReader {
     return findCachedBlock(handle) instanceof EntryBlock block ? block : null;
   }
 
+  boolean hasCachedEntries(BlockHandle handle) {
+    return cache.containsBlock(path, handle.offset());
+  }
+
+  /** An undecoded block is cached at the complement of its offset. */
+  @Nullable SeriesBlock findCachedSeries(BlockHandle handle) {
+    return cache.findBlock(path, ~handle.offset()) instanceof SeriesBlock block ? block : null;
+  }
+
+  void cacheSeries(BlockHandle handle, SeriesBlock block) {
+    cache.putBlock(path, ~handle.offset(), block);
+  }
+
   void cacheBlock(BlockHandle handle, CachedBlock block) {
     cache.putBlock(path, handle.offset(), block);
   }
@@ -76,6 +89,7 @@ final class BlockReader {
           instanceof EntryBlock partition) {
         for (int j = 0; j < partition.getEntryCount(); j++) {
           cache.removeBlock(path, partition.getChildHandle(j).offset());
+          cache.removeBlock(path, ~partition.getChildHandle(j).offset());
         }
       }
     }

@@ -22,14 +22,14 @@ final class DataBlockEncoder {
 
   private static final int MAX_BLOCK_GROWTH = 4;
 
-/** A row of a series block takes about as long to decode as this many bytes of another block. */
-private static final int BYTES_PER_ROW = 128;
+  /** A row of a series block takes about as long to decode as this many bytes of another block. */
+  private static final int BYTES_PER_ROW = 128;
 
-/** Series decode more slowly, so they are used only up to this part of the codec's size. */
-private static final double MAX_SERIES_RATIO = 0.8;
+  /** Series decode more slowly, so they are used only up to this part of the codec's size. */
+  private static final double MAX_SERIES_RATIO = 0.8;
 
-/** The same for a block that stays larger than its values, as with random ones. */
-private static final double MAX_OPAQUE_SERIES_RATIO = 0.4;
+  /** The same for a block that stays larger than its values, as with random ones. */
+  private static final double MAX_OPAQUE_SERIES_RATIO = 0.4;
 
   private final SeriesEncoder seriesEncoder = new SeriesEncoder();
   private final Codec codec;
@@ -85,7 +85,8 @@ private static final double MAX_OPAQUE_SERIES_RATIO = 0.4;
     int codecLength = encodeWithCodec(block, fileOffset, output);
     int seriesLength = encodeAsSeries(block, fileOffset, output);
     boolean shrinksValues = seriesLength < seriesEncoder.getLastShape().valueBytes();
-boolean isSeriesBetter = seriesLength <= codecLength * (shrinksValues ? MAX_SERIES_RATIO : MAX_OPAQUE_SERIES_RATIO);
+    boolean isSeriesBetter =
+        seriesLength <= codecLength * (shrinksValues ? MAX_SERIES_RATIO : MAX_OPAQUE_SERIES_RATIO);
     comparisonInterval =
         isSeriesBetter == usesSeries
             ? Math.min(4 * comparisonInterval, MAX_COMPARISON_INTERVAL)
@@ -102,12 +103,13 @@ boolean isSeriesBetter = seriesLength <= codecLength * (shrinksValues ? MAX_SERI
         Math.min(
             (long) MAX_BLOCK_GROWTH * configuredBlockBytes, DataBlockLoader.MIN_BLOCK_LIMIT_BYTES);
     SeriesEncoder.Shape shape = seriesEncoder.getLastShape();
-long grownBytes = Longs.constrainToRange(
+    long grownBytes =
+        Longs.constrainToRange(
             (long) lastLength * TARGET_ENTRIES_PER_COLUMN / shape.entriesPerColumn(),
             configuredBlockBytes,
             Math.max(configuredBlockBytes, maxBytes));
-long maxRowCount = Math.max(TARGET_ENTRIES_PER_COLUMN, configuredBlockBytes / BYTES_PER_ROW);
-return (int) Math.min(grownBytes, lastLength * maxRowCount / shape.rowCount());
+    long maxRowCount = Math.max(TARGET_ENTRIES_PER_COLUMN, configuredBlockBytes / BYTES_PER_ROW);
+    return (int) Math.min(grownBytes, lastLength * maxRowCount / shape.rowCount());
   }
 
   private int encodeWithCodec(BlockBuilder block, long fileOffset, byte[] output) {

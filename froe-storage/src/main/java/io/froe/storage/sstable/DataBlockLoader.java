@@ -5,6 +5,7 @@ import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.EntryType;
 import io.froe.storage.cell.ReadMode;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads the data blocks of one cursor. The longer the cursor has moved through consecutive blocks,
@@ -77,6 +78,32 @@ final class DataBlockLoader implements BlockReader.Parser<EntryBlock> {
               ? LargeBlock.findSingleEntry(reader, handle, lastKey, readMode)
               : null;
       return block == null ? reader.getEntries(handle, readMode) : new EntryBlock(block);
+    }
+  }
+
+  /**
+   * Returns the first row of a series block that is not below the row of {@code target}, at a tenth
+   * of the cost of decoding the entries. Returns null for another block, or if those are cached.
+   */
+  byte @Nullable [] peekRow(BlockHandle handle, Entry target) throws IOException {
+    if (reader.hasCachedEntries(handle)) {
+      return null;
+    }
+    try {
+      SeriesBlock block = reader.findCachedSeries(handle);
+      if (block == null
+          && readMode != ReadMode.CACHED_ONLY
+          && handle.length() <= Math.min(MIN_BLOCK_LIMIT_BYTES, getMaxWindowBytes())) {
+        reader.checkHandle(handle);
+        fillWindow(handle.offset(), handle.length());
+        block = BlockFormat.findSeries(window, handle);
+        if (block != null) {
+          reader.cacheSeries(handle, block);
+        }
+      }
+      return block == null ? null : block.findRow(target);
+    } catch (CorruptBlockException e) {
+      return null; // The load of the block tries the other replicas.
     }
   }
 

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.froe.storage.cell.CellCursor;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.ReadMode;
+import io.froe.storage.cell.SeekKeys;
 import java.io.IOException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,15 @@ final class SsTableCursor implements CellCursor {
 
   @Override
   public @Nullable Entry seek(Entry target) throws IOException {
+    return moveToTarget(target, /* isLazy= */ false);
+  }
+
+  @Override
+  public @Nullable Entry seekLazily(Entry target) throws IOException {
+    return moveToTarget(target, /* isLazy= */ readMode != ReadMode.SEQUENTIAL && block == null);
+  }
+
+  private @Nullable Entry moveToTarget(Entry target, boolean isLazy) throws IOException {
     int newPartitionIndex = getRoot().findLowerBound(0, target);
     if (newPartitionIndex == getRoot().getEntryCount()) {
       return null;
@@ -59,6 +70,15 @@ final class SsTableCursor implements CellCursor {
     }
     if (isPastEndHint(newPartition, newBlockIndex)) {
       return null;
+    }
+    byte[] row =
+        isLazy && !newPartition.isChildSingleRow(newBlockIndex)
+            ? loader.peekRow(newPartition.getChildHandle(newBlockIndex), target)
+            : null;
+    if (row != null && target.compareRow(row) < 0) {
+      return endHint.length > 0 && Arrays.compareUnsigned(row, endHint) >= 0
+          ? null
+          : SeekKeys.beforeRow(row);
     }
     EntryBlock newBlock = moveToBlock(newPartitionIndex, newPartition, newBlockIndex);
     entryIndex = newBlock.findLowerBound(0, target);

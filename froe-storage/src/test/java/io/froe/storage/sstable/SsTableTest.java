@@ -4,22 +4,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.froe.runtime.Settings;
+import io.froe.storage.cell.BoundedSource;
 import io.froe.storage.cell.CellCursor;
+import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.Entry;
+import io.froe.storage.cell.MergingCursor;
 import io.froe.storage.cell.ReadMode;
+import io.froe.storage.cell.SeekKeys;
 import io.froe.storage.cell.TestEntries;
 import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.series.SeriesSamples;
 import io.froe.storage.series.SeriesSamples.Schema;
 import io.froe.storage.series.SeriesSamples.ValueFormat;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -299,14 +306,69 @@ class SsTableTest {
     }
   }
 
-@Test
+  @Test
   void leavesRandomValuesToTheCodec() throws IOException {
     for (Schema schema : Schema.values()) {
-      tables.writeTable(SeriesSamples.createEntries(SeriesSamples.generateSamples(1000), schema, ValueFormat.RANDOM));
+      tables.writeTable(
+          SeriesSamples.createEntries(
+              SeriesSamples.generateSamples(1000), schema, ValueFormat.RANDOM));
 
       // Series blocks would take 9 to 10.5.
       assertThat(tables.hdfs.getFileBytes(tables.getLastPath()).length / 10_000.0)
-          .as("bytes for each value, with schema=%s", schema).isGreaterThan(12);
+          .as("bytes for each value, with schema=%s", schema)
+          .isGreaterThan(12);
+    }
+  }
+
+  @Test
+  void decodesOnlyTheSeriesBlocksThatAMergeReaches() throws IOException {
+    List<Entry> entries =
+        SeriesSamples.createEntries(
+            SeriesSamples.generateSamples(1400), Schema.TEXT_KEY, ValueFormat.DOUBLES);
+    List<SsTable> files = new ArrayList<>();
+    for (List<Entry> part : Lists.partition(entries, 2000)) {
+      files.add(tables.writeTable(part));
+    }
+    Entry target = SeekKeys.beforeRow(new byte[] {1});
+
+    MergingCursor.open(files, ReadMode.BLOCKING).seek(target);
+
+    assertThat(
+            MergingCursor.open(files, ReadMode.CACHED_ONLY).seek(target).compareKey(entries.get(0)))
+        .isZero();
+    assertThatThrownBy(() -> files.get(1).openCursor(ReadMode.CACHED_ONLY).seek(target))
+        .isInstanceOf(WouldBlockException.class);
+  }
+
+  @Test
+  void mergesUndecodedSeriesBlocks() throws IOException {
+    List<Entry> entries =
+        SeriesSamples.createEntries(
+            SeriesSamples.generateSamples(300), Schema.TEXT_KEY, ValueFormat.DOUBLES);
+    Random random = new Random(1);
+    for (int trial = 0; trial < 100; trial++) {
+      // Runs of entries, which divide rows, go to one or two files.
+      List<List<Entry>> parts = Stream.<List<Entry>>generate(ArrayList::new).limit(5).toList();
+      for (List<Entry> run : Lists.partition(entries, 1 + random.nextInt(100))) {
+        random.ints(2, 0, parts.size()).distinct().forEach(index -> parts.get(index).addAll(run));
+      }
+      int endIndex = 10 * (1 + random.nextInt(299));
+      List<CellSource> files = new ArrayList<>();
+      for (List<Entry> part : parts) {
+        files.add(
+            BoundedSource.of(
+                tables.writeTable(part), new byte[0], entries.get(endIndex).copyRow()));
+      }
+      CellCursor cursor = MergingCursor.open(files, ReadMode.BLOCKING);
+      int index = random.nextInt(endIndex);
+      Entry actual = cursor.seek(entries.get(index));
+      while (index < endIndex) {
+        assertThat(TestEntries.toBytes(actual)).isEqualTo(TestEntries.toBytes(entries.get(index)));
+        int step = random.nextBoolean() ? 1 : 1 + random.nextInt(100);
+        index = Math.min(endIndex, index + step);
+        actual = step == 1 ? cursor.next() : cursor.seekForward(entries.get(index));
+      }
+      assertThat(actual).isNull();
     }
   }
 }
