@@ -22,6 +22,7 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.storage.filestore.HdfsFileStore;
+import io.froe.storage.wal.LogSettings;
 import io.froe.transport.GrpcTransport;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -251,6 +252,8 @@ final class ControlPlaneScaleIT {
     Settings settings =
         cluster
             .getSettings()
+            // Six DataNodes on one disk hold the logs of all servers, so no pipeline is faster.
+            .withValue(LogSettings.SLOW_SYNC_TIMEOUT, "1m")
             .withValue(RuntimeSettings.NODE_NAME, "server-" + index)
             .withValue(RuntimeSettings.NODE_HOST, host)
             .withValue(RuntimeSettings.NODE_PORT, Integer.toString(port));
