@@ -267,14 +267,26 @@ public final class Coordinator {
       environment.reachProbe("coordinator.superseded");
       logger.warn("Another coordinator has taken over; continuing as a standby");
     }
-    // The delay lets a late notice of a lost election arrive before a takeover that it would undo.
+    scheduleTakeover();
+  }
+
+  /**
+   * Waits for a session with the lock service and then a moment, so that the notice of a lost
+   * election arrives before a takeover that it would undo.
+   */
+  private void scheduleTakeover() {
+    boolean hasSession = reachesLockService();
     environment.schedule(
         TAKEOVER_RETRY_DELAY,
         () ->
             eventThread.execute(
                 () -> {
-                  hasTerm = false;
-                  startTakeoverIfElected();
+                  if (hasSession) {
+                    hasTerm = false;
+                    startTakeoverIfElected();
+                  } else {
+                    scheduleTakeover();
+                  }
                 }));
   }
 

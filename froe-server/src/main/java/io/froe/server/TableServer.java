@@ -235,7 +235,7 @@ public final class TableServer {
     services.add(admission.guardAdminService(adminProxy.createService()));
     services.add(admission.guardAdminService(OperationsService.createService(adminProxy)));
     services.add(hosting.createMaintenanceService());
-    services.add(HealthReporter.createPeerService());
+    services.add(HealthReporter.createPeerService(locator));
     services.add(standbys.createService());
 
     // The coordinator fences a registered server whose port refuses connections.

@@ -13,16 +13,20 @@ import io.froe.coordinator.session.ServerSession;
 import io.froe.coordinator.session.SessionListener;
 import io.froe.coordinator.session.SessionManager;
 import io.froe.coordinator.store.CatalogLog;
+import io.froe.protocol.CoordinatorAnnouncement;
 import io.froe.protocol.HealthReport;
 import io.froe.protocol.HealthVerdicts;
 import io.froe.protocol.Heartbeat;
 import io.froe.protocol.NodeHealth;
 import io.froe.protocol.PeerEvidence;
+import io.froe.protocol.PeerServiceGrpc;
 import io.froe.runtime.Environment;
+import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.storage.wal.write.TrialLogFile;
 import io.froe.transport.Transport;
+import io.froe.transport.UnaryCalls;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -45,6 +49,7 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
   private static final Logger logger = LoggerFactory.getLogger(HealthMonitor.class);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
   private static final Duration FIRST_PORT_CHECK_DELAY = Duration.ofMillis(100);
+  private static final Duration ANNOUNCEMENT_TIMEOUT = Duration.ofSeconds(2);
 
   /** What the monitor needs from the coordinator process. */
   public record Context(
@@ -110,6 +115,7 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
     for (CatalogServer server : catalog.getServers()) {
       if (server.isLive()) {
         view.addServer(server.getAddress(), /* isNew= */ false);
+        announceTerm(server);
         // Most servers reconnect first, and need no check.
         log.getLoop().schedule(FIRST_PORT_CHECK_DELAY, () -> exitDetector.startChecks(server));
       }
@@ -214,6 +220,18 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
                 || view.isCutOffFromDrain(report.getIncarnation()))
         .addAllProbes(view.getProbes(report.getIncarnation()))
         .build();
+  }
+
+  /** One attempt suffices, because the lock service names this coordinator too. */
+  private void announceTerm(CatalogServer server) {
+    UnaryCalls.startCall(
+        context.transport.getChannel(server.getAddress().getEndpoint()),
+        PeerServiceGrpc.getAnnounceCoordinatorMethod(),
+        CoordinatorAnnouncement.newBuilder()
+            .setEndpoint(RuntimeSettings.getEndpoint(context.settings))
+            .setTerm(catalog.getVersion().getTerm())
+            .build(),
+        context.transport.createDeadline(ANNOUNCEMENT_TIMEOUT));
   }
 
   private void handleExit(long incarnation) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.ImmutableSet;
 import io.froe.client.dispatch.Dispatcher;
+import io.froe.protocol.CoordinatorAnnouncement;
 import io.froe.protocol.HealthReport;
 import io.froe.protocol.HealthVerdicts;
 import io.froe.protocol.HealthViewServiceGrpc;
@@ -91,13 +92,20 @@ public final class HealthReporter {
     hostCpuLoad = environment.getHostCpuLoad();
   }
 
-  /** Returns the service that answers the pings of other servers. */
-  public static ServerServiceDefinition createPeerService() {
+  /** Returns the service that answers the pings of other servers, and new coordinators. */
+  public static ServerServiceDefinition createPeerService(CoordinatorLocator locator) {
     return new PeerServiceGrpc.PeerServiceImplBase() {
       @Override
       public void pingPeer(PingMessage message, StreamObserver<PingMessage> observer) {
         observer.onNext(message);
         observer.onCompleted();
+      }
+
+      @Override
+      public void announceCoordinator(
+          CoordinatorAnnouncement announcement, StreamObserver<PingMessage> observer) {
+        locator.followAnnouncement(announcement);
+        pingPeer(PingMessage.getDefaultInstance(), observer);
       }
     }.bindService();
   }

@@ -1,6 +1,8 @@
 package io.froe.server.hosting;
 
+import io.froe.protocol.CoordinatorAnnouncement;
 import io.froe.runtime.Environment;
+import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.lock.LockService;
 import io.froe.transport.Transport;
@@ -24,9 +26,12 @@ public final class CoordinatorLocator {
   private final Transport transport;
   private final Duration callTimeout;
   private final Duration retryDelay;
+  private final Duration announcementValidity;
   private final List<Runnable> changeListeners = new CopyOnWriteArrayList<>();
   private final Map<Long, CompletableFuture<?>> pendingCalls = new ConcurrentSkipListMap<>();
   private final AtomicLong nextCallId = new AtomicLong();
+  private final AtomicLong announcedTerm = new AtomicLong();
+  private volatile @Nullable String electedEndpoint;
   private volatile @Nullable String endpoint;
 
   private CoordinatorLocator(Environment environment, Settings settings, Transport transport) {
@@ -34,12 +39,13 @@ public final class CoordinatorLocator {
     this.transport = transport;
     callTimeout = settings.get(HostingSettings.COORDINATOR_TIMEOUT);
     retryDelay = settings.get(HostingSettings.COORDINATOR_RETRY_DELAY);
+    announcementValidity = settings.get(RuntimeSettings.LOCK_SESSION_TIMEOUT);
   }
 
   public static CoordinatorLocator start(
       Environment environment, Settings settings, LockService lockService, Transport transport) {
     CoordinatorLocator locator = new CoordinatorLocator(environment, settings, transport);
-    lockService.watchCoordinator(locator::setEndpoint);
+    lockService.watchCoordinator(locator::setElectedEndpoint);
     return locator;
   }
 
@@ -85,6 +91,15 @@ public final class CoordinatorLocator {
     return answer;
   }
 
+  /** Uses a new coordinator until the lock service has had the time to name the elected one. */
+  public void followAnnouncement(CoordinatorAnnouncement announcement) {
+    long term = announcement.getTerm();
+    if (announcedTerm.getAndAccumulate(term, Math::max) < term) {
+      setEndpoint(announcement.getEndpoint());
+      environment.schedule(announcementValidity, this::useElectedEndpoint);
+    }
+  }
+
   public void addChangeListener(Runnable listener) {
     changeListeners.add(listener);
   }
@@ -117,12 +132,25 @@ public final class CoordinatorLocator {
             });
   }
 
-  private void setEndpoint(String electedEndpoint) {
-    if (electedEndpoint.equals(endpoint)) {
+  private void setElectedEndpoint(String newEndpoint) {
+    if (!newEndpoint.equals(electedEndpoint)) {
+      electedEndpoint = newEndpoint;
+      useElectedEndpoint();
+    }
+  }
+
+  private synchronized void useElectedEndpoint() {
+    if (electedEndpoint != null) {
+      setEndpoint(electedEndpoint);
+    }
+  }
+
+  private synchronized void setEndpoint(String newEndpoint) {
+    if (newEndpoint.equals(endpoint)) {
       return;
     }
     List<CompletableFuture<?>> abandonedCalls = List.copyOf(pendingCalls.values());
-    endpoint = electedEndpoint;
+    endpoint = newEndpoint;
     Status status =
         Status.UNAVAILABLE.withDescription("the coordinator changed; the outcome is unknown");
     abandonedCalls.forEach(call -> call.completeExceptionally(status.asRuntimeException()));
