@@ -244,7 +244,6 @@ public final class TableServer {
     FenceWatchdog.startChecks(environment, fileStore, incarnation.id());
     WorkReporter.startReports(
         environment, locator, session, context.getWorkTracker(), incarnation.id());
-    session.addConnectListener(() -> isReady = true);
     HealthReporter health =
         new HealthReporter(
             environment,
@@ -257,6 +256,8 @@ public final class TableServer {
             incarnation.log(),
             dataApi::setEvicted);
     isEvicted = health::isEvicted;
+    // A restarted server may still be evicted, and must not look ready until it knows.
+    session.addConnectListener(() -> health.fetchVerdicts().thenRun(() -> isReady = true));
     health.startReports(() -> exitToken);
     worker.start(address);
     new RecoveryWarmUp(context, fileStore, transport, worker).start();

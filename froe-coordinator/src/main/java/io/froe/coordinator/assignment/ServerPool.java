@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class ServerPool implements SessionListener {
   private static final Logger logger = LoggerFactory.getLogger(ServerPool.class);
   private static final int MISSED_HEARTBEAT_COUNT = 3;
+  private static final int RECONNECTION_HEARTBEAT_COUNT = 5;
   private static final Duration MAX_LOG_STALL = Duration.ofSeconds(2);
 
   /** Assignment waits while fewer than one in this many expected servers are connected. */
@@ -158,7 +159,8 @@ public final class ServerPool implements SessionListener {
 
   /** Returns whether a new coordinator still expects first heartbeats, which name the standbys. */
   public boolean isReconnecting() {
-    return environment.getMonotonicNanos() - activationNanos < heartbeatNanos
+    return environment.getMonotonicNanos() - activationNanos
+            < RECONNECTION_HEARTBEAT_COUNT * heartbeatNanos
         && selectServers(ServerSession::hasHeartbeat).size()
             < catalog.getServers().stream().filter(CatalogServer::isLive).count();
   }

@@ -259,14 +259,11 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
     isWritingTrialFile = true;
     Environment.submitTask(
             context.storeExecutor,
-            () -> {
-              TrialLogFile.writeFile(environment, context.fileStore, context.settings, Set.of());
-              return true;
-            })
-        .whenCompleteAsync(
-            (unused, failure) -> {
+            () -> TrialLogFile.tryWriteFile(environment, context.fileStore, context.settings))
+        .thenAcceptAsync(
+            isSynced -> {
               isWritingTrialFile = false;
-              view.recordTrialFile(/* isSynced= */ failure == null);
+              view.recordTrialFile(isSynced);
             },
             log.getLoop());
   }

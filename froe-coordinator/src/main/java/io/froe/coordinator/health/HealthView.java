@@ -52,9 +52,9 @@ final class HealthView {
 
   private static final int CRASH_LOOP_FAILURE_COUNT = 3;
 
-  /** Faults of a host's kernel or link, which its DataNode shares. */
+  /** Faults of a host's kernel, link or processors, which its DataNode shares. */
   private static final ImmutableSet<Cause> HOST_CAUSES =
-      Sets.immutableEnumSet(Cause.HOST_SILENT, Cause.PACKET_LOSS);
+      Sets.immutableEnumSet(Cause.HOST_SILENT, Cause.PACKET_LOSS, Cause.SLOW_RESPONSES);
 
   private final Duration defaultSessionTimeout;
   private final LongPredicate ownsRanges;

@@ -8,9 +8,8 @@ final class NodeHistory {
   static final int WINDOW_ROUND_COUNT = 8;
   static final int SUSPECT_ROUND_COUNT = 3;
 
-  // A pause of 1.5 s touches three rounds. A DataNode's first round is often ambiguous.
-  private static final int SERVER_EVICTION_ROUND_COUNT = 6;
-  private static final int DATANODE_EVICTION_ROUND_COUNT = 5;
+  /** A pause of 1.5 s touches three rounds. A server needs one more unless they are consecutive. */
+  private static final int EVICTION_ROUND_COUNT = 5;
 
   private static final int MIN_PROBATION_ROUND_COUNT = 10;
   private static final int MAX_EVICTION_COUNT = 7;
@@ -62,8 +61,8 @@ final class NodeHistory {
   }
 
   boolean isPersistentlyBad() {
-    return getBadRoundCount()
-        >= (node.isServer() ? SERVER_EVICTION_ROUND_COUNT : DATANODE_EVICTION_ROUND_COUNT);
+    boolean isContinuous = Integer.numberOfTrailingZeros(~badRoundBits) >= EVICTION_ROUND_COUNT;
+    return isContinuous || getBadRoundCount() >= EVICTION_ROUND_COUNT + (node.isServer() ? 1 : 0);
   }
 
   boolean isExpired() {

@@ -71,7 +71,7 @@ final class SilenceRules {
   boolean isInAllowedPause(ObservedServer server, long now) {
     long silenceNanos = server.lastHeartbeatNanos == null ? 0 : now - server.lastHeartbeatNanos;
     return (silenceNanos > MIN_LONG_PAUSE_NANOS && silenceNanos < server.sessionTimeoutNanos)
-        || (silenceNanos >= 2 * heartbeatNanos && silenceNanos < computeToleratedSilence(server));
+        || (silenceNanos >= lockSilenceNanos && silenceNanos < computeToleratedSilence(server));
   }
 
   /**

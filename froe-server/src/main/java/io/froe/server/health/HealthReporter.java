@@ -24,6 +24,7 @@ import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -122,6 +123,20 @@ public final class HealthReporter {
     return verdicts.getIsEvicted();
   }
 
+  /** Sends a report, and completes when its verdicts are applied or it has failed. */
+  public CompletableFuture<?> fetchVerdicts() {
+    long startNanos = environment.getMonotonicNanos();
+    return sendReport(/* includesVerdicts= */ false)
+        .handle(
+            (unused, failure) -> {
+              hasReportFailed = failure != null;
+              if (failure != null) {
+                pipelines.setProbes(List.of());
+              }
+              return reportDelayNanos.addAndGet(environment.getMonotonicNanos() - startNanos);
+            });
+  }
+
   private void runInterval() {
     long dueNanos = intervalStartNanos + PeerProbe.INTERVAL.toNanos();
     intervalStartNanos = environment.getMonotonicNanos();
@@ -131,7 +146,7 @@ public final class HealthReporter {
     }
     if ((intervalCount % INTERVALS_PER_REPORT == 0 || peers.hasSilentPeer())
         && isReporting.compareAndSet(false, true)) {
-      sendReport(/* includesVerdicts= */ false);
+      fetchVerdicts().thenRun(() -> isReporting.set(false));
     }
     peers.setServers(dispatcher.getRoutingTable().getServers());
     peers.startProbes(
@@ -151,7 +166,7 @@ public final class HealthReporter {
     sampledCpuNanos = cpuNanos;
   }
 
-  private void sendReport(boolean includesVerdicts) {
+  private CompletableFuture<Void> sendReport(boolean includesVerdicts) {
     long durablePosition = log.getDurablePosition();
     HealthReport.Builder report =
         HealthReport.newBuilder()
@@ -172,26 +187,23 @@ public final class HealthReporter {
       // This report may wait in a stalled connection, and would then describe the past.
       report.clearPeers().clearPipelines();
     }
-    long startNanos = environment.getMonotonicNanos();
-    locator
+    return locator
         .callOnce(HealthViewServiceGrpc.getReportHealthMethod(), report.build(), REPORT_TIMEOUT)
-        .whenComplete(
-            (response, failure) -> {
-              reportDelayNanos.addAndGet(environment.getMonotonicNanos() - startNanos);
-              hasReportFailed = failure != null;
-              if (failure != null) {
-                pipelines.setProbes(List.of());
-              } else if (response.getTerm() > verdicts.getTerm() && !includesVerdicts) {
-                sendReport(/* includesVerdicts= */ true);
-                return;
-              } else if (response.getTerm() >= verdicts.getTerm()) {
-                applyVerdicts(response);
+        .thenCompose(
+            response -> {
+              hasReportFailed = false;
+              if (response.getTerm() > verdicts.getTerm() && !includesVerdicts) {
+                return sendReport(/* includesVerdicts= */ true);
               }
-              isReporting.set(false);
+              applyVerdicts(response);
+              return CompletableFuture.completedFuture(null);
             });
   }
 
-  private void applyVerdicts(HealthVerdicts response) {
+  private synchronized void applyVerdicts(HealthVerdicts response) {
+    if (response.getTerm() < verdicts.getTerm()) {
+      return;
+    }
     if (response.getIsEvicted() != isEvicted()) {
       logger.warn(
           "The coordinator directs clients {} this server",

@@ -163,7 +163,7 @@ final class FalseAlarmTest {
                     : null);
     load.runSeconds(30);
 
-    assertThat(hdfs.listFiles("/logs")).hasSizeLessThan(fileCount + 30);
+    assertThat(hdfs.listFiles("/logs")).hasSizeLessThan(fileCount + 60);
     fault.cancel();
     assertNoServerEvicted();
   }

@@ -94,6 +94,34 @@ final class GrayFailureTest {
   }
 
   @Test
+  void serversFindNewCoordinatorWithoutTheLockService() throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, 4, 6)) {
+      load.cluster
+          .getServerNames()
+          .forEach(name -> load.cluster.getLockService().setHostReachable(name, false));
+      load.cluster.awaitActiveCoordinator().crash();
+      load.cluster.getProcess(VICTIM).crash();
+
+      assertThat(load.measureMaxLatency(7)).isLessThan(5);
+
+      load.cluster
+          .getServerNames()
+          .forEach(name -> load.cluster.getLockService().setHostReachable(name, true));
+    }
+  }
+
+  @Test
+  void supersededCoordinatorWaitsForTheLockService() throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, 3, 6)) {
+      String name = load.cluster.awaitActiveCoordinator().getName();
+      load.cluster.getLockService().setHostReachable(name, false);
+      load.runSeconds(20);
+
+      assertThat(load.cluster.getSimulation().getProbeCount("coordinator.activated")).isEqualTo(2);
+    }
+  }
+
+  @Test
   void healsHungProcessWithinFourSeconds() throws IOException {
     try (LoadedCluster load = new LoadedCluster(SEED, 5, 6)) {
       load.cluster.getProcess(VICTIM).pause();

@@ -47,9 +47,6 @@ final class LogFileSupplier {
 
   private static final int MAX_FAILED_PIPELINE_COUNT = 12;
 
-  /** Each abandoned file stays until the log is trimmed, so later attempts need a trial first. */
-  private static final int MAX_UNTRIED_FILE_COUNT = 4;
-
   private static final int CLOSE_THREAD_COUNT = 4;
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
@@ -115,13 +112,15 @@ final class LogFileSupplier {
   LogFile createFile(Set<String> avoidedNodes) throws FileNotFoundException {
     Queue<Set<String>> failedPipelines = EvictingQueue.create(MAX_FAILED_PIPELINE_COUNT);
     Duration syncTimeout = headerSyncTimeout;
-    long firstFileNumber = nextFileNumber;
     for (int failureCount = 0; !isStopped; failureCount++) {
       String path = LogFileNames.getPath(directory, nextFileNumber);
+      // Each abandoned file stays until the log is trimmed, so further attempts need a trial first.
+      if (failedPipelines.size() == MAX_FAILED_PIPELINE_COUNT
+          && !TrialLogFile.tryWriteFile(environment, fileStore, settings)) {
+        sleepBeforeRetry(failureCount);
+        continue;
+      }
       try {
-        if (nextFileNumber - firstFileNumber >= MAX_UNTRIED_FILE_COUNT) {
-          TrialLogFile.writeFile(environment, fileStore, settings, avoidedNodes);
-        }
         environment.reachProbe("wal.create-file");
         LogFile file =
             new LogFile(

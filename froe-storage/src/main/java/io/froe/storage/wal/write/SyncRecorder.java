@@ -16,8 +16,11 @@ import java.util.Set;
 
 /** Measures the syncs of files by pipeline, as evidence for the view of health. Thread-safe. */
 public final class SyncRecorder {
-  /** A sync counts as one more for each such part, so that large and small ones compare. */
-  private static final int BYTES_PER_SYNC = 256 << 10;
+  /**
+   * A sync counts as one more for each such part, so that large and small ones compare. A smaller
+   * part would hide a slow pipeline, because its syncs grow with their duration.
+   */
+  private static final int BYTES_PER_SYNC = 1 << 20;
 
   /** A failure counts as a sync of this duration, however soon it is reported. */
   private static final long FAILURE_NANOS = MILLISECONDS.toNanos(1000);

@@ -7,32 +7,41 @@ import io.froe.runtime.filestore.StorePaths;
 import io.froe.runtime.filestore.WritableFile;
 import java.io.IOException;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tests whether the file store accepts a new log file. The sync of an open one does not show that,
  * because its space is reserved.
  */
 public final class TrialLogFile {
+  private static final Logger logger = LoggerFactory.getLogger(TrialLogFile.class);
+
   private TrialLogFile() {}
 
-  /** Creates, syncs and deletes a temporary file with the block size of a log file. Blocks. */
-  public static void writeFile(
-      Environment environment, FileStore fileStore, Settings settings, Set<String> avoidedNodes)
-      throws IOException {
+  /** Returns whether a temporary file with the block size of a log file could be synced. Blocks. */
+  public static boolean tryWriteFile(
+      Environment environment, FileStore fileStore, Settings settings) {
     String path =
         StorePaths.PROBE_ROOT + "/trial-" + Long.toHexString(environment.nextRandomLong());
-    fileStore.createDirectories(StorePaths.PROBE_ROOT);
-    WritableFile file =
-        fileStore.createLogFile(path, LogFileSupplier.computeMaxFileLength(settings), avoidedNodes);
     try {
-      file.write(new byte[1], 0, 1);
-      file.sync();
-      file.close();
+      fileStore.createDirectories(StorePaths.PROBE_ROOT);
+      WritableFile file =
+          fileStore.createLogFile(path, LogFileSupplier.computeMaxFileLength(settings), Set.of());
+      try {
+        file.write(new byte[1], 0, 1);
+        file.sync();
+        file.close();
+        return true;
+      } catch (IOException e) {
+        file.abort();
+        throw e;
+      } finally {
+        fileStore.delete(path);
+      }
     } catch (IOException e) {
-      file.abort();
-      throw e;
-    } finally {
-      fileStore.delete(path);
+      logger.warn("The file store accepts no new log file: {}", e.toString());
+      return false;
     }
   }
 }
