@@ -96,3 +96,19 @@ The small cluster had 61 to 100 ms in the first seconds after loading the backlo
 ## Unexplained
 - In the cold start of 13 servers, the last client probe succeeded 13 s after the coordinator saw all ranges serve.
 - `ControlPlaneScaleIT` once fenced 2 of 400 stubs while it created its table, at a load average of 50. The stubs share one JVM, so a pause longer than their 4 s sessions would do that, but the run's logs are gone. With everything on two cores the test created the table and fenced none before it was stopped. Its failure now prints each recovery's reason.
+
+## 51 servers with standbys (commit `de84faf2`)
+
+One run on 4-core VMs, with HA NameNodes, three ZooKeepers, 10,200 ranges and 191,250 writes/s. Each failing server held 42 million unflushed writes. The ranges had no flushed files, no history checker ran, and the writes were not read back.
+
+| Fault | Healed | Slowest healthy request |
+|---|---|---|
+| One server crashes | 0.64 s | 0.39 s |
+| Three servers and their DataNodes crash within 1.1 s | 0.91 s after the last, 2.0 s after the first | 0.68 s |
+| Three hosts go silent, with the active coordinator, NameNode and a ZooKeeper | about 9 s | 1.7 s for two generators, 6.8 to 7.7 s for four |
+
+- **The new coordinator did not wait for the standbys.** A server learns of it through ZooKeeper, and 14 of 44 connected 0.7 to 2.8 s after the takeover. Assignment waited 0.5 s, so a fifth of the ranges were recovered cold, and all three logs were split whole. The healthy requests of 7 s are unexplained.
+- **The balancer defeats the `backlog` step.** It moved half of the loaded servers' ranges away, and they were left with under 0.5 GB. It was turned off for the faults above. With the defaults, the load must be even, or the balancer must stay off until the backlog is written.
+- **A write's p50 was 20 to 30 ms, and a sync's mean 14 ms** (one server), with connections that took 1 to 4 ms to open. A write waits for half of the running sync and for its own, and a sync crosses three links in sequence. Sending to the three DataNodes in parallel would remove two of them, and a second outstanding sync the half. Neither was tried.
+- **Load:** a server had 62 connections and used 0.35 cores, two thirds of it on network threads. The coordinator used 0.19 cores and the NameNode 0.35. With HA, each directory check is an edit, five a second for each server.
+- `admin flush` of 10,200 ranges took over 45 s, because a server flushes one range at a time for an operator.
