@@ -22,7 +22,7 @@ import java.util.Comparator;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Network threads that each have a {@link TimeSlice}. A thread starts with its first socket. */
+/** Network threads that each have a {@link TimeSlice}. */
 final class EventLoops extends MultiThreadIoEventLoopGroup {
   static final Class<? extends Channel> CHANNEL_TYPE =
       Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
@@ -34,6 +34,8 @@ final class EventLoops extends MultiThreadIoEventLoopGroup {
 
   private EventLoops(String name, int threadCount, IoHandlerFactory handlers) {
     super(threadCount, new DefaultThreadFactory("froe-" + name, /* daemon= */ true), handlers);
+    // A thread that a background thread started later would inherit its nice value.
+    forEach(loop -> loop.execute(() -> {}));
   }
 
   static EventLoops createBlockingLoops(String name, int threadCount) {

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -32,6 +33,14 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(SystemEnvironment.class);
   private static final int HALT_EXIT_CODE = 70;
   private static final Duration HALT_LOGGING_TIMEOUT = Duration.ofSeconds(2);
+
+  /**
+   * Starts threads for background threads, and is itself started before them. On Linux a thread
+   * inherits the nice value of its creator, and cannot lower it without privileges.
+   */
+  private static final Executor THREAD_STARTER =
+      Executors.newSingleThreadExecutor(
+          createThreadFactory("thread-starter", Thread.NORM_PRIORITY));
 
   private final MeterRegistry meterRegistry;
   private final boolean ownsProcess;
@@ -101,15 +110,17 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   @Override
   public Executor createExecutor(String name, int threadCount) {
-    return createPool(createThreadFactory(name, Thread.NORM_PRIORITY), threadCount);
+    return createPool(name, Thread.NORM_PRIORITY, threadCount);
   }
 
   @Override
   public Executor createBackgroundExecutor(String name, int threadCount) {
-    return createPool(createThreadFactory(name, Thread.MIN_PRIORITY), threadCount);
+    THREAD_STARTER.execute(() -> {});
+    timer.prestartCoreThread();
+    return createPool(name, Thread.MIN_PRIORITY, threadCount);
   }
 
-  private Executor createPool(ThreadFactory threadFactory, int threadCount) {
+  private Executor createPool(String name, int priority, int threadCount) {
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             threadCount,
@@ -117,11 +128,16 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
             60,
             SECONDS,
             new LinkedBlockingQueue<>(),
-            threadFactory,
+            createThreadFactory(name, priority),
             new ThreadPoolExecutor.DiscardPolicy());
     pool.allowCoreThreadTimeOut(true);
     executors.add(pool);
-    return task -> pool.execute(haltOnFailure(task));
+    return task -> {
+      if (Thread.currentThread().getPriority() < priority && pool.getPoolSize() < threadCount) {
+        CompletableFuture.runAsync(pool::prestartAllCoreThreads, THREAD_STARTER).join();
+      }
+      pool.execute(haltOnFailure(task));
+    };
   }
 
   @Override

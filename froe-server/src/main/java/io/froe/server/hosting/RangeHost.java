@@ -24,6 +24,11 @@ public interface RangeHost {
   /** Returns whether new writes must be refused or delayed. */
   boolean isOverloaded();
 
+  /** Returns whether a write of {@code heapBytes} may pass although the server is overloaded. */
+  default boolean tryBypassThrottle(long heapBytes) {
+    return false;
+  }
+
   /** Returns which limits of {@link #isOverloaded} are exceeded, with their values. */
   default String describeOverload() {
     return "its flushes or its log are behind";

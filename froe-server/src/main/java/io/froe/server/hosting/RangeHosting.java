@@ -150,6 +150,11 @@ public final class RangeHosting implements RangeHost {
   }
 
   @Override
+  public boolean tryBypassThrottle(long heapBytes) {
+    return throttle.tryBypass(heapBytes);
+  }
+
+  @Override
   public String describeOverload() {
     return throttle.describeOverload();
   }

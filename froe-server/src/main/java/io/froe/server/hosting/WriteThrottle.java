@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Says when syncs, flushes or compactions are too far behind for new writes. Thread-safe. */
 final class WriteThrottle {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  private static final int MAX_BYPASSING_WRITE_BYTES = 32 << 10;
 
   private final Environment environment;
   private final RangeContext context;
@@ -23,6 +24,7 @@ final class WriteThrottle {
   private final long maxBufferedBytes;
   private final int maxFileCount;
   private @Nullable CompletableFuture<Void> capacity;
+  private long bypassedBytes;
 
   WriteThrottle(
       Environment environment,
@@ -46,7 +48,25 @@ final class WriteThrottle {
   boolean isOverloaded() {
     return memtableBudget.isExceeded()
         || context.getLog().getBufferedBytes() > maxBufferedBytes
-        || backlog.getBacklogBytes() > backlog.getThrottleBytes()
+        || hasTooManyFiles();
+  }
+
+  /**
+   * Returns whether a write of {@code heapBytes} may pass although the server is overloaded. One
+   * large write can fill the memory alone, so small ones have an allowance for each overload.
+   */
+  synchronized boolean tryBypass(long heapBytes) {
+    if (heapBytes > MAX_BYPASSING_WRITE_BYTES
+        || bypassedBytes + heapBytes > maxBufferedBytes / 8
+        || hasTooManyFiles()) {
+      return false;
+    }
+    bypassedBytes += awaitCapacity().isDone() ? 0 : heapBytes;
+    return true;
+  }
+
+  private boolean hasTooManyFiles() {
+    return backlog.getBacklogBytes() > backlog.getThrottleBytes()
         || scheduler.getLargestFileCount() >= maxFileCount;
   }
 
@@ -88,6 +108,7 @@ final class WriteThrottle {
           }
           synchronized (this) {
             capacity = null;
+            bypassedBytes = 0;
           }
           future.complete(null);
         });

@@ -46,8 +46,13 @@ final class BackPressure {
     this.timeout = timeout;
   }
 
-  /** Completes with true, on a pool, when the server has capacity; with false at a limit. */
+  /**
+   * Completes with true when the write may proceed, after a wait on a pool; with false at a limit.
+   */
   CompletableFuture<Boolean> awaitCapacity(long heapBytes) {
+    if (host.tryBypassThrottle(heapBytes)) {
+      return CompletableFuture.completedFuture(true);
+    }
     environment.reachProbe("api.back-pressure");
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     long bytes = heapBytes + REQUEST_OVERHEAD_BYTES;

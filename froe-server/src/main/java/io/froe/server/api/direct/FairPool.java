@@ -17,6 +17,16 @@ import org.jspecify.annotations.Nullable;
  * table that has the fewest. Thread-safe.
  */
 final class FairPool {
+  /** The scheduling priority of the threads. */
+  enum Priority {
+    NORMAL,
+    /**
+     * Low for a task that had to queue, because its table already used its share of the threads.
+     */
+    LOW_FOR_BACKLOG,
+    LOW
+  }
+
   private static final class TableQueue {
     final long tableId;
     final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -31,6 +41,7 @@ final class FairPool {
 
   private final String name;
   private final Executor executor;
+  private final Executor backlogExecutor;
   private final int threadCount;
   private final int maxQueuedCount;
 
@@ -44,11 +55,23 @@ final class FairPool {
   @GuardedBy("this")
   private int queuedCount;
 
-  FairPool(Environment environment, String name, int threadCount, int maxQueuedCount) {
+  FairPool(
+      Environment environment,
+      String name,
+      Priority priority,
+      int threadCount,
+      int maxQueuedCount) {
     this.name = name;
     this.threadCount = threadCount;
     this.maxQueuedCount = maxQueuedCount;
-    executor = environment.createExecutor(name, 2 * threadCount);
+    backlogExecutor =
+        priority == Priority.NORMAL
+            ? environment.createExecutor(name, 2 * threadCount)
+            : environment.createBackgroundExecutor(name, 2 * threadCount);
+    executor =
+        priority == Priority.LOW_FOR_BACKLOG
+            ? environment.createExecutor(name, 2 * threadCount)
+            : backlogExecutor;
   }
 
   /** Returns false if the table's share of the queue is full. */
@@ -65,7 +88,7 @@ final class FairPool {
       started = startNextTask();
     }
     if (started != null) {
-      executor.execute(() -> runTasks(started));
+      executor.execute(() -> runFirstTask(started));
     }
     return true;
   }
@@ -77,11 +100,13 @@ final class FairPool {
         tableId, maxQueuedCount, name);
   }
 
-  private void runTasks(StartedTask first) {
-    for (StartedTask task = first; task != null; task = finishTask(task.queue)) {
-      task.action.run();
-    }
-  }
+  private void runFirstTask(StartedTask task) {
+task.action.run();
+StartedTask next = finishTask(task.queue);
+if (next != null) { backlogExecutor.execute(() -> runBacklog(next)); }
+}
+
+private void runBacklog(StartedTask first) { for (StartedTask task = first; task != null; task = finishTask(task.queue)) { task.action.run(); } }
 
   private synchronized @Nullable StartedTask finishTask(TableQueue queue) {
     runningCount--;
