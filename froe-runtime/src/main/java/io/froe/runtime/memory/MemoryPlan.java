@@ -51,6 +51,7 @@ public final class MemoryPlan {
   private final long plannedBytes;
   private final long flushBytes;
   private final long maxCacheBytes;
+  private final double costlyWorkFraction;
   private final Map<MemoryUse, Share> sharesByUse = new EnumMap<>(MemoryUse.class);
 
   private MemoryPlan(Settings settings) {
@@ -59,6 +60,7 @@ public final class MemoryPlan {
         Math.max(heapBytes / 2, heapBytes - settings.get(MemorySettings.RESERVED_MEMORY));
     flushBytes = toBytes(settings.get(MemorySettings.FLUSH_FRACTION));
     maxCacheBytes = toBytes(settings.get(MemorySettings.CACHE_FRACTION));
+    costlyWorkFraction = settings.get(MemorySettings.COSTLY_WORK_FRACTION);
     for (MemoryUse use : MemoryUse.values()) {
       sharesByUse.put(use, createShare(use, settings));
     }
@@ -138,6 +140,8 @@ public final class MemoryPlan {
         "%s exceeds %s",
         MemorySettings.CACHE_FRACTION.key(),
         1 - SLACK_FRACTION);
+    checkArgument(
+        costlyWorkFraction > 0, "%s must be above 0", MemorySettings.COSTLY_WORK_FRACTION.key());
     sharesByUse.forEach(
         (use, share) ->
             checkArgument(
@@ -248,6 +252,10 @@ public final class MemoryPlan {
         // The constant covers Netty's idle pools.
         /* shortageBytes= */ Math.min(jvmHeapBytes / 4 + (128 << 20), jvmHeapBytes / 4 * 3),
         /* maxCallCount= */ jvmHeapBytes / (32 << 10));
+  }
+
+  double getCostlyWorkFraction() {
+    return costlyWorkFraction;
   }
 
   Share getShare(MemoryUse use) {

@@ -27,6 +27,7 @@ public final class MemoryPool {
 
   private final Environment environment;
   private final MemoryPlan plan;
+  private final WorkPacer pacer;
   private final LongConsumer cacheResizer;
   private final int cacheStepShift;
   private final Map<MemoryUse, MemoryBudget> budgetsByUse = new EnumMap<>(MemoryUse.class);
@@ -42,6 +43,7 @@ public final class MemoryPool {
   public MemoryPool(Environment environment, MemoryPlan plan, LongConsumer cacheResizer) {
     this.environment = environment;
     this.plan = plan;
+    pacer = new WorkPacer(environment, plan);
     this.cacheResizer = cacheResizer;
     cacheStepShift = 63 - Long.numberOfLeadingZeros(plan.getPoolBytes() / CACHE_STEP_COUNT + 1);
     cacheBytes = plan.getMaxCacheBytes();
@@ -61,6 +63,10 @@ public final class MemoryPool {
 
   public MemoryPlan getPlan() {
     return plan;
+  }
+
+  public WorkPacer getPacer() {
+    return pacer;
   }
 
   public MemoryBudget getBudget(MemoryUse use) {

@@ -76,6 +76,13 @@ public final class MemorySettings {
           "Memory for requests that are still arriving, as a fraction of the process's heap and"
               + " outside it. Beyond it, some are refused with UNAVAILABLE.");
 
+  public static final Setting<Double> COSTLY_WORK_FRACTION =
+      Setting.defineDouble(
+          "api.costly-work-fraction",
+          0.03,
+          "Share of the heap that very large requests and rows, and floods of scans, may use each second"
+              + " while several tables use a server. Less protects the latency of small requests.");
+
   private MemorySettings() {}
 
   private static Setting<Double> defineMaximum(String key, double fraction, String purpose) {

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Server 0 owns the rows, and has 22 MB for reads. Server 1 forwards the scans. */
@@ -159,6 +160,32 @@ final class ReadMemoryTest {
     startLocalRead(KeyInterval.getDefaultInstance()).cancel(false);
 
     assertThat(getBudget(0, MemoryUse.PREFETCHED_PAGES).getUsedBytes()).isGreaterThan(10_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void pacesCostlyRequestsOnlyBesideAnotherTable(boolean isShared, boolean isWrite)
+      throws IOException {
+    writeCells("b", 1, VALUE_BYTES);
+    for (long tableId : List.of(isShared ? 2L : 1L, 1L)) {
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+      cluster.servers.get(0).context.getMemoryPool().getPacer().recordRequest(tableId);
+    }
+    CompletableFuture<?> timeout =
+        cluster.servers.get(0).process.createDelay(Duration.ofSeconds(3));
+
+    for (int index = 0; index < 3; index++) {
+      if (isWrite) {
+        writeCells("b", 1, VALUE_BYTES);
+      } else {
+        cluster.simulation.await(startScan(""));
+      }
+    }
+
+    assertThat(timeout.isDone()).isEqualTo(isShared);
+    CompletableFuture<?> smallWrite = client.mutateRow(ApiCluster.createWrite("a"));
+    cluster.simulation.runFor(Duration.ofMillis(100));
+    assertThat(smallWrite).isCompleted();
   }
 
   private CompletableFuture<?> startLocalRead(KeyInterval interval) {

@@ -135,6 +135,10 @@ public final class ReadBudget {
     holdBytes(byteCount);
   }
 
+  public long getReservedBytes() {
+    return reservedBytes;
+  }
+
   public long getFilterBytes() {
     return filterBytes;
   }

@@ -16,6 +16,31 @@ class FlushPacingTest {
   private static final int RANGE_COUNT = 40;
 
   @Test
+  void admitsSmallWritesWhileALargeOneFillsTheLogBuffer() throws IOException {
+    try (SimulatedCluster cluster =
+        SimulatedCluster.createBuilder(1)
+            .setServerCount(1)
+            .putSetting("server.memory", "256MB")
+            .putSetting("log.file-size", "64MB")
+            .putSetting("log.buffer-fraction", "0.01")
+            .startCluster()) {
+      SimulatedTable table = cluster.createTable();
+      Simulation simulation = cluster.getSimulation();
+      List<CompletableFuture<Void>> puts = new ArrayList<>();
+
+      puts.add(table.startPut("large", "x".repeat(4 << 20)));
+      while (!puts.get(0).isDone()) {
+        puts.add(table.startPut("small" + puts.size(), "x"));
+        simulation.runFor(Duration.ofNanos(500_000));
+      }
+      simulation.await(CompletableFuture.allOf(puts.toArray(CompletableFuture[]::new)));
+
+      assertThat(simulation.getProbeCount("hosting.throttled")).isPositive();
+      assertThat(simulation.getProbeCount("api.back-pressure")).isZero();
+    }
+  }
+
+  @Test
   void flushesEvenlyLoadedRangesInTimeWithFewThreads() throws IOException {
     try (SimulatedCluster cluster =
         SimulatedCluster.createBuilder(1)

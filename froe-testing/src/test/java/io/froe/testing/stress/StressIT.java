@@ -6,23 +6,24 @@ import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.testing.cluster.TestClusters;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
 @Tag("full")
 @Tag("exclusive")
 class StressIT {
   @Test
-  void serversWithSmallHeapsSurviveExtremeRequests(@TempDir Path directory) throws IOException {
+  void serversWithSmallHeapsSurviveExtremeRequests() throws IOException {
     ClusterSpec spec =
-        ClusterSpec.createBuilder(directory)
+        ClusterSpec.createBuilder(TestClusters.createDirectory(StressIT.class))
             .setBasePort(0)
             .setServerCount(2)
             .setDataNodeCount(3)
             .putSettings(TestClusters.SMALL_MACHINE_SETTINGS)
+            // The rate of a server with one table. The default would admit far fewer requests.
+            .putSettings(Map.of("api.costly-work-fraction", "0.5"))
             .build();
     try (LocalCluster cluster = LocalCluster.startCluster(spec)) {
       int exitCode =

@@ -9,9 +9,11 @@ import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryPool;
 import io.froe.runtime.memory.MemoryUse;
+import io.froe.runtime.memory.WorkPacer;
 import io.froe.storage.edit.ApiLimits;
 import io.froe.transport.DetachableGzip;
 import io.froe.transport.Refusals;
+import io.grpc.Context;
 import io.grpc.Detachable;
 import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor.PrototypeMarshaller;
@@ -162,6 +164,13 @@ final class LargeRequest implements Closeable {
 
   <Q> Q parseMessage(PrototypeMarshaller<Q> marshaller) throws StatusException, IOException {
     reserveObjects(marshaller);
+    WorkPacer pacer = limits.memory.getPacer();
+    if (!isInline() && pacer.isCostly(requiredBytes)) {
+      if (!pacer.awaitTurn(Context.current()::isCancelled)) {
+        throw Status.CANCELLED.asException();
+      }
+      pacer.chargeBytes(requiredBytes);
+    }
     return marshaller.parse(content);
   }
 

@@ -1,5 +1,7 @@
 package io.froe.server.api.direct;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.froe.runtime.Environment;
 import java.util.ArrayDeque;
@@ -29,7 +31,7 @@ final class FairPool {
 
   private static final class TableQueue {
     final long tableId;
-    final Queue<Runnable> tasks = new ArrayDeque<>();
+    final Queue<Task> tasks = new ArrayDeque<>();
     int runningCount;
 
     TableQueue(long tableId) {
@@ -37,7 +39,33 @@ final class FairPool {
     }
   }
 
-  private record StartedTask(TableQueue queue, Runnable action) {}
+  /** The work of one request. */
+  interface Task {
+    /**
+     * Returns what the thread does next, within the table's share, when the task is garbage.
+     *
+     * @param backlogCount the tasks of the same table that wait behind this one
+     */
+    Runnable runTask(int backlogCount);
+  }
+
+  private static final class StartedTask {
+    final TableQueue queue;
+    private final int backlogCount;
+    private @Nullable Task task;
+
+    StartedTask(TableQueue queue, Task task) {
+      this.queue = queue;
+      this.task = task;
+      backlogCount = queue.tasks.size();
+    }
+
+    void runTask() {
+      Runnable epilogue = requireNonNull(task).runTask(backlogCount);
+      task = null;
+      epilogue.run();
+    }
+  }
 
   private final String name;
   private final Executor executor;
@@ -75,7 +103,7 @@ final class FairPool {
   }
 
   /** Returns false if the table's share of the queue is full. */
-  boolean trySubmit(long tableId, Runnable task) {
+  boolean trySubmit(long tableId, Task task) {
     StartedTask started;
     synchronized (this) {
       TableQueue queue = queuesByTableId.computeIfAbsent(tableId, TableQueue::new);
@@ -101,12 +129,18 @@ final class FairPool {
   }
 
   private void runFirstTask(StartedTask task) {
-task.action.run();
-StartedTask next = finishTask(task.queue);
-if (next != null) { backlogExecutor.execute(() -> runBacklog(next)); }
-}
+    task.runTask();
+    StartedTask next = finishTask(task.queue);
+    if (next != null) {
+      backlogExecutor.execute(() -> runBacklog(next));
+    }
+  }
 
-private void runBacklog(StartedTask first) { for (StartedTask task = first; task != null; task = finishTask(task.queue)) { task.action.run(); } }
+  private void runBacklog(StartedTask first) {
+    for (StartedTask task = first; task != null; task = finishTask(task.queue)) {
+      task.runTask();
+    }
+  }
 
   private synchronized @Nullable StartedTask finishTask(TableQueue queue) {
     runningCount--;

@@ -11,6 +11,7 @@ import io.froe.protocol.ScanRequest;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.memory.MemoryPool;
+import io.froe.runtime.memory.WorkPacer;
 import io.froe.server.api.direct.FairPool.Priority;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
@@ -45,6 +46,14 @@ final class RequestScheduler {
 
   /** What all first attempts together may add to the latency of a network thread's other calls. */
   private static final Duration TIME_SLICE = Duration.ofMillis(1);
+
+  // The garbage of a page is estimated from its steps. Those of a filter allocate little.
+  private static final int BYTES_PER_STEP = 64;
+  private static final int MAX_CHARGED_STEPS = 1 << 16;
+  private static final int MAX_CHEAP_PAGE_BYTES = 128 << 10;
+
+  /** More than the pages that a parallel export requests of one server. */
+  private static final int MAX_UNPACED_BACKLOG_COUNT = 64;
 
   /** One attempt at a request. It throws {@link WouldBlockException} to get the next mode. */
   interface Attempt {
@@ -104,6 +113,7 @@ final class RequestScheduler {
       BooleanSupplier isCancelled,
       boolean allowsLargeRows,
       Attempt attempt) {
+    memory.getPacer().recordRequest(range.getDescriptor().getTableId());
     CompletableFuture<RangeResponse> response =
         tryAttempt(request, attempt, new ReadBudget(ReadMode.CACHED_ONLY, lacksTimeSlice, memory));
     if (response != null) {
@@ -142,6 +152,23 @@ final class RequestScheduler {
     }
   }
 
+  /** Returns the pause that follows an attempt. With a backlog, full pages count as costly. */
+  private Runnable chargeAttempt(ReadBudget budget, boolean hasScanBacklog) {
+    WorkPacer pacer = memory.getPacer();
+    long byteCount = budget.getReservedBytes();
+    boolean isCostly = pacer.isCostly(byteCount);
+    if (hasScanBacklog && pacer.isShared()) {
+      byteCount =
+          Math.max(byteCount, BYTES_PER_STEP * Math.min(budget.getStepCount(), MAX_CHARGED_STEPS));
+      isCostly = byteCount > MAX_CHEAP_PAGE_BYTES;
+    }
+    if (!isCostly) {
+      return () -> {};
+    }
+    pacer.chargeBytes(byteCount);
+    return () -> pacer.awaitTurn(() -> false);
+  }
+
   private static boolean isScan(RangeRequest request) {
     ScanRequest scan = request.getScan();
     return request.hasScan()
@@ -173,7 +200,7 @@ final class RequestScheduler {
 
     void submitAttempt(FairPool pool, ReadMode mode) {
       long tableId = range.getDescriptor().getTableId();
-      if (!pool.trySubmit(tableId, () -> runAttempt(mode))) {
+      if (!pool.trySubmit(tableId, backlogCount -> runAttempt(mode, backlogCount))) {
         environment.reachProbe("api.read-queue-full");
         attempt.releaseMemory();
         result.complete(
@@ -182,14 +209,16 @@ final class RequestScheduler {
       }
     }
 
-    private void runAttempt(ReadMode mode) {
+    private Runnable runAttempt(ReadMode mode, int backlogCount) {
       ReadBudget budget = new ReadBudget(mode, this::isAbandoned, memory);
       CompletableFuture<RangeResponse> response =
           tryAttempt(request, mode == ReadMode.BLOCKING ? this::executeTracked : attempt, budget);
+      Runnable pause =
+          chargeAttempt(budget, backlogCount > MAX_UNPACED_BACKLOG_COUNT && isScan(request));
       if (response == null && allowsLargeRows) {
         budget.releaseMemory();
         submitAttempt(largeRowPool, ReadMode.BLOCKING);
-        return;
+        return pause;
       }
       // The rows stay reserved until the callbacks have sent them, or counted them in another
       // budget.
@@ -199,6 +228,7 @@ final class RequestScheduler {
               : response);
       budget.releaseMemory();
       attempt.releaseMemory();
+      return pause;
     }
 
     private void forwardResponse(CompletableFuture<RangeResponse> response) {

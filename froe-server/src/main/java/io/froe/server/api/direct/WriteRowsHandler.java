@@ -46,6 +46,7 @@ final class WriteRowsHandler {
     if (table == null) {
       return CompletableFuture.completedFuture(rejectRemainingEntries(Rejections.WRONG_OWNER));
     }
+    host.getRangeContext().getMemoryPool().getPacer().recordRequest(table.getTableId());
     MultiRangeWriter batch = new MultiRangeWriter(host.getRangeContext());
     Iterator<TokenRun> runs = request.getTokensList().iterator();
     TokenRun run = TokenRun.getDefaultInstance();

@@ -54,12 +54,12 @@ class FairPoolTest {
 
   /** Submits tasks of 10 s, and returns how many the pool accepted. */
   private int submitUntilRefused(long tableId) {
-    Runnable task =
-        () -> {
+    FairPool.Task task =
+        backlogCount -> {
           runningTableIds.add(tableId);
           process.sleep(Duration.ofSeconds(10));
           runningTableIds.remove(tableId);
-          finishedCount++;
+          return () -> finishedCount++;
         };
     int acceptedCount = 0;
     while (pool.trySubmit(tableId, task)) {
