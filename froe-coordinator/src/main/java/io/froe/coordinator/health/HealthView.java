@@ -327,8 +327,10 @@ final class HealthView {
       boolean hasRanges = drain != null && ownsRanges.test(server.getIncarnation());
       if (drain != null && (!hasRanges || now - drain.deadlineNanos() >= 0)) {
         server.drain = null;
-        // Requests on a broken link end only when their server leaves the routes.
-        if ((hasRanges || drain.finding().cause() == Cause.BROKEN_LINK)
+        // Requests on a broken link wait for their timeout unless their server leaves the routes.
+        // That is no reason to give up the only spare server.
+        boolean endsRequests = drain.finding().cause() == Cause.BROKEN_LINK && servers.size() > 2;
+        if ((hasRanges || endsRequests)
             && getEvictedIncarnations().contains(server.getIncarnation())) {
           fenceServer(server, drain.finding());
         }

@@ -167,6 +167,11 @@ final class LinkAnalysis {
     return findings;
   }
 
+  private boolean hasSlowCoordinatorLink(NodeId server) {
+    Total link = pingMillis.linksByServer.getOrDefault(COORDINATOR, Map.of()).get(server);
+    return link != null && link.getMean() > MIN_PING_MILLIS;
+  }
+
   /** Returns few servers without which all others reach each other. */
   private Map<NodeId, Finding> findPartitionedServers(Predicate<NodeId> isEvicted) {
     Graph broken = new Graph();
@@ -182,7 +187,8 @@ final class LinkAnalysis {
           Collections.max(
               broken.linksByServer.keySet(),
               Comparator.comparing(isEvicted::test)
-                  .thenComparingInt(each -> broken.getLinks(each).size()));
+                  .thenComparingInt(each -> broken.getLinks(each).size())
+                  .thenComparing(this::hasSlowCoordinatorLink));
       findings.put(
           server,
           Finding.formatFinding(

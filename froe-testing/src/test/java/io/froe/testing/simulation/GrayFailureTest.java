@@ -170,6 +170,17 @@ final class GrayFailureTest {
     }
   }
 
+  @Test
+  void evictsTheOneOfTwoServersWhoseLinkIsTooSlowToConnect() throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, 2, 6)) {
+      load.faults.degradeLink(VICTIM, LinkQuality.createDelayed(Duration.ofMillis(700)));
+      load.runSeconds(12);
+
+      assertThat(load.measureMaxLatency(5)).isLessThan(HEALTHY_LATENCY_SECONDS);
+      assertThat(load.listEvictedNodes()).extracting(NodeHealth::getName).containsExactly(VICTIM);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 6})
   void pausesNoRangeOfEitherEndOfBrokenLink(int serverCount) throws IOException {
