@@ -7,9 +7,9 @@ import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A reader of one simulated file. It prefers one replica, and is hedged against paused nodes. */
+/** A reader of one simulated file. It prefers one replica, and is hedged against slow nodes. */
 final class SimulatedReadableFile implements ReadableFile {
-  private static final long HEDGE_DELAY_NANOS = 55_000_000;
+  private static final long HEDGE_DELAY_NANOS = 180_000_000;
 
   private final SimulatedHdfs hdfs;
   private final FileCalls calls;
@@ -117,7 +117,12 @@ final class SimulatedReadableFile implements ReadableFile {
       preferredIndex++;
       return onlyNode == null ? HEDGE_DELAY_NANOS : SimulatedHdfs.SOCKET_TIMEOUT_NANOS;
     }
-    return node.getDiskDelayNanos();
+    StorageNode nextNode = replicas.get((preferredIndex + 1) % replicas.size()).node;
+    long hedgedDelayNanos = HEDGE_DELAY_NANOS + nextNode.getDiskDelayNanos();
+    if (node.getDiskDelayNanos() > HEDGE_DELAY_NANOS) {
+      preferredIndex++;
+    }
+    return Math.min(node.getDiskDelayNanos(), hedgedDelayNanos);
   }
 
   private Replica getReplica(int index) throws IOException {

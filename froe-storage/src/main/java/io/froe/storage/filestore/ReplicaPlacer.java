@@ -107,6 +107,7 @@ final class ReplicaPlacer {
               report.nodes().size(), blockSize, candidates.size(), responsiveCount));
     }
     // Three nodes have answered. The others get a moment, so that the racks can still differ.
+    candidates.removeAll(prober.findSilentNodes(candidates));
     return preference.selectNodes(
         findResponsiveNodes(candidates, responseTimeout, candidates.size()),
         prober::getDegradationLevel);
