@@ -70,8 +70,8 @@ final class SimulatedFileStore implements FileStore {
   }
 
   /**
-   * Avoids reported slow disks, then unhealthy nodes, then {@code avoidedNodes}, as far as three
-   * others remain.
+   * Avoids reported slow disks, suspects, unhealthy nodes and then {@code avoidedNodes}, as far as
+   * three others remain.
    */
   private Set<String> addUnhealthyNodes(Set<String> avoidedNodes) {
     List<String> slowNodes =
@@ -83,7 +83,8 @@ final class SimulatedFileStore implements FileStore {
       return Set.copyOf(avoidedNodes);
     }
     List<String> nodes = listResponsiveNodes();
-    return Stream.of(slowNodes, unhealthyNodes, avoidedNodes)
+    Set<String> suspects = avoidedNodes.size() < REPLICA_COUNT ? avoidedNodes : Set.of();
+    return Stream.of(slowNodes, suspects, unhealthyNodes, avoidedNodes)
         .flatMap(group -> nodes.stream().filter(group::contains))
         .distinct()
         .limit(Math.max(0, nodes.size() - REPLICA_COUNT))

@@ -25,7 +25,8 @@ public interface FileStore {
    * Creates a one-block file of at most {@code maxLength} bytes. Fails if the parent directory is
    * missing. The first failure of a replica fails the file.
    *
-   * @param avoidedNodes storage nodes to leave out where enough others exist
+   * @param avoidedNodes storage nodes to leave out where enough others exist. Fewer than a pipeline
+   *     are suspected of a failure, so even {@link #setUnhealthyNodes unhealthy} nodes precede them
    */
   WritableFile createLogFile(String path, long maxLength, Set<String> avoidedNodes)
       throws IOException;

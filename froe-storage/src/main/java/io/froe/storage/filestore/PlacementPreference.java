@@ -27,11 +27,15 @@ record PlacementPreference(
       List<DatanodeInfo> candidates, ToIntFunction<DatanodeInfo> degradationLevels) {
     List<DatanodeInfo> remaining = new ArrayList<>(candidates);
     List<DatanodeInfo> selected = new ArrayList<>();
+    // An evicted node, which has level 1, may be the only replacement for a suspect.
+    int minLevel = !avoidedNodes.isEmpty() && avoidedNodes.size() < FileStore.REPLICA_COUNT ? 1 : 0;
     Comparator<DatanodeInfo> order =
-        Comparator.comparingInt(degradationLevels)
+        Comparator.<DatanodeInfo>comparingInt(
+                node -> Math.max(minLevel, degradationLevels.applyAsInt(node)))
             // The NameNode would replace a third node of one rack with a random one.
             .thenComparing(node -> countInSameRack(selected, node) == FileStore.REPLICA_COUNT - 1)
             .thenComparing(node -> avoidedNodes.contains(node.getXferAddr()))
+            .thenComparingInt(degradationLevels)
             .thenComparingLong(node -> countInSameRack(selected, node))
             .thenComparingInt(node -> prefersLocal ? getDistance(node) : -getDistance(node));
     while (selected.size() < FileStore.REPLICA_COUNT && !remaining.isEmpty()) {

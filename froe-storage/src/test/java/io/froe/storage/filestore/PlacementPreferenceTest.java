@@ -52,6 +52,15 @@ class PlacementPreferenceTest {
   }
 
   @Test
+  void usesAnEvictedNodeRatherThanASuspect() {
+    PlacementPreference preference =
+        new PlacementPreference("client", "other", Set.of("host-1:1"), /* prefersLocal= */ false);
+
+    assertThat(selectHosts(preference, 4, 3, "host-0"))
+        .containsExactly("host-2", "host-3", "host-0");
+  }
+
+  @Test
   void startsADataFileOnItsWritersHost() {
     PlacementPreference preference =
         new PlacementPreference("host-4", "rack-1", Set.of(), /* prefersLocal= */ true);

@@ -112,6 +112,7 @@ final class LogFileSupplier {
   LogFile createFile(Set<String> avoidedNodes) throws FileNotFoundException {
     Queue<Set<String>> failedPipelines = EvictingQueue.create(MAX_FAILED_PIPELINE_COUNT);
     Duration syncTimeout = headerSyncTimeout;
+    int abandonedCount = 0;
     for (int failureCount = 0; !isStopped; failureCount++) {
       String path = LogFileNames.getPath(directory, nextFileNumber);
       // Each abandoned file stays until the log is trimmed, so further attempts need a trial first.
@@ -135,7 +136,10 @@ final class LogFileSupplier {
         }
         failedPipelines.add(file.getOutput().getPipelineNodes());
         avoidedNodes = findSuspects(failedPipelines);
-        syncTimeout = Comparators.min(syncTimeout.multipliedBy(2), MAX_HEADER_SYNC_TIMEOUT);
+        // Each node of a pipeline must have been left out once before a stalled server is fenced.
+        if (++abandonedCount % 2 == 0) {
+          syncTimeout = Comparators.min(syncTimeout.multipliedBy(2), MAX_HEADER_SYNC_TIMEOUT);
+        }
       } catch (FileNotFoundException e) {
         throw e;
       } catch (FileAlreadyExistsException e) {
@@ -233,7 +237,7 @@ final class LogFileSupplier {
     return false;
   }
 
-  /** After the first timeout it ignores unresponsive nodes, which may be the only ones. */
+  /** With a doubled timeout it ignores unresponsive nodes, which may be the only ones. */
   private void awaitHeaderSync(LogFile file, CompletableFuture<?> sync, Duration timeout)
       throws IOException {
     CompletableFuture<?> end = CompletableFuture.anyOf(sync, environment.createDelay(timeout));
