@@ -99,6 +99,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   @Override
   public double getHostCpuLoad() {
+    return measureHostCpuLoad();
+  }
+
+  /** See {@link Environment#getHostCpuLoad}. */
+  public static double measureHostCpuLoad() {
     double load = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
     return load > 0 ? load : 0; // Negative or NaN if it is unknown.
   }

@@ -1,9 +1,11 @@
 package io.froe.runtime.network;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
+import io.froe.runtime.SystemEnvironment;
 import io.froe.runtime.process.DaemonThreads;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 
 /**
  * Lets a standby find that its leader has exited, is silent, or is slow because of its link or its
@@ -29,6 +32,7 @@ public final class LeaderMonitor implements AutoCloseable {
   // The leader, then the witnesses.
   private final List<String> endpoints = new ArrayList<>();
   private final SlownessWindow window;
+  private final DoubleSupplier cpuLoad;
   private final Consumer<LeaderMonitor> listener;
   private final PortMonitor portMonitor;
 
@@ -39,6 +43,16 @@ public final class LeaderMonitor implements AutoCloseable {
 
   /** Starts probes, and calls {@code listener} on a probe thread after each change. */
   public LeaderMonitor(String endpoint, Settings settings, Consumer<LeaderMonitor> listener) {
+    this(endpoint, settings, SystemEnvironment::measureHostCpuLoad, listener);
+  }
+
+  @VisibleForTesting
+  public LeaderMonitor(
+      String endpoint,
+      Settings settings,
+      DoubleSupplier cpuLoad,
+      Consumer<LeaderMonitor> listener) {
+    this.cpuLoad = cpuLoad;
     this.listener = listener;
     endpoints.add(endpoint);
     settings
@@ -92,7 +106,10 @@ public final class LeaderMonitor implements AutoCloseable {
       List<Long> nanos =
           measureResponses(window.needsWitnesses() ? endpoints : endpoints.subList(0, 1));
       // An outage must not count against the leader once it is back.
-      window.addSample(state == PortState.OPEN ? nanos.get(0) : 0, nanos.subList(1, nanos.size()));
+      window.addSample(
+          state == PortState.OPEN ? nanos.get(0) : 0,
+          nanos.subList(1, nanos.size()),
+          cpuLoad.getAsDouble());
       if (window.isSlow() != slowness.isPresent() && !isClosed) {
         slowness = window.isSlow() ? Optional.of(describeSample(nanos)) : Optional.empty();
         listener.accept(this);

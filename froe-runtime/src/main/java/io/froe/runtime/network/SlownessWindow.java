@@ -11,12 +11,14 @@ import java.util.stream.IntStream;
  * fault of the observer, or of the whole cluster, slows the witnesses too. Not thread-safe.
  */
 final class SlownessWindow {
-  private static final long MIN_SLOW_NANOS = Duration.ofMillis(25).toNanos();
+  /** For two round trips, in an idle cluster. A busy one queues at the first host to saturate. */
+  private static final long MIN_SLOW_NANOS = Duration.ofMillis(50).toNanos();
+
   private static final int OUTLIER_FACTOR = 4;
   private static final int TOLERATED_FAST_SAMPLE_COUNT = 2;
 
   /** Mean response times. {@code witnessNanos} is empty if the witnesses were not probed. */
-  private record Sample(long targetNanos, List<Long> witnessNanos) {}
+  private record Sample(long targetNanos, List<Long> witnessNanos, double cpuLoad) {}
 
   private final int requiredSlowCount;
   private final Queue<Sample> samples;
@@ -26,8 +28,9 @@ final class SlownessWindow {
     samples = EvictingQueue.create(requiredSlowCount + TOLERATED_FAST_SAMPLE_COUNT);
   }
 
-  void addSample(long targetNanos, List<Long> witnessNanos) {
-    samples.add(new Sample(targetNanos, witnessNanos));
+  /** {@code cpuLoad} is the busy share of the observer's processors. */
+  void addSample(long targetNanos, List<Long> witnessNanos, double cpuLoad) {
+    samples.add(new Sample(targetNanos, witnessNanos, cpuLoad));
   }
 
   /** Returns whether the next sample needs the witnesses' response times. */
@@ -52,6 +55,8 @@ final class SlownessWindow {
   }
 
   private long countSlowSamples() {
-    return samples.stream().filter(each -> each.targetNanos > MIN_SLOW_NANOS).count();
+    return samples.stream()
+        .filter(each -> each.targetNanos * (1 - each.cpuLoad) > MIN_SLOW_NANOS)
+        .count();
   }
 }

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 
 final class SlownessWindowTest {
   private final SlownessWindow window = new SlownessWindow(10);
+  private double cpuLoad;
 
   @Test
   void findsProcessThatIsSlowerThanMostWitnessesUntilItIsRepaired() {
@@ -30,6 +31,14 @@ final class SlownessWindowTest {
   }
 
   @Test
+  void sparesTheSlowestHostOfBusyCluster() {
+    cpuLoad = 0.6;
+    addSamples(30, 110, 1, 90, 12);
+
+    assertThat(window.isSlow()).isFalse();
+  }
+
+  @Test
   void sparesProcessThatPausesRepeatedly() {
     for (int count = 0; count < 10; count++) {
       addSamples(2, 2, 2, 2, 2);
@@ -45,7 +54,8 @@ final class SlownessWindowTest {
           TimeUnit.MILLISECONDS.toNanos(targetMillis),
           window.needsWitnesses()
               ? Arrays.stream(witnessMillis).mapToObj(TimeUnit.MILLISECONDS::toNanos).toList()
-              : List.of());
+              : List.of(),
+          cpuLoad);
     }
   }
 }

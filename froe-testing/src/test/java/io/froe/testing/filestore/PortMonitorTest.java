@@ -79,6 +79,7 @@ final class PortMonitorTest {
         endpoint,
         Settings.createFrom(
             Map.of("node.host", "127.0.0.2", "zookeeper.endpoints", "127.0.0.1:" + witnessPort)),
+        /* cpuLoad= */ () -> 0,
         monitor -> states.add(monitor.isHostSilent() ? PortState.SILENT : PortState.OPEN));
   }
 
