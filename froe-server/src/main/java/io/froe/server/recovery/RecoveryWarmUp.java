@@ -14,8 +14,6 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
-import io.froe.runtime.memory.MemoryBudget;
-import io.froe.runtime.memory.MemoryUse;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.logsplit.ReplayMemory;
 import io.froe.storage.logsplit.RunAssembler;
@@ -28,7 +26,6 @@ import io.froe.storage.wal.write.LogWriter;
 import io.froe.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -52,10 +49,6 @@ public final class RecoveryWarmUp {
   /** Enough for the methods that run once per block to reach the optimizing compiler. */
   private static final int ROUND_COUNT = 10;
 
-  /** About what outputs, runs and the server's own older edits take in a recovery. */
-  private static final double TOUCHED_HEAP_FRACTION = 0.25;
-
-  private static final int TOUCHED_ARRAY_LENGTH = (8 << 20) - 64;
   private static final int EPOCH_SAMPLE_DIVISOR = 16;
 
   /** With outputs and entries, the warm-up then fits the smallest budgets of a real recovery. */
@@ -117,7 +110,7 @@ public final class RecoveryWarmUp {
         replayExtent(extent, usedFraction);
         worker.deleteOutputs(SplitWorker.PRIVATE_LOG);
       }
-      touchHeap();
+
       environment.reachProbe("replay.warm-up-finished");
       logger.info(
           "Warmed up recovery in {} ms",
@@ -128,21 +121,6 @@ public final class RecoveryWarmUp {
     } finally {
       worker.deleteOutputs(SplitWorker.PRIVATE_LOG);
     }
-  }
-
-  /** The first write to a page costs up to 5 s per gigabyte on a virtual machine. */
-  private void touchHeap() {
-    long heapBytes =
-        Math.min(settings.get(RuntimeSettings.SERVER_MEMORY), Runtime.getRuntime().maxMemory());
-    MemoryBudget budget = context.getMemoryPool().getBudget(MemoryUse.REPLAYS);
-    List<byte[]> arrays = new ArrayList<>();
-    // Held together, so that they take different pages.
-    while (context.getMemoryBytes() + (arrays.size() + 1L) * TOUCHED_ARRAY_LENGTH
-            < TOUCHED_HEAP_FRACTION * heapBytes
-        && budget.tryReserveBytes(TOUCHED_ARRAY_LENGTH)) {
-      arrays.add(new byte[TOUCHED_ARRAY_LENGTH]);
-    }
-    budget.releaseBytes((long) arrays.size() * TOUCHED_ARRAY_LENGTH);
   }
 
   private LogExtent findLargestClosedFile() throws IOException {

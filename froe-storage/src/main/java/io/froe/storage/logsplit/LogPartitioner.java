@@ -42,7 +42,7 @@ public final class LogPartitioner {
   // An open-addressing table by epoch, at most a quarter full.
   private long[] epochs = {};
   private long[] flushedCounters = {};
-  private long[] lastCounters = {};
+  
   private byte[][] blocks = {};
   private int[] blockLengths = {};
   private int hashShift;
@@ -79,8 +79,10 @@ public final class LogPartitioner {
       List<AcknowledgedSync> syncs, Map<Long, Long> countersByEpoch, BlockSink sink)
       throws IOException {
     prepareTable(countersByEpoch);
-    for (AcknowledgedSync sync : syncs) {
-      sync.readRecords((record, offset, length) -> addRecord(record, offset, length, sink));
+    long[] lastCounters = flushedCounters.clone();
+for (AcknowledgedSync sync : syncs) { sync.readRecords((record, offset, length) -> { addRecord(record, offset, length, sink);
+int slot = findSlot(EditReader.getEpoch(record, offset));
+lastCounters[slot] = Math.max(lastCounters[slot], EditReader.getCounter(record, offset)); });
     }
     finishBlocks(sink);
     return Maps.toMap(countersByEpoch.keySet(), epoch -> lastCounters[findSlot(epoch)]);
@@ -110,7 +112,7 @@ public final class LogPartitioner {
       tableEpochs.forEach(epoch -> epochs[findSlot(epoch)] = epoch);
     }
     countersByEpoch.forEach((epoch, counter) -> flushedCounters[findSlot(epoch)] = counter);
-    lastCounters = flushedCounters.clone();
+    
     Arrays.fill(blockLengths, PieceBlock.HEADER_LENGTH);
   }
 
@@ -130,11 +132,10 @@ public final class LogPartitioner {
       throw new IOException("log record has length=" + length + ", which is too short for an edit");
     }
     int slot = findSlot(EditReader.getEpoch(record, offset));
-    long counter = EditReader.getCounter(record, offset);
-    if (counter <= flushedCounters[slot]) {
+    if (EditReader.getCounter(record, offset) <= flushedCounters[slot]) {
       return;
     }
-    lastCounters[slot] = Math.max(lastCounters[slot], counter);
+    
     int requiredLength = PieceBlock.MAX_RECORD_PREFIX_LENGTH + length;
     if (requiredLength > blocks[slot].length - blockLengths[slot]) {
       finishBlock(slot, sink);

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,36 +35,46 @@ public final class SealWarmUp {
   private final FileStore fileStore;
   private final Settings settings;
   private final LogSealer sealer;
+  private final Executor executor;
   private final String directory;
   private Set<String> lastNodes = Set.of();
+ private int logCount;
 
   SealWarmUp(Environment environment, FileStore fileStore, Settings settings, String nodeName) {
     this.environment = environment;
     this.fileStore = fileStore;
     this.settings = settings;
     sealer = new LogSealer(environment, fileStore, settings);
+    executor = environment.createExecutor("seal-warm-up", 1);
     directory = StorePaths.getWarmUpDirectory(nodeName);
   }
 
-  /** Runs in the background, once the process has had time to start. A failure is only logged. */
+  /** Runs in the background, once the process has had time to start. A failure is retried. */
   public static void scheduleWarmUp(
       Environment environment, FileStore fileStore, Settings settings, String nodeName) {
-    SealWarmUp warmUp = new SealWarmUp(environment, fileStore, settings, nodeName);
-    environment.schedule(
-        START_DELAY,
-        () -> environment.createExecutor("seal-warm-up", 1).execute(warmUp::runRounds));
+    new SealWarmUp(environment, fileStore, settings, nodeName).scheduleRounds(START_DELAY);
   }
 
-  void runRounds() {
+  private void scheduleRounds(Duration delay) {
+    Runnable attempt = () -> {
+  // HDFS may start later than the coordinator.
+  if (!tryRounds()) { scheduleRounds(delay.multipliedBy(2)); } };
+ environment.schedule(delay, () -> executor.execute(attempt));
+  }
+
+  private boolean tryRounds() {
     try {
       fileStore.delete(directory);
       for (int round = 0; round < ROUND_COUNT; round++) {
-        writeAndSealLog(directory + "/" + round);
+        writeAndSealLog(directory + "/" + logCount++);
       }
+      return true;
     } catch (IOException e) {
-      logger.warn("Skipping the warm-up in directory={}: {}", directory, e.toString());
+      logger.warn("Postponing the warm-up in directory={}: {}", directory, e.toString());
+      return false;
+    } finally {
+      TemporaryFiles.deleteDirectory(environment, fileStore, directory);
     }
-    TemporaryFiles.deleteDirectory(environment, fileStore, directory);
   }
 
   private void writeAndSealLog(String logDirectory) throws IOException {

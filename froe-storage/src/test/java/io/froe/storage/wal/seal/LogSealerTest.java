@@ -303,6 +303,20 @@ class LogSealerTest {
   }
 
   @Test
+  void warmsUpOnceHdfsHasStarted() {
+    SimulatedProcess process = log.simulation.createProcess("coordinator");
+    log.hdfs.setNameNodeAvailable(false);
+    SealWarmUp.scheduleWarmUp(process, log.hdfs.connect(process), log.settings, "host:9000");
+    log.simulation.runFor(ofSeconds(100));
+
+    log.hdfs.setNameNodeAvailable(true);
+    log.simulation.runFor(ofSeconds(200));
+
+    assertThat(log.simulation.getProbeCount("wal.seal-finished")).isPositive();
+    assertThat(log.hdfs.listFiles("/")).isEmpty();
+  }
+
+  @Test
   void deletesTheFilesOfAWarmUpAfterANameNodeOutage() {
     SimulatedProcess process = log.simulation.createProcess("coordinator");
     log.simulation.triggerOnProbe(
