@@ -60,7 +60,7 @@ final class FroeDaemons {
     String exitToken = UUID.randomUUID().toString();
     server.setExitToken(exitToken);
     lockService.watchCoordinator(ExitNotices.startWatcher(exitToken));
-    ServingWarmUp.scheduleWarmUp(environment, settings, fileStore, server);
+
     Duration stopTimeout = settings.get(DaemonSettings.SERVER_STOP_TIMEOUT);
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> finishForwardedCalls(server, transport, stopTimeout)));

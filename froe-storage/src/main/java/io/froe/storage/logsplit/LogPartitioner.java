@@ -42,7 +42,7 @@ public final class LogPartitioner {
   // An open-addressing table by epoch, at most a quarter full.
   private long[] epochs = {};
   private long[] flushedCounters = {};
-  
+
   private byte[][] blocks = {};
   private int[] blockLengths = {};
   private int hashShift;
@@ -80,9 +80,14 @@ public final class LogPartitioner {
       throws IOException {
     prepareTable(countersByEpoch);
     long[] lastCounters = flushedCounters.clone();
-for (AcknowledgedSync sync : syncs) { sync.readRecords((record, offset, length) -> { addRecord(record, offset, length, sink);
-int slot = findSlot(EditReader.getEpoch(record, offset));
-lastCounters[slot] = Math.max(lastCounters[slot], EditReader.getCounter(record, offset)); });
+    for (AcknowledgedSync sync : syncs) {
+      sync.readRecords(
+          (record, offset, length) -> {
+            addRecord(record, offset, length, sink);
+            int slot = findSlot(EditReader.getEpoch(record, offset));
+            lastCounters[slot] =
+                Math.max(lastCounters[slot], EditReader.getCounter(record, offset));
+          });
     }
     finishBlocks(sink);
     return Maps.toMap(countersByEpoch.keySet(), epoch -> lastCounters[findSlot(epoch)]);
@@ -112,7 +117,7 @@ lastCounters[slot] = Math.max(lastCounters[slot], EditReader.getCounter(record, 
       tableEpochs.forEach(epoch -> epochs[findSlot(epoch)] = epoch);
     }
     countersByEpoch.forEach((epoch, counter) -> flushedCounters[findSlot(epoch)] = counter);
-    
+
     Arrays.fill(blockLengths, PieceBlock.HEADER_LENGTH);
   }
 
@@ -135,7 +140,7 @@ lastCounters[slot] = Math.max(lastCounters[slot], EditReader.getCounter(record, 
     if (EditReader.getCounter(record, offset) <= flushedCounters[slot]) {
       return;
     }
-    
+
     int requiredLength = PieceBlock.MAX_RECORD_PREFIX_LENGTH + length;
     if (requiredLength > blocks[slot].length - blockLengths[slot]) {
       finishBlock(slot, sink);

@@ -112,6 +112,10 @@ final class ClientHistory {
     while (start < end && words[start] < watermark >>> 6) {
       start += 2;
     }
+    if (start == end) {
+      start = 0;
+      end = 0;
+    }
     if (resultsByNumber != null) {
       SortedMap<Long, ByteString> settledResults = resultsByNumber.headMap(watermark);
       for (ByteString result : settledResults.values()) {
@@ -149,7 +153,9 @@ final class ClientHistory {
       start = 0;
       end = length;
     }
-    System.arraycopy(words, index, words, index + 2, end - index);
+    if (index < end) {
+      System.arraycopy(words, index, words, index + 2, end - index);
+    }
     words[index] = wordIndex;
     words[index + 1] = mask;
     end += 2;

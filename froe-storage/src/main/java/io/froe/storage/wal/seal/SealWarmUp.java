@@ -38,7 +38,7 @@ public final class SealWarmUp {
   private final Executor executor;
   private final String directory;
   private Set<String> lastNodes = Set.of();
- private int logCount;
+  private int logCount;
 
   SealWarmUp(Environment environment, FileStore fileStore, Settings settings, String nodeName) {
     this.environment = environment;
@@ -56,10 +56,14 @@ public final class SealWarmUp {
   }
 
   private void scheduleRounds(Duration delay) {
-    Runnable attempt = () -> {
-  // HDFS may start later than the coordinator.
-  if (!tryRounds()) { scheduleRounds(delay.multipliedBy(2)); } };
- environment.schedule(delay, () -> executor.execute(attempt));
+    Runnable attempt =
+        () -> {
+          // HDFS may start later than the coordinator.
+          if (!tryRounds()) {
+            scheduleRounds(delay.multipliedBy(2));
+          }
+        };
+    environment.schedule(delay, () -> executor.execute(attempt));
   }
 
   private boolean tryRounds() {
