@@ -18,8 +18,8 @@ record HealProbe(CompletableFuture<Long> writeNanos, CompletableFuture<Long> rea
   private static final long MIN_WRITE_INTERVAL_MILLIS = 100;
   private static final long MIN_READ_INTERVAL_MILLIS = 1000;
 
-  /** With large values the probes of 200 ranges would otherwise be gigabytes per second. */
-  private static final int MAX_BYTES_PER_MILLI = 1000;
+  /** With values of 1 MB, repeated probes of 200 ranges would otherwise delay the first ones. */
+  private static final int MAX_BYTES_PER_MILLI = 250;
 
   /** Intervals grow with the outage, so that waiting probes do not slow the recovery. */
   private static final int INTERVALS_PER_OUTAGE = 40;
@@ -47,7 +47,7 @@ record HealProbe(CompletableFuture<Long> writeNanos, CompletableFuture<Long> rea
                         driver.writeRow(keys[0], values[0]).thenApply(response -> new BitSet()))),
         probeAll(
             devices,
-            MIN_READ_INTERVAL_MILLIS,
+            Math.max(MIN_READ_INTERVAL_MILLIS, writeIntervalMillis),
             isBounded,
             device -> readRow(driver, ledger, backlog.drawKey(device))));
   }
