@@ -71,7 +71,9 @@ final class TelemetryBenchmark {
     // By default, HBase leaves replaced files in the table's directory for two minutes.
     clusterOptions.addDefaultSetting(
         ClusterOptions.StoreSystem.HBASE, "hbase.hfile.compaction.discharger.interval", "500");
-    clusterOptions.setDefaultCacheBytes(
+    // Its flush procedure can hang if a region is already flushing.
+clusterOptions.addDefaultSetting(ClusterOptions.StoreSystem.HBASE, "hbase.flush.procedure.enabled", "false");
+clusterOptions.setDefaultCacheBytes(
         CACHE_BYTES_PER_HISTORY_DEVICE * options.historyDeviceCount);
     try (BenchCluster cluster = clusterOptions.startProcesses(progress)) {
       TelemetryBenchmark benchmark = new TelemetryBenchmark(cluster, options, progress);
