@@ -40,3 +40,30 @@ An unrelated finding: with `compaction.max-files=8`, equal to `compaction.min-fi
 ## Not built
 
 A full compaction writes one file, and the windows form again over one retention period. Writing one file for each window would avoid that, but needs several open writers within the memory plan, and files that overlap in sequence. A table that drops rows or deletes cells every week therefore gains little.
+
+## One rewrite at 500 flushes
+
+The first policy rewrote twice above about 280 flushes in a period, and so missed 2.2. A busy range now closes a window at sqrt(2N) flushes.
+
+| 500 flushes per period | write | space | files |
+|---|---|---|---|
+| tiers of 8 within seven windows | 2.91 | 1.13 | 14.9 |
+| **windows of 32 flushes** | **2.02** | **1.06** | **31.1** |
+
+This is a real trade-off, and `compaction.max-files` chooses: the single rewrite applies up to about 3 times its square, 750 flushes by default. At 1,000 it would need 45 files on average and 67 at the peak, against a write throttle at 100; the policy takes 2.93 and 19 files there. [Lazy seeks](dashboard-reads.md) make the additional files cheaper for short scans.
+
+Ten windows gave 1.11 to 1.14 for the space, with up to two more files. Seven stayed, because real processes met 1.2 with them.
+
+## The limit of files
+
+With `compaction.max-files=8`, the rule "merge the smallest eight adjacent files" rewrote nearly the whole range at every eighth flush. A model of size tiers with equal flushes gave these bytes written for each flushed byte, after 600 and 4,200 flushes:
+
+| over the limit, merge | limit 4 | 8 | 16 |
+|---|---|---|---|
+| the smallest eight | 76; 526 | 43; 300 | 4.0; 6.1 |
+| the fewest bytes for each removed file | 24; 187 | 5.1; 17 | the same |
+| **the largest total relative to its largest file** | **8.0; 15** | **4.4; 6.6** | the same |
+
+The real range then measured 4.40 for the limit of 8.
+
+A bug found on the way: with a limit at or above `compaction.throttle-files`, a range could reach the throttle with no merge due. Windows close by flush times, and a throttled server flushes nothing, so it would refuse writes until files expired. The limit is now at most 70% of the throttle.

@@ -72,8 +72,9 @@ final class TelemetryBenchmark {
     clusterOptions.addDefaultSetting(
         ClusterOptions.StoreSystem.HBASE, "hbase.hfile.compaction.discharger.interval", "500");
     // Its flush procedure can hang if a region is already flushing.
-clusterOptions.addDefaultSetting(ClusterOptions.StoreSystem.HBASE, "hbase.flush.procedure.enabled", "false");
-clusterOptions.setDefaultCacheBytes(
+    clusterOptions.addDefaultSetting(
+        ClusterOptions.StoreSystem.HBASE, "hbase.flush.procedure.enabled", "false");
+    clusterOptions.setDefaultCacheBytes(
         CACHE_BYTES_PER_HISTORY_DEVICE * options.historyDeviceCount);
     try (BenchCluster cluster = clusterOptions.startProcesses(progress)) {
       TelemetryBenchmark benchmark = new TelemetryBenchmark(cluster, options, progress);

@@ -1,0 +1,41 @@
+# Values of mixed sizes
+
+## Problem
+
+Values of 100 bytes to 1 MB (20 KB on average, half random) through Google's client reached 0.85 of HBase's rate, at 1.7 times its CPU. The target is twice its rate and writes per CPU second. We guessed that copies were the cause.
+
+## What happens to a large value
+
+| stage | copies outside the kernel | codec passes | checksums |
+|---|---|---|---|
+| forwarding server: socket buffer, message array, value, outgoing buffer | 3, and 1 when Netty merges buffers | | |
+| owner, request | 2, and the same | | |
+| edit, log batch, chunks, HDFS packet | 5 or 6 | LZ4 | Froe's and HDFS's |
+| entry, memtable | 2, and the collector's | | |
+| standby: feed, spool, run | several; two writes to its disk | compress, decompress, compress | Froe's |
+| flush | 2 | Zstandard | Froe's and HDFS's |
+
+## Profile
+
+Three servers and DataNodes on an 8-core VM, from 23 to 46 s of the load; 26,000 samples of async-profiler.
+
+| part | share of CPU |
+|---|---|
+| DataNodes; half of it is `write` into the page cache | 36% |
+| JIT compiler | 13% |
+| network threads, for both hops | 13% |
+| standbys | 12% |
+| collector | 5% |
+| parsing, edit and memtable | 4% |
+| log: compression, chunks and HDFS client | 6% |
+| flush | 2% |
+
+The guess was wrong: no copy in Froe's code has more than 0.7%. A copy runs at several GB/s, and a write has only 20 KB. Removing them needs buffers with shared ownership in the log and the memtable, for a few percent, and was not done. One fault was fixed: a record larger than a log batch was compressed by the thread that syncs, and not beside the previous sync.
+
+**The short runs measured the VM.** The rate rose from 3,300 to 18,400 writes/s over the first 45 s, as the heap and the page cache were touched and the code was compiled. The disk was then full. In cold runs of 15 s Froe had 5,238 writes/s at 1,332 CPU s per million, and HBase 3,333 at 1,322.
+
+## Limits
+
+For each write, Froe sends 30 KB of log and 30 KB of flush to the disks, and up to 20 KB for the standby. HBase sends 60 and 30 KB. Where the disk is the limit, the ratio is therefore at most 1.1 to 1.5.
+
+Twice HBase's figures would need each large value written once: kept in the log file and referred to by the SSTable, and left out of the standby's copy. Logs would then outlive their flushes, which changes trimming, sealing, backups and garbage collection. It is not built.
