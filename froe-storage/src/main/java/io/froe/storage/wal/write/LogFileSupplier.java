@@ -134,6 +134,7 @@ final class LogFileSupplier {
           confirmDirectory(file);
           return file;
         }
+        confirmAbandonedFile(path);
         failedPipelines.add(file.getOutput().getPipelineNodes());
         avoidedNodes = findSuspects(failedPipelines);
         // Each node of a pipeline must have been left out once before a stalled server is fenced.
@@ -144,6 +145,7 @@ final class LogFileSupplier {
         throw e;
       } catch (FileAlreadyExistsException e) {
         environment.reachProbe("wal.skip-file-of-unknown-create");
+        confirmAbandonedFile(path);
         nextFileNumber++;
       } catch (IOException e) {
         logger.warn("Cannot create logFile={}; retrying: {}", path, e.toString());
@@ -151,6 +153,27 @@ final class LogFileSupplier {
       sleepBeforeRetry(failureCount);
     }
     throw new FileNotFoundException("the writer of logDirectory=" + directory + " has stopped");
+  }
+
+  /**
+   * A NameNode answers a repeated creation from its memory, and a failover can then lose the file.
+   * An empty one replaces it, because a sealer treats a gap in the numbers as lost data.
+   */
+  private void confirmAbandonedFile(String path) throws FileNotFoundException {
+    for (int failureCount = 0; !isStopped; failureCount++) {
+      try {
+        if (fileStore.confirmDurable(path)) {
+          return;
+        }
+        environment.reachProbe("wal.replace-lost-file");
+        fileStore.createLogFile(path, maxFileLength, Set.of()).close();
+      } catch (FileNotFoundException e) {
+        throw e;
+      } catch (IOException e) {
+        logger.warn("Cannot confirm logFile={}; retrying: {}", path, e.toString());
+        sleepBeforeRetry(failureCount);
+      }
+    }
   }
 
   /** A file that was created before a rename can get its replicas after the sealer has looked. */

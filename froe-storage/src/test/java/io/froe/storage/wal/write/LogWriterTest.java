@@ -9,6 +9,7 @@ import io.froe.protocol.SealedLog;
 import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
+import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.StorageNode;
 import io.froe.storage.wal.LogCodec;
 import io.froe.storage.wal.LogFixture;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -217,6 +219,39 @@ class LogWriterTest {
 
       assertThat(write).isCompleted();
     }
+  }
+
+  /** The replaced NameNode has either reported the file as created, or as already existing. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesNoGapIfAFailoverLosesTheCreationOfAFile(boolean wasReportedAsExisting)
+      throws IOException {
+    log.startWriter();
+    String lostPath = LogFixture.getPath(3);
+    if (wasReportedAsExisting) {
+      log.directStore.createLogFile(lostPath, 1, Set.of());
+    }
+    var loss =
+        log.simulation.triggerOnProbe(
+            wasReportedAsExisting ? "wal.skip-file-of-unknown-create" : "wal.abandon-unused-file",
+            SimulatedProcess::pause);
+    var fault =
+        log.hdfs.addFaultInjector(
+            (process, operation, path) ->
+                operation == FileOperation.SYNC && path.equals(lostPath)
+                    ? FileFault.FAIL_BEFORE
+                    : null);
+    var unused = log.writer.roll();
+    log.simulation.await(loss);
+
+    log.directStore.delete(lostPath);
+    fault.cancel();
+    log.writerProcess.resume();
+    log.simulation.await(log.writer.roll());
+    log.writeRecords(1, 100);
+
+    assertThat(log.writer.getCurrentFileNumber()).isEqualTo(4);
+    log.assertRecovered(log.crashAndSeal());
   }
 
   @Test
