@@ -30,6 +30,7 @@ HDFS never re-replicates an open file, so its content has to reach a closed one.
 - A power loss followed by the loss of two disks now needs `datanode.trust-unverified-replicas` in the simulation too. The real DataNode always did; the old simulated HDFS knew which replica was right.
 - **A corrupt unacknowledged tail blocked a seal for good** (7 of about 53,000 seeds). One disk was gone, two had rebooted, and the longer replica was corrupt in a way that only Froe's checksums see. The first fix (`8c20e97d`) let the shorter one decide, and those seeds passed. The independent review showed its price: if the shorter one is damaged too and the intact third is only late, writes are lost where the seal used to wait. The shorter one is a lone rebooted replica, so it now needs the operator's word like any other. The random simulation gives that word in exactly this case.
 - **Corruption that HDFS's checksums reveal could still shorten a log** (by review; `waitsForTheIntactReplicaBesideTwoDamagedOnes` reproduces it). A rebooted DataNode scanned its replica and reported only the valid prefix, so the sealer could not tell a corrupt replica from a short one, and two of them outvoted a late third. The scan is gone: a node reports what it stores, and the sealer reads without HDFS's checksums, so that all corruption takes one path. That also saves a cold start the read of every open log on three disks. What no rule can detect is two replicas that both end early with valid checksums: they look exactly like a log whose last sync did not finish.
+- **On a stock HDFS two waits ran in sequence** (seed 41001215, healed in 60.1 s): 22 s for the standby file, and only then 6 s for a missing replica of the current one. That wait now counts from the file's first requests, and ends only with a round that was sent after it.
 
 ## Sealing without a tail copy
 

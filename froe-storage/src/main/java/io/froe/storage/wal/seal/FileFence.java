@@ -224,10 +224,13 @@ final class FileFence {
     if (current.getResponses().isEmpty()) {
       return false;
     }
-    waitStartNanos = OptionalLong.of(waitStartNanos.orElse(context.lastReplicaWait().joinWait()));
+    // The first round may be read late, after the wait for a higher file.
+    long startNanos = context.lastReplicaWait().joinWait(current.getStartNanos());
+    waitStartNanos = OptionalLong.of(waitStartNanos.orElse(startNanos));
     return current.getResponses().size() >= FileStore.REPLICA_COUNT
         || (!current.hasPendingRequests()
-            && context.lastReplicaWait().hasExpired(waitStartNanos.getAsLong()));
+            && current.getStartNanos() - waitStartNanos.getAsLong()
+                >= LastReplicaWait.DURATION_NANOS);
   }
 
   private <T> T readReplicas(FenceRound current, long length, FencedFile.FileRead<T> read)

@@ -11,7 +11,7 @@ import java.time.Duration;
  * wait for each would add up to more than P4 allows. Thread-safe.
  */
 final class LastReplicaWait {
-  private static final long DURATION_NANOS = Duration.ofSeconds(6).toNanos();
+  static final long DURATION_NANOS = Duration.ofSeconds(6).toNanos();
 
   private final Environment environment;
   private long startNanos;
@@ -22,17 +22,16 @@ final class LastReplicaWait {
     lastPollNanos = environment.getMonotonicNanos() - DURATION_NANOS;
   }
 
-  /** Returns the start of the wait that a file joins now, or keeps alive for the next file. */
-  synchronized long joinWait() {
+  /**
+   * Returns the start of the wait of a file that has lacked a replica since {@code sinceNanos}, and
+   * keeps the shared wait alive for the next file.
+   */
+  synchronized long joinWait(long sinceNanos) {
     long nowNanos = environment.getMonotonicNanos();
     if (nowNanos - lastPollNanos >= DURATION_NANOS) {
       startNanos = nowNanos;
     }
     lastPollNanos = nowNanos;
-    return startNanos;
-  }
-
-  boolean hasExpired(long waitStartNanos) {
-    return environment.getMonotonicNanos() - waitStartNanos >= DURATION_NANOS;
+    return sinceNanos - startNanos < 0 ? sinceNanos : startNanos;
   }
 }

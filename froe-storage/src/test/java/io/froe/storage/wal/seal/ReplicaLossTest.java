@@ -245,6 +245,22 @@ class ReplicaLossTest {
   }
 
   @Test
+  void overlapsTheWaitsOfTwoFilesOnStockDataNodes() throws IOException {
+    log.hdfs.setStockDataNodes(true);
+    List<StorageNode> nodes = writeRecords();
+    log.simulation.runFor(ofSeconds(1));
+    log.writerProcess.crash();
+    nodes.forEach(StorageNode::kill);
+    nodes.get(0).restart();
+
+    CompletableFuture<SealedLog> seal = log.startSeal(1);
+    log.simulation.runUntil(seal::isDone, ofSeconds(26));
+
+    log.assertRecovered(log.simulation.await(seal));
+    assertThat(log.simulation.getProbeCount("wal.seal-timed-fallback")).isPositive();
+  }
+
+  @Test
   void recoversTheLeaseOnRestartedStockDataNodesDespiteASecondSealer() throws IOException {
     log.hdfs.setStockDataNodes(true);
     List<StorageNode> nodes = writeRecords();
