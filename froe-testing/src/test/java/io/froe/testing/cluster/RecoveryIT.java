@@ -169,6 +169,7 @@ class RecoveryIT {
   }
 
   @Test
+  @Tag("full")
   void newCoordinatorFinishesSplitOfKilledOne() throws IOException {
     Node coordinator = cluster.findActiveCoordinator().orElseThrow();
     ServerAddress victim = startLongSplit();
@@ -238,6 +239,7 @@ class RecoveryIT {
   }
 
   @Test
+  @Tag("full")
   void recoversOpenLogFromItsLastReplica() throws IOException {
     ServerAddress victim = scenario.findFirstOwner();
     List<String> destroyedNames;

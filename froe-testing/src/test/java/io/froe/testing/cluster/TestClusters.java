@@ -18,12 +18,9 @@ public final class TestClusters {
   /** Bounds every wait. It is no promise of speed: the machine may have two loaded cores. */
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-  /**
-   * The optimizing compiler and the verifier cost short-lived processes more than they gain. A
-   * server's low compiler priority is meant for that compiler, and would starve the remaining one.
-   */
+  /** The optimizing compiler and the verifier cost short-lived processes more than they gain. */
   public static final String JVM_OPTIONS =
-      "-XX:TieredStopAtLevel=1 -XX:CompilerThreadPriority=0 -XX:-BytecodeVerificationRemote";
+      "-XX:TieredStopAtLevel=1 -XX:-BytecodeVerificationRemote";
 
   public static final ImmutableMap<String, String> SMALL_MACHINE_SETTINGS =
       ImmutableMap.of(
