@@ -3,6 +3,7 @@ package io.froe.bench.telemetry;
 import static io.froe.bench.telemetry.DeviceMetrics.METRIC_COUNT;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.bench.cluster.BenchCluster;
 import io.froe.bench.cluster.ClusterOptions;
@@ -37,6 +38,17 @@ final class TelemetryBenchmark {
   /** A tenth of a device's history in both schemas, at 52 bytes of key and value for each cell. */
   private static final long CACHE_BYTES_PER_HISTORY_DEVICE = 2 * 14_400 * 52 / 10;
 
+  private static final ImmutableMap<String, String> HBASE_SETTINGS =
+      ImmutableMap.of(
+          // By default, replaced files stay in the table's directory for two minutes.
+          "hbase.hfile.compaction.discharger.interval", "500",
+          // Archived files and logs would fill a small disk.
+          "hbase.master.cleaner.interval", "5000",
+          "hbase.master.hfilecleaner.ttl", "1000",
+          "hbase.master.logcleaner.ttl", "1000",
+          // A call of the flush procedure can hang if a region is already flushing.
+          "hbase.flush.procedure.enabled", "false");
+
   private final BenchCluster cluster;
   private final TelemetryOptions options;
   private final Progress progress;
@@ -68,12 +80,9 @@ final class TelemetryBenchmark {
       throws IOException {
     options.checkValues();
     clusterOptions.addReadDefaults();
-    // By default, HBase leaves replaced files in the table's directory for two minutes.
-    clusterOptions.addDefaultSetting(
-        ClusterOptions.StoreSystem.HBASE, "hbase.hfile.compaction.discharger.interval", "500");
-    // Its flush procedure can hang if a region is already flushing.
-    clusterOptions.addDefaultSetting(
-        ClusterOptions.StoreSystem.HBASE, "hbase.flush.procedure.enabled", "false");
+    HBASE_SETTINGS.forEach(
+        (key, value) ->
+            clusterOptions.addDefaultSetting(ClusterOptions.StoreSystem.HBASE, key, value));
     clusterOptions.setDefaultCacheBytes(
         CACHE_BYTES_PER_HISTORY_DEVICE * options.historyDeviceCount);
     try (BenchCluster cluster = clusterOptions.startProcesses(progress)) {
