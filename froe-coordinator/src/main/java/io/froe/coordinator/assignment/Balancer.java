@@ -144,7 +144,7 @@ public final class Balancer {
       if (heaviest.weight <= mean || isBalanced(lightest, heaviest, mean, STOP_TOLERANCE)) {
         break;
       }
-      // A server that joins during an older imbalance has not finished its warm-up yet.
+      // A server that joins during an older imbalance is still busy with its start.
       if (isTakingItsLimit(lightest.server) || !pool.isConnectedFor(lightest.server, delay)) {
         break;
       }
