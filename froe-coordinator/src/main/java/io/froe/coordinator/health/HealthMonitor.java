@@ -2,6 +2,7 @@ package io.froe.coordinator.health;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.net.HostAndPort;
 import io.froe.coordinator.assignment.Balancer;
 import io.froe.coordinator.assignment.LoadTracker;
 import io.froe.coordinator.assignment.ServerPool;
@@ -39,6 +40,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,6 +66,7 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
   private final Context context;
   private final Environment environment;
   private final CatalogLog log;
+  private final SessionManager sessions;
   private final Catalog catalog;
   private final RecoveryManager recoveries;
   private final ServerPool pool;
@@ -92,6 +95,7 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
       LoadTracker loads) {
     this.context = context;
     this.log = log;
+    this.sessions = sessions;
     this.recoveries = recoveries;
     this.pool = pool;
     this.balancer = balancer;
@@ -257,9 +261,22 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
       return;
     }
     isWritingTrialFile = true;
+    // A partition that stalls a server also breaks the pipelines through its host's DataNode.
+    Set<String> stalledHosts =
+        sessions.getSessions().stream()
+            .filter(
+                session ->
+                    session.getHeartbeat().getLogStallMillis() >= StallRules.MIN_STALL_MILLIS)
+            .map(
+                session ->
+                    HostAndPort.fromString(session.getServer().getAddress().getEndpoint())
+                        .getHost())
+            .collect(Collectors.toSet());
     Environment.submitTask(
             context.storeExecutor,
-            () -> TrialLogFile.tryWriteFile(environment, context.fileStore, context.settings))
+            () ->
+                TrialLogFile.tryWriteFile(
+                    environment, context.fileStore, context.settings, stalledHosts))
         .thenAcceptAsync(
             isSynced -> {
               isWritingTrialFile = false;

@@ -14,7 +14,7 @@ final class StallRules {
   /** A recovery can keep a healthy scratch disk busy for seconds. */
   static final long SCRATCH_SLACK_MILLIS = 10_000;
 
-  private static final long MIN_STALL_MILLIS = 1000;
+  static final long MIN_STALL_MILLIS = 1000;
   private static final long FENCED_STALL_MILLIS = 5000;
   private static final int FENCED_ROUND_COUNT = 6;
 

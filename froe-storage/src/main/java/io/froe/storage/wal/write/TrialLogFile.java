@@ -1,5 +1,6 @@
 package io.froe.storage.wal.write;
 
+import com.google.common.collect.Maps;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
@@ -19,15 +20,22 @@ public final class TrialLogFile {
 
   private TrialLogFile() {}
 
-  /** Returns whether a temporary file with the block size of a log file could be synced. Blocks. */
+  /**
+   * Returns whether a temporary file with the block size of a log file could be synced. Blocks.
+   *
+   * @param avoidedHosts hosts whose storage nodes are left out where enough others exist
+   */
   public static boolean tryWriteFile(
-      Environment environment, FileStore fileStore, Settings settings) {
+      Environment environment, FileStore fileStore, Settings settings, Set<String> avoidedHosts) {
     String path =
         StorePaths.PROBE_ROOT + "/trial-" + Long.toHexString(environment.nextRandomLong());
     try {
       fileStore.createDirectories(StorePaths.PROBE_ROOT);
+      Set<String> avoidedNodes =
+          Maps.filterValues(fileStore.listStorageNodes(), avoidedHosts::contains).keySet();
       WritableFile file =
-          fileStore.createLogFile(path, LogFileSupplier.computeMaxFileLength(settings), Set.of());
+          fileStore.createLogFile(
+              path, LogFileSupplier.computeMaxFileLength(settings), avoidedNodes);
       try {
         file.write(new byte[1], 0, 1);
         file.sync();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.froe.protocol.SealedLog;
+import io.froe.runtime.Environment;
 import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
@@ -252,6 +253,27 @@ class LogWriterTest {
 
     assertThat(log.writer.getCurrentFileNumber()).isEqualTo(4);
     log.assertRecovered(log.crashAndSeal());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void trialFileSucceedsOnlyWithoutTheFaultyHostOfARack(boolean avoidsHost) throws IOException {
+    try (LogFixture other = new LogFixture(1, 4)) {
+      other.hdfs.setStockDataNodes(true);
+      StorageNode node = other.hdfs.getNodes().get(2);
+      node.setDiskStalled(true);
+      Set<String> hosts = avoidsHost ? Set.of(node.getHost()) : Set.of();
+      SimulatedProcess process = other.writerProcess;
+
+      CompletableFuture<Boolean> trial =
+          Environment.submitTask(
+              process.createExecutor("trial", 1),
+              () ->
+                  TrialLogFile.tryWriteFile(
+                      process, other.hdfs.connect(process), other.settings, hosts));
+
+      assertThat(other.simulation.await(trial)).isEqualTo(avoidsHost);
+    }
   }
 
   @Test
