@@ -1,5 +1,6 @@
 package io.froe.simulation;
 
+import io.froe.runtime.filestore.FileStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -97,9 +98,17 @@ final class StoredFile {
     return replicas.stream().filter(replica -> replica.node.isResponsive()).toList();
   }
 
-  /** Returns whether every acknowledged byte is durable in {@code replica}, and none is corrupt. */
+  /**
+   * Returns whether {@code replica} is not corrupt, and has every byte durable that may have been
+   * acknowledged. A sync that all three nodes have noted counts even if its reply was lost.
+   */
   boolean isIntact(Replica replica) {
-    return replica.corruptOffset < 0 && replica.syncedLength >= acknowledgedLength;
+    long notedLength =
+        replicas.size() < FileStore.REPLICA_COUNT
+            ? 0
+            : replicas.stream().mapToLong(each -> each.notedLength.orElse(0)).min().orElseThrow();
+    return replica.corruptOffset < 0
+        && replica.syncedLength >= Math.max(acknowledgedLength, isClosed ? 0 : notedLength);
   }
 
   void closeAt(int length) {
