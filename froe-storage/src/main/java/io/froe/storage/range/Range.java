@@ -70,6 +70,9 @@ import org.slf4j.LoggerFactory;
 public final class Range {
   private static final Logger logger = LoggerFactory.getLogger(Range.class);
 
+  /** Encoding this much takes about as long as creating and committing the file. */
+  private static final int MAX_SUSPENDED_FLUSH_BYTES = 1 << 20;
+
   final RangeCore core;
   final RangeWriter writer;
   private final RangeStateMachine stateMachine;
@@ -308,7 +311,7 @@ public final class Range {
     stateMachine.stopUnwrittenRecovery();
     if (!core.isStopped()) {
       core.getContext().getEnvironment().await(recoveryEnd);
-      flusher.flush();
+      flushUntilFewEditsRemain();
       Duration timeout =
           core.getContext().getSettings().get(RangeSettings.WRITE_SUSPENSION_TIMEOUT);
       while (!tryFlushAndStop(timeout)) {
@@ -343,6 +346,17 @@ public final class Range {
         core,
         (stopNanos - startNanos) / 1_000_000,
         (core.getContext().getEnvironment().getMonotonicNanos() - stopNanos) / 1_000_000);
+  }
+
+  /** Writes are suspended during the next flush, which must not take all that a long one left. */
+  private void flushUntilFewEditsRemain() throws IOException {
+    long remainingBytes = Long.MAX_VALUE;
+    long previousBytes;
+    do {
+      flusher.flush();
+      previousBytes = remainingBytes;
+      remainingBytes = getStatistics().unflushedBytes();
+    } while (remainingBytes > MAX_SUSPENDED_FLUSH_BYTES && remainingBytes <= previousBytes / 2);
   }
 
   /** Stops serving and frees memory and files, with no flush: the catalog needs no edit of it. */

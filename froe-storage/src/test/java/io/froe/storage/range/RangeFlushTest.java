@@ -1,5 +1,7 @@
 package io.froe.storage.range;
 
+import io.froe.storage.range.state.WriteOutcome;
+
 import static io.froe.storage.range.RangeFixture.addToSum;
 import static io.froe.storage.range.RangeFixture.readCells;
 import static io.froe.storage.range.RangeFixture.scanValues;
@@ -97,6 +99,26 @@ class RangeFlushTest extends RangeTestBase {
     assertThat(fixture.getOwner(range).context.getMemoryBytes()).isZero();
     assertThat(scanValues(fixture.startServer().openRange(1)))
         .containsExactly("a=1", "b=1", "c=1", "d=1");
+  }
+
+  @Test
+  void closeSuspendsWritesOnlyWhenFewEditsRemain() throws Exception {
+    Range range = fixture.createRange();
+    fixture.putRow(range, "a", "1");
+    Breakpoint firstSnapshot = simulation.addBreakpoint("flush.snapshot-taken");
+    CompletableFuture<Boolean> close = fixture.getOwner(range).startTask(range::close);
+    runUntilReached(firstSnapshot);
+    fixture.putRow(range, "b", "x".repeat(2 << 20));
+
+    Breakpoint snapshot = firstSnapshot;
+    for (WriteOutcome expected : List.of(WriteOutcome.ACCEPTED, WriteOutcome.NOT_READY)) {
+      snapshot.resume();
+      snapshot = simulation.addBreakpoint("flush.snapshot-taken");
+      runUntilReached(snapshot);
+      assertThat(fixture.writeRow(range, "c", null, setCell(0, "1"))).isEqualTo(expected);
+    }
+    snapshot.resume();
+    simulation.await(close);
   }
 
   /** F20. */
