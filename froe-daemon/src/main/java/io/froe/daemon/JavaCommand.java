@@ -68,6 +68,9 @@ public final class JavaCommand {
     }
     // Otherwise the classes that a daemon loads in its first minute cause several collections.
     command.add("-XX:MetaspaceSize=256m");
+    // The default on AMD processors keeps new objects out of the outer caches, so that a parsed
+    // batch is read back from memory. This is the default on Intel's.
+    command.add("-XX:AllocatePrefetchInstr=3");
     command.add("-XX:+ExitOnOutOfMemoryError");
     if (Runtime.version().feature() < FIRST_JDK_WITH_REGION_PINNING) {
       // The native codecs hold off collections. By default an allocation that is delayed three

@@ -215,6 +215,7 @@ public final class StandbyStore {
     try {
       // Deletions run on this thread too.
       if (!file.isReleased()) {
+        environment.reachProbe("standby.write-back");
         file.file.writeBack();
       }
     } catch (IOException e) {

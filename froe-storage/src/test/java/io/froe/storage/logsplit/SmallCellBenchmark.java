@@ -7,6 +7,7 @@ import io.froe.storage.cell.EntryEncoder;
 import io.froe.storage.cell.EntryType;
 import io.froe.storage.compression.Zstandard;
 import io.froe.storage.edit.EditEncoder;
+import io.froe.storage.edit.EditPacker;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.memtable.Memtable;
@@ -94,17 +95,22 @@ public final class SmallCellBenchmark {
     long memoryBytes = 0;
     for (int round = 0; round < ROUND_COUNT; round++) {
       List<Memtable> memtables = Stream.generate(Memtable::new).limit(RANGE_COUNT).toList();
+      List<EditPacker> packers = Stream.generate(EditPacker::new).limit(RANGE_COUNT).toList();
       long startNanos = getCpuNanos();
       for (byte[] record : records) {
         reader.reset(record, 0, record.length);
-        while (reader.hasNextEntry()) {
+        for (boolean isFirst = true; reader.hasNextEntry(); isFirst = false) {
           entries.clear();
-          reader.addNextEntry(entries);
+          if (!isFirst || !packers.get((int) reader.getEpoch()).tryPackEdit(reader, entries)) {
+            reader.addNextEntry(entries);
+          }
           memtables.get((int) reader.getEpoch()).add(entries.getBuffer(), 0);
         }
       }
       nanos = Math.min(nanos, getCpuNanos() - startNanos);
-      memoryBytes = memtables.stream().mapToLong(Memtable::getMemoryBytes).sum();
+      memoryBytes =
+          memtables.stream().mapToLong(Memtable::getMemoryBytes).sum()
+              + packers.stream().mapToLong(EditPacker::getMemoryBytes).sum();
     }
     System.out.printf(", memtable %d B and %d ns", memoryBytes / VALUE_COUNT, nanos / VALUE_COUNT);
   }

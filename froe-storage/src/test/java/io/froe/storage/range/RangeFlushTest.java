@@ -1,7 +1,5 @@
 package io.froe.storage.range;
 
-import io.froe.storage.range.state.WriteOutcome;
-
 import static io.froe.storage.range.RangeFixture.addToSum;
 import static io.froe.storage.range.RangeFixture.readCells;
 import static io.froe.storage.range.RangeFixture.scanValues;
@@ -15,6 +13,7 @@ import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
 import io.froe.storage.range.RangeFixture.Server;
+import io.froe.storage.range.state.WriteOutcome;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

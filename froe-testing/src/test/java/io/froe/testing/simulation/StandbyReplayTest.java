@@ -78,6 +78,20 @@ class StandbyReplayTest extends StandbyTestBase {
   }
 
   @Test
+  void onlyRunsThatStayUnflushedAreWrittenBack() throws IOException {
+    startCluster(createBuilder());
+    writeBacklog();
+    table.flushRanges("");
+    simulation.runFor(Duration.ofSeconds(29));
+    assertThat(countProbe("standby.sort-finished")).isPositive();
+    assertThat(countProbe("standby.write-back")).isZero();
+
+    writeBacklog();
+    simulation.runFor(Duration.ofSeconds(29));
+    assertThat(countProbe("standby.write-back")).isPositive();
+  }
+
+  @Test
   void deleteInARunMasksAFlushedRow() throws IOException {
     startCluster(createBuilder());
     table.putRows("row", 5);
