@@ -52,7 +52,9 @@ public final class JavaCommand {
     // write path back to the interpreter.
     command.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
     if (role == Role.SERVER) {
-      command.add("-XX:MaxDirectMemorySize=" + MemoryPlan.createFrom(settings).getMaxDirectBytes());
+      MemoryPlan plan = MemoryPlan.createFrom(settings);
+      command.add("-XX:MaxDirectMemorySize=" + plan.getMaxDirectBytes());
+      command.add("-XX:G1HeapRegionSize=" + plan.getRegionBytes());
       // Background threads get nice 10, and the compiler 5. No thread is raised, which would need
       // privileges.
       command.addAll(

@@ -29,6 +29,9 @@ public final class MemoryPlan {
   private static final long MIN_HEAP_BYTES = 128 << 20;
   private static final int ARRAY_HEADER_BYTES = 16;
 
+  /** A large heap has so many gaps that some are several times as long as the mean. */
+  private static final int MAX_GAP_REGION_COUNT = 8;
+
   /**
    * The sizes of one budget. It stops borrowing when the pool has only {@code headroomBytes}, and
    * each borrowed byte costs the pool {@code weight}.
@@ -218,20 +221,25 @@ public final class MemoryPlan {
   /**
    * Returns the size of G1's regions. An array of half a region or more gets whole regions, and on
    * Java 17 is never moved, so many long-lived ones leave no contiguous space for a large one.
+   * Small heaps therefore get larger regions than the JVM would choose.
    */
   public long getRegionBytes() {
-    return LongMath.ceilingPowerOfTwo(Longs.constrainToRange(heapBytes / 2048, 1 << 20, 32 << 20));
+    long minBytes =
+        LongMath.floorPowerOfTwo(Longs.constrainToRange(heapBytes / 128, 1 << 20, 8 << 20));
+    return LongMath.ceilingPowerOfTwo(Longs.constrainToRange(heapBytes / 2048, minBytes, 32 << 20));
   }
 
   /**
    * Returns the heap that a long-lived array of {@code length} bytes makes unusable: the rest of
-   * its regions and, if it has several, a gap of its own size.
+   * its regions and, if it is never moved, a gap beside it that is just too small for the largest
+   * write.
    */
   public long getArrayPaddingBytes(int length) {
     long regionBytes = getRegionBytes();
     long arrayBytes = (long) length + ARRAY_HEADER_BYTES;
     return arrayBytes >= regionBytes / 2
-        ? Math.floorMod(-arrayBytes, regionBytes) + (arrayBytes > 2 * regionBytes ? length : 0)
+        ? Math.floorMod(-arrayBytes, regionBytes)
+            + Math.min(getMaxEditBytes() / regionBytes, MAX_GAP_REGION_COUNT) * regionBytes
         : regionBytes % arrayBytes / (regionBytes / arrayBytes);
   }
 

@@ -63,8 +63,8 @@ final class ReadMemoryTest {
 
   @Test
   void refusesRowAboveTheBudgetButServesItsCells() throws IOException {
-    // As after the flushes that a real server starts to make room. Each value counts twice.
-    getBudget(0, MemoryUse.MEMTABLES).releaseBytes(2 * 7L * VALUE_BYTES);
+    // As after the flushes that a real server starts to make room. Each value counts as 7 MiB.
+    getBudget(0, MemoryUse.MEMTABLES).releaseBytes(7 * (7L << 20));
     writeCells("b", 7, VALUE_BYTES);
 
     assertThatThrownBy(() -> cluster.simulation.await(startScan("")))

@@ -161,10 +161,10 @@ final class RequestAdmissionTest {
   }
 
   @Test
-  void countsALargeValueAtTheRegionsThatItOccupies() throws IOException {
+  void countsALargeValueAtItsRegionAndTheGapBesideIt() throws IOException {
     assertThat(sendWrite(createWrite(1, 530_000))).isEqualTo(Status.OK);
 
-    assertThat(cluster.servers.get(0).context.getMemoryBytes()).isBetween(1L << 20, 1_100_000L);
+    assertThat(cluster.servers.get(0).context.getMemoryBytes()).isBetween(4L << 20, 4_245_000L);
   }
 
   private static void assertInvalid(Status status, String expectedText) {
