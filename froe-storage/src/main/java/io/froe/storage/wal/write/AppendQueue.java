@@ -103,6 +103,11 @@ final class AppendQueue {
     return records;
   }
 
+  /** Returns the bytes by which the oldest record exceeds a full batch, or 0. */
+  synchronized long getOldestRecordExcess() {
+    return batches.isEmpty() ? 0 : Math.max(0, batches.getFirst().getLength() - batchSize);
+  }
+
   synchronized Duration getOldestRecordAge() {
     if (batches.isEmpty() && openBatch.position() == 0) {
       return Duration.ZERO;

@@ -2,7 +2,6 @@ package io.froe.storage.wal.write;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Comparators;
 import io.froe.protocol.LogPosition;
 import io.froe.runtime.Cancellable;
 import io.froe.runtime.Environment;
@@ -172,13 +171,17 @@ public final class LogWriter implements AutoCloseable {
   /**
    * Returns the age of the oldest record that is not yet durable, or of the request for a sync that
    * has not been acknowledged, or zero. A sync for a read lease or for an idle log has no record.
+   * The time for two transfers of a very large record is no stall, so that no write gets a server
+   * fenced.
    */
   public Duration getStallDuration() {
     long requestAgeNanos;
     synchronized (lock) {
       requestAgeNanos = isSyncRequested ? environment.getMonotonicNanos() - syncRequestNanos : 0;
     }
-    return Comparators.max(queue.getOldestRecordAge(), Duration.ofNanos(requestAgeNanos));
+    long ageNanos = Math.max(queue.getOldestRecordAge().toNanos(), requestAgeNanos);
+    long transferNanos = 2 * SyncTimeout.NANOS_PER_BYTE * queue.getOldestRecordExcess();
+    return Duration.ofNanos(Math.max(0, ageNanos - transferNanos));
   }
 
   /**

@@ -12,7 +12,7 @@ final class SyncTimeout {
   static final Duration NODE_CHECK_INTERVAL = Duration.ofMillis(40);
 
   /** A large sync is allowed the time to transfer its bytes at 25 MB/s. */
-  private static final long NANOS_PER_BYTE = 40;
+  static final long NANOS_PER_BYTE = 40;
 
   /** The standby file may share the slow node, so the second switch is as quick as the first. */
   private static final int UNDOUBLED_SWITCH_COUNT = 1;

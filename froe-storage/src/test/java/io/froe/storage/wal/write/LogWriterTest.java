@@ -377,6 +377,18 @@ class LogWriterTest {
   }
 
   @Test
+  void doesNotCountTheTransferOfALargeRecordAsAStall() throws IOException {
+    log.startWriter();
+    log.hdfs.getNodes().subList(0, 4).forEach(StorageNode::kill);
+    CompletableFuture<Void> write = log.submitRecords(1, 25_000_000);
+
+    log.simulation.runFor(ofSeconds(5));
+
+    assertThat(write).isNotDone();
+    assertThat(log.writer.getStallDuration().toMillis()).isBetween(3000L, 3100L);
+  }
+
+  @Test
   void outlastsAShortNameNodeOutageAndStopsInALongOne() throws IOException {
     log.setValue(LogSettings.FILE_SIZE, "1KB");
     log.startWriter();
