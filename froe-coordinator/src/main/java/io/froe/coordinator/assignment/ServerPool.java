@@ -31,6 +31,9 @@ public final class ServerPool implements SessionListener {
   private static final int RECONNECTION_HEARTBEAT_COUNT = 5;
   private static final Duration MAX_LOG_STALL = Duration.ofSeconds(2);
 
+  /** About the time that a cold recovery on another server takes. */
+  private static final Duration MAX_SCRATCH_STALL = Duration.ofSeconds(5);
+
   /** Assignment waits while fewer than one in this many expected servers are connected. */
   private static final int MIN_CONNECTED_DIVISOR = 3;
 
@@ -74,6 +77,7 @@ public final class ServerPool implements SessionListener {
         session ->
             !shouldDrain(session.getServer())
                 && now - session.getLastMessageNanos() <= maxAge
+                && session.getHeartbeat().getScratchStallMillis() <= MAX_SCRATCH_STALL.toMillis()
                 && session.getHeartbeat().getLogStallMillis() <= MAX_LOG_STALL.toMillis());
   }
 

@@ -62,6 +62,8 @@ final class ObservedServer {
     return Longs.max(
         hasLogAdvanced ? 0 : heartbeat.getLogStallMillis(),
         nameNodeSilenceMillis,
-        heartbeat.getScratchStallMillis() - StallRules.SCRATCH_SLACK_MILLIS);
+        heartbeat.getNeedsScratchDisk()
+            ? heartbeat.getScratchStallMillis() - StallRules.SCRATCH_SLACK_MILLIS
+            : 0);
   }
 }

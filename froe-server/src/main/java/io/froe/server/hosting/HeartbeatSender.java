@@ -75,6 +75,7 @@ final class HeartbeatSender {
             .setFileWatermark(commits.getFileWatermark())
             .setLogFileCount(backlog.getFileCount())
             .setLogStallMillis(context.getLog().getStallDuration().toMillis())
+            .setScratchStallMillis(scratchStore.getStallDuration().toMillis())
             .setMemoryBytes(context.getMemoryBytes());
     ranges.getRanges().forEach(hosted -> addRange(heartbeat, hosted));
     standbys.addReports(heartbeat);
@@ -89,7 +90,7 @@ final class HeartbeatSender {
         .setUnflushedEdits(heartbeat.getUnflushedEdits() + statistics.unflushedEdits());
     RangeState state = range.getState();
     if (state == RangeState.RECOVERING || statistics.hasRecoveredRun()) {
-      heartbeat.setScratchStallMillis(scratchStore.getStallDuration().toMillis());
+      heartbeat.setNeedsScratchDisk(true);
     }
     RangeReport report =
         RangeReport.newBuilder()

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -87,16 +86,20 @@ class StandbyChangeTest extends StandbyTestBase {
     assertThat(countProbe("health.fence.log-stalled")).isOne();
   }
 
-  @Test
-  void sparesAServerWhoseRangesDoNotNeedItsStalledDisk() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {7, 30})
+  void neitherFencesNorUsesAStandbyWhoseDiskIsKnownToBeStalled(int stallSeconds)
+      throws IOException {
     startCluster(createBuilder());
     writeBacklog();
     cluster.getScratchStore(findStandby("")).setDelay(Duration.ofHours(1));
 
     table.putRows("row", 20);
-    simulation.runFor(Duration.ofSeconds(30));
+    simulation.runFor(Duration.ofSeconds(stallSeconds));
 
     assertThat(cluster.getAdmin().listRecoveries()).isEmpty();
+    crashAndVerify(OWNER);
+    assertThat(countProbe("health.fence.log-stalled")).isZero();
   }
 
   private void startOperation(Operation operation) {
