@@ -29,6 +29,8 @@ public final class DemoCommand implements Subcommand {
           "--memory=768MB",
           "--devices=100000",
           "--backlog-writes=600000",
+          // A larger burst overflows the standby queues of such small, newly started servers.
+          "--backlog-concurrency=4",
           "--survivor-writes=50000",
           "--write-rate=4000",
           "--read-rate=200",

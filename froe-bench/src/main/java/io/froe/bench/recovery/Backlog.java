@@ -88,7 +88,7 @@ final class Backlog {
   }
 
   /** Starts to write the rows. Each server's batches are spread evenly over the load. */
-  LoadRunner startLoad(int threadCount) {
+  LoadRunner startLoad(int concurrency, int threadCount) {
     int batchSize = getBatchSize();
     record Batch(ServerRows rows, int offset) {}
     List<Batch> batches = new ArrayList<>();
@@ -103,7 +103,7 @@ final class Backlog {
                 (long) first.offset() * second.rows().writeCount(),
                 (long) second.offset() * first.rows().writeCount()));
     return LoadRunner.start(
-        new LoadRunner.Plan(batchSize, 0, 96, threadCount, batches.size()),
+        new LoadRunner.Plan(batchSize, 0, concurrency, threadCount, batches.size()),
         index -> {
           Batch batch = batches.get((int) index);
           return writeBatch(batch.rows(), batch.offset(), batchSize);

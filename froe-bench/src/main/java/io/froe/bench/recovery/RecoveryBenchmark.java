@@ -65,8 +65,10 @@ public final class RecoveryBenchmark {
         "--servers must be at least %s, so that one survives",
         minimumServerCount);
     checkArgument(
-        options.backlogWriteCount > 0 && options.survivorWriteCount > 0,
-        "--backlog-writes and --survivor-writes must be positive");
+        options.backlogWriteCount > 0
+            && options.survivorWriteCount > 0
+            && options.backlogConcurrency > 0,
+        "--backlog-writes, --backlog-concurrency and --survivor-writes must be positive");
 
     try (BenchCluster cluster = clusterOptions.startCluster(progress)) {
       return measureRecovery(cluster, format);
@@ -182,7 +184,9 @@ public final class RecoveryBenchmark {
                     ? options.backlogWriteCount
                     : options.survivorWriteCount);
     progress.printStep("Writing a backlog of %,d rows", backlog.getWriteCount());
-    LoadRunner load = backlog.startLoad(Math.min(4, Runtime.getRuntime().availableProcessors()));
+    LoadRunner load =
+        backlog.startLoad(
+            options.backlogConcurrency, Math.min(4, Runtime.getRuntime().availableProcessors()));
     progress.followLoad("Backlog", load, PROGRESS_INTERVAL, Duration.ofDays(1));
     load.stop();
     if (ledger.getAcknowledgedCount() != backlog.getWriteCount()) {

@@ -36,6 +36,9 @@ public final class RecoveryOptions {
       description = "Whether a batch of the backlog has rows of one range (default: for HBase).")
   @Nullable Boolean isBacklogByRange;
 
+  @Option(names = "--backlog-concurrency", description = "Batches of the backlog in flight.")
+  int backlogConcurrency = 96;
+
   @Option(names = "--survivor-writes", description = "Unflushed writes on each other server.")
   int survivorWriteCount = 7_000_000;
 

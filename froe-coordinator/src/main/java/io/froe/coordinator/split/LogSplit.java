@@ -27,6 +27,11 @@ import java.util.function.Predicate;
  * <p>Confined to the thread of {@link TaskScheduler}.
  */
 final class LogSplit {
+  /**
+   * Standbys are ahead of their last reports, so they need only the last few of these stored bytes.
+   */
+  private static final long MAX_TAIL_SPAN_LENGTH = 2 << 20;
+
   final SplitDemand demand = new SplitDemand();
 
   private final long incarnation;
@@ -85,8 +90,13 @@ final class LogSplit {
     long taskCount = LongMath.divide(recordBytes, taskBytes, RoundingMode.CEILING);
     long spanLength = LongMath.divide(length, taskCount, RoundingMode.CEILING);
     long coveredLength = LogPositions.getCoveredLength(extent, demand.getLowestStart());
+    long uncoveredSpanLength =
+        coveredLength == 0 ? spanLength : Math.min(spanLength, MAX_TAIL_SPAN_LENGTH);
     for (long start = 0, end; start < length; start = end) {
-      end = Math.min(start < coveredLength ? coveredLength : length, start + spanLength);
+      end =
+          start < coveredLength
+              ? Math.min(coveredLength, start + spanLength)
+              : Math.min(length, start + uncoveredSpanLength);
       LogSpan span =
           LogSpan.newBuilder()
               .setIncarnation(incarnation)
