@@ -101,3 +101,46 @@ Each retry started over, so it never finished. Keeping old attempts alive beside
 a slow link among them. The timeout now doubles for each attempt of that read which exceeds it. The
 retry gets a call of its own, because any timeout on the shared stream ends all its reads. With the
 defaults, a read of up to 40 s completes; a longer one needs a longer `client.timeout`.
+
+## From seconds towards half a second
+
+The target became 0.5 s. We merged the probes' outages with the daemons' logs, `-Xlog:safepoint` and
+`/proc/stat`, again with a whole cluster of 14 JVMs on one 8-core VM.
+
+| Pause | Cause | Fix |
+|---|---|---|
+| 0.6 to 0.7 s | The standby file was on the paused DataNode too, so two timeouts of 300 ms passed. With four DataNodes two nodes are always shared, and with six whenever one is evicted | A sync that takes 40 ms pings its pipeline. The first switch comes at 200 ms, and the second 40 to 120 ms later |
+| 1.0 s | The next file was being created: 600 ms for its header, then 150 ms for a ping | The header's sync uses the same pings, and the next placement knows their result |
+| Until the repair, with four DataNodes; 1.7 s with six | A full DataNode answered pings as healthy. It was the only one of its rack, so every new file chose it | A failed write counts as a sync of one minute. Retries avoid the fewest nodes that explain all failed pipelines |
+| 1.3 s | The balancer's delay ran from an older imbalance, so a range moved 60 ms after its destination had registered | The delay also runs from the destination's connection |
+| 0.6 s | A move's last flush met the paused DataNode, and held writes for 400 ms | 250 ms |
+| 0.1 s within others | Newly loaded classes triggered collections | `-XX:MetaspaceSize` |
+
+| Option for the log | Verdict |
+|---|---|
+| A timeout of 150 or 200 ms | Not run. Every collector pause or write-back burst of that length would cost a file |
+| Fail the sync in the file store | Not run. A failed file cannot be closed, so a short pause of a DataNode would cause a copy of up to 200 MB |
+| Switch early only on a missed ping or a reported slow disk | Chosen. It applies only until the timeout doubles, so a log on three slow nodes still advances |
+
+`bin/froe chaos --disk-loss-probability 0 --faults kill-server,pause-server,kill-datanode,pause-datanode,full-datanode-disk`,
+one run in each row. The runs with seed 702 had no `pause-server`.
+
+| Code | Seed, other options | Faults | Over 0.5 s | Longest pause |
+|---|---|---|---|---|
+| Before | 701 | 21 | 9 | 2.84 s |
+| | 702, `--datanodes 4` | 8 | 6 | 78 s |
+| Early switch, disk report | 701 | 27 | 4 | 1.24 s |
+| | 702, `--datanodes 4` | 23 | 4 | 1.30 s |
+| Also the balancer's wait and the metaspace | 701 | 29 | 2 | 0.62 s |
+| | 707, `--datanodes 4` | 34 | 4 | 0.99 s |
+| Also 250 ms, and classes loaded before joining | 710 | 38 | 1 | 0.53 s |
+| | 711, `--datanodes 4 --rate 100` | 42 | 0 | 0.43 s |
+| | 714 | 33 | 2 | 2.21 s |
+
+The "before" build could not preload its classes, which makes its moves look worse. All rows still had the serving warm-up.
+
+The remaining pauses are of two kinds: the first 30 s of the load, and moves onto a server that an
+earlier fault had restarted. In those that we traced, the VM was at most 12% idle, with 30 to 90 runnable
+threads; in the longest, a catalog commit alone took 543 ms. We expect separate machines to do better,
+but did not measure them. Letting the destination open a range's files before the close is still untried.
+Reads, forwarding and the directory check were the cause in no timeline.
