@@ -22,7 +22,6 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.storage.filestore.HdfsFileStore;
-import io.froe.storage.wal.LogSettings;
 import io.froe.transport.GrpcTransport;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -84,6 +83,10 @@ final class ControlPlaneScaleIT {
     }
   }
 
+  private interface LogTask {
+    void writeLog(StubServer server) throws IOException;
+  }
+
   /** Totals since the start of the processes. */
   private record Counters(
       long nanos,
@@ -95,6 +98,8 @@ final class ControlPlaneScaleIT {
   private final StubServer.Behavior behavior = new StubServer.Behavior();
   private final SystemEnvironment environment = SystemEnvironment.createEmbedded();
   private final Executor executor = environment.createExecutor("scale", 64);
+  // For work that is not measured. All stubs share this JVM, so a burst delays their heartbeats.
+  private final Executor setupExecutor = environment.createExecutor("setup", 4);
   private List<StubProcess> stubs = List.of();
   private LocalCluster cluster;
   private FileStore fileStore;
@@ -121,7 +126,8 @@ final class ControlPlaneScaleIT {
                 .build());
     fileStore = limitLogFileLength(HdfsFileStore.connect(cluster.getSettings()));
     behavior.parsesRoutes = false;
-    stubs = startStubs(IntStream.range(0, SERVER_COUNT).mapToObj(index -> 0).toList());
+    stubs =
+        startStubs(IntStream.range(0, SERVER_COUNT).mapToObj(index -> 0).toList(), setupExecutor);
     awaitServers(SERVER_COUNT, 0);
 
     long start = System.nanoTime();
@@ -141,7 +147,7 @@ final class ControlPlaneScaleIT {
 
   private void loseRack() throws IOException {
     List<StubProcess> rack = stubs.subList(0, RACK_SIZE);
-    writeLogs(rack, 30, 100);
+    writeLogs(rack, server -> server.writeLog(30, 100));
     Counters first = readSettledCounters();
     Counters second = readSettledCounters();
     printCounters("idle", first, second);
@@ -194,7 +200,15 @@ final class ControlPlaneScaleIT {
    * verify each replica first, so hundreds of seals wait for them at once.
    */
   private void restartCluster() throws IOException {
-    writeLogs(stubs.subList(RACK_SIZE, SERVER_COUNT), 1, 2 << 20);
+    writeLogs(
+        stubs.subList(RACK_SIZE, SERVER_COUNT),
+        server -> {
+          // The periodic calls of hundreds of running writers would saturate six DataNodes on one
+          // host.
+          try (SystemEnvironment writerEnvironment = SystemEnvironment.createEmbedded()) {
+            server.writeLog(writerEnvironment, 1, 2 << 20);
+          }
+        });
     long term = awaitStatus(status -> true).getVersion().getTerm();
     List<String> names = cluster.getNodes().stream().map(Node::name).toList();
     cluster.killNodes(names);
@@ -204,7 +218,7 @@ final class ControlPlaneScaleIT {
     for (String name : names) {
       cluster.startNode(name);
     }
-    stubs = startStubs(stubs.stream().map(StubProcess::port).toList());
+    stubs = startStubs(stubs.stream().map(StubProcess::port).toList(), executor);
     awaitServers(SERVER_COUNT, RANGE_COUNT);
 
     int maxRangeCount =
@@ -219,26 +233,27 @@ final class ControlPlaneScaleIT {
         awaitStatus(status -> true).getVersion().getTerm() - term);
   }
 
-  private void writeLogs(List<StubProcess> writers, int fileCount, int recordLength) {
+  private void writeLogs(List<StubProcess> writers, LogTask task) {
     joinFutures(
         writers.stream()
             .map(
                 stub ->
                     Environment.submitTask(
-                        executor,
+                        setupExecutor,
                         () -> {
-                          stub.server.writeLog(fileCount, recordLength);
+                          task.writeLog(stub.server);
                           return true;
                         }))
             .toList());
   }
 
   /** A port of 0 stands for any free one. */
-  private List<StubProcess> startStubs(List<Integer> ports) {
+  private List<StubProcess> startStubs(List<Integer> ports, Executor startExecutor) {
     return joinFutures(
         IntStream.range(0, ports.size())
             .mapToObj(
-                index -> Environment.submitTask(executor, () -> startStub(index, ports.get(index))))
+                index ->
+                    Environment.submitTask(startExecutor, () -> startStub(index, ports.get(index))))
             .toList());
   }
 
@@ -252,8 +267,6 @@ final class ControlPlaneScaleIT {
     Settings settings =
         cluster
             .getSettings()
-            // Six DataNodes on one disk hold the logs of all servers, so no pipeline is faster.
-            .withValue(LogSettings.SLOW_SYNC_TIMEOUT, "1m")
             .withValue(RuntimeSettings.NODE_NAME, "server-" + index)
             .withValue(RuntimeSettings.NODE_HOST, host)
             .withValue(RuntimeSettings.NODE_PORT, Integer.toString(port));
