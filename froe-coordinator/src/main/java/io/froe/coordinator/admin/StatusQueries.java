@@ -328,6 +328,15 @@ public final class StatusQueries {
         .build();
   }
 
+  private static NodeHealth describeFence(CatalogServer server) {
+    return server.isLive()
+        ? NodeHealth.getDefaultInstance()
+        : NodeHealth.newBuilder()
+            .setState(NodeHealth.State.FENCED)
+            .setEvidence(server.getFencing().getReason())
+            .build();
+  }
+
   private ServerStatus createServerStatus(
       CatalogServer server, Map<String, NodeHealth> healthByName) {
     ServerStatus.Builder status =
@@ -338,8 +347,7 @@ public final class StatusQueries {
             .setRangeCount(server.getRangeIds().size())
             .setIsDraining(server.isDraining())
             .setHealth(
-                healthByName.getOrDefault(
-                    server.getAddress().getName(), NodeHealth.getDefaultInstance()))
+                healthByName.getOrDefault(server.getAddress().getName(), describeFence(server)))
             .setHasWrongClock(pool.hasWrongClock(server))
             .setOperationsPerSecond(loads.getServerRate(server.getIncarnation()));
     ServerSession session = sessions.findSession(server.getIncarnation());

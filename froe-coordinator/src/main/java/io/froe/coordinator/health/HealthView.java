@@ -54,7 +54,8 @@ final class HealthView {
 
   /** Faults of a host's kernel, link or processors, which its DataNode shares. */
   private static final ImmutableSet<Cause> HOST_CAUSES =
-      Sets.immutableEnumSet(Cause.HOST_SILENT, Cause.PARTITIONED, Cause.PACKET_LOSS, Cause.SLOW_RESPONSES);
+      Sets.immutableEnumSet(
+          Cause.HOST_SILENT, Cause.PARTITIONED, Cause.PACKET_LOSS, Cause.SLOW_RESPONSES);
 
   private final Duration defaultSessionTimeout;
   private final LongPredicate ownsRanges;

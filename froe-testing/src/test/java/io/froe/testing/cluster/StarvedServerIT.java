@@ -16,6 +16,7 @@ import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Tag;
@@ -92,7 +93,7 @@ class StarvedServerIT {
   private static NodeHealth findHealth(LocalCluster cluster) {
     return cluster.getAdminClient().listServers().stream()
         .filter(server -> server.getAddress().getName().equals(VICTIM))
-        .findFirst()
+        .max(Comparator.comparingLong(server -> server.getAddress().getIncarnation()))
         .orElseThrow()
         .getHealth();
   }

@@ -128,6 +128,9 @@ final class GrayFailureTest {
 
       assertThat(load.measureMaxLatency(6)).isBetween(2.5, 4.0);
       assertThat(load.countVerdicts("fence.process-hung")).isEqualTo(1);
+      assertThat(load.listNodes(NodeHealth.State.FENCED))
+          .singleElement()
+          .matches(node -> node.getEvidence().startsWith("its process has not answered"));
     }
   }
 

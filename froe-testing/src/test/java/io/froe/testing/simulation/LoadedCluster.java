@@ -82,6 +82,10 @@ final class LoadedCluster implements AutoCloseable {
   }
 
   List<NodeHealth> listEvictedNodes() {
+    return listNodes(NodeHealth.State.EVICTED);
+  }
+
+  List<NodeHealth> listNodes(NodeHealth.State state) {
     ServerList list =
         cluster
             .getAdmin()
@@ -89,7 +93,7 @@ final class LoadedCluster implements AutoCloseable {
     return Stream.concat(
             list.getServersList().stream().map(ServerStatus::getHealth),
             list.getUnhealthyDataNodesList().stream())
-        .filter(node -> node.getState() == NodeHealth.State.EVICTED)
+        .filter(node -> node.getState() == state)
         .distinct()
         .toList();
   }
