@@ -52,11 +52,13 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Memtable index](memtable.md) | A B+-tree instead of sorted runs |
 | [SSTable blocks](sstable-blocks.md) | The memtable's encoding under a codec, without prefix compression |
 | [Series blocks](series-blocks.md) | Separate streams as one more block codec, with the structure inferred from the data |
-| [Small cells](small-cells.md) | The cells of a row share their search and their sort; the telemetry benchmark |
+| [Small cells](small-cells.md) | The cells of a row travel and are stored together; the telemetry benchmark |
 | [Read semantics](read-semantics.md) | Garbage collection is defined as immediate, so no result depends on compactions |
 | [Costs of a row's history](history-costs.md) | Aggregates store running totals, and deletes cost logarithmic time |
 | [Compaction policy](compaction-policy.md) | Size tiers of 8 files, and a full compaction at a third of garbage |
 | [Compaction of data that expires](time-windows.md) | Seven time windows halve the bytes written |
+| [The CPU cost of writes](write-cost.md) | Where standbys spend their time; less allocation, and no disk writes for runs that are flushed soon |
+| [Flush pacing](flush-pacing.md) | The first flush follows the latency of log syncs; most of the p99 after a heal came from the VM |
 | [Write throughput](write-throughput.md) | Paced flushes and shared streams; the disk bounds the sustained rate |
 | [Read path](read-path.md) | Several connections, local block reads, and scans without cell objects |
 
@@ -90,6 +92,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Runtime and modules](runtime-and-modules.md) | Time, threads and I/O are injected, on Java 17 |
 | [Deterministic simulation](deterministic-simulation.md) | One thread for each blocked task, and only one runs |
 | [Checking histories](history-checker.md) | Each put also adds to a sum, so a lost or repeated write stays visible |
+| [Network and standby faults](network-and-standby-faults.md) | Chaos runs in private network namespaces |
 | [Disk loss tests](disk-loss-tests.md) | Two disks are lost at any instant; earlier tests had missed five ways to lose writes |
 | [Fuzzing](parser-fuzzing.md) | Mutations under valid checksums, with a bound on allocation |
 | [Independent check](independent-check.md) | A separate recorder and checker; it found losses under wrong clocks |

@@ -48,6 +48,28 @@ Commit `e15fb43d`, alternating, with the command in [Performance](../docs/perfor
 | 2 | 3.75; 1.63 | 3.58; 9.85 | 58; 784 | 130, 153; 742, 1,904 |
 | 3 | 3.98; 1.91 | 3.48; 10.40 | 69; 360 | 128, 97; 703, 1,949 |
 
-The targets of 4 times the rate and a fifth of the CPU are missed. A value still costs a third of a whole 100-byte write, since it is a protobuf object, an 83-byte memtable entry and a second entry on the standby. The next step is one record for each row in the memtable and in the runs, and edits built from the request's bytes. Neither is built.
+The targets of 4 times the rate and a fifth of the CPU are missed. A value still costs a third of a whole 100-byte write, since it is a protobuf object, an 83-byte memtable entry and a second entry on the standby.
 
 Values of mixed sizes through Google's client reach 0.85 of HBase's rate, at 1.7 times its CPU. A profile of 301 samples in a cold server showed no dominant part, and nothing was changed.
+
+## Second round: compact cells and packed entries
+
+async-profiler on an 8-core VM with three servers, in ns for each value. One run each, so a part is known to about 15%.
+
+| part | before | with both | |
+|---|---|---|---|
+| parsing and admission | 340 | 23 | compact cells |
+| building the edit | 260 | 96 | compact cells |
+| memtable | 557 | 269 | packed entries |
+| the standby's sort | 395 | 198 | packed entries |
+| the whole cluster, as the benchmark reports it | 3,520 | 2,280 | |
+
+**Compact cells.** The client moves the small puts of a request into one byte string, which the server reads with a cursor. The entries stay, with their row keys and tokens, so a server of 0.1.0 refuses them as empty instead of acknowledging nothing. Two designs were rejected without being built. Declaring the entries as `bytes` needs a second parser for all mutations, and hides them from the admission's estimate. Declaring only the mutations as `bytes` leaves two objects for each cell, and adds one in the client.
+
+**Packed entries.** A row's first edit is one entry in the memtable and in a standby's run: a put in family 0, whose value is the record's mutations. One cursor class unpacks it, so neither the tree, the sorter nor the SSTable changed. Packing every edit would make a read of one cell unpack a whole wide row, so a schema with a row for each day gains only the compact cells. `SmallCellBenchmark` now gives 38 memtable bytes and 69 ns for each value, against 83 and about 400.
+
+The first version asked the tree whether the row was new, which cost more than the insert (129 against 100 ns for each value). A table of row hashes replaced it, and the cursor over compact cells stopped allocating byte strings. Those two were not timed by themselves.
+
+**Splits of the busiest range.** A close flushed once, and then suspended writes for all that had arrived meanwhile. That first flush takes up to 3.5 s here, and every batch has a row in the busiest range. A close now repeats the flush until 1 MB remains. Its effect on the p99 was not measured by itself.
+
+On 32 cores, three runs of 15 s with `--history-devices 200` and before the last change reached 9.1 to 9.4 million values/s at 1.58 to 1.66 CPU s per million. One of them had `-XX:MaxGCPauseMillis=25 -XX:MaxTenuringThreshold=1`, which changed neither the pauses (9 ms at the median, at most 49) nor the p99.

@@ -94,7 +94,7 @@ The first run on that machine also paid for its host's page faults. The other tw
 | full scan by 32, rows | 18,741 / - / - | 20,264 / 14,078 / - |
 | full scan by 1, rows | 1,377 / - / - | 1,539 / 1,112 / - |
 
-**A write costs about 5 µs more, where the profile above attributes 0.9 µs to standbys.** The commits differ in much else, so the cause is unknown. The next experiment is the same load with `--set standby.group-size=0`.
+**A write costs about 5 µs more, where the profile above attributes 0.9 µs to standbys.** [The CPU cost of writes](write-cost.md) has the causes.
 
 The earlier figures, of `c8b9f32` (warm) and `b723fb2` (cold):
 
