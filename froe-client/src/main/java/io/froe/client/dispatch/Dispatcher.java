@@ -425,7 +425,7 @@ public final class Dispatcher implements AutoCloseable {
         }
       }
     }
-    removedDestinations.forEach(Destination::close);
+    removedDestinations.forEach(holdQueue::closeDestination);
     holdQueue.releaseReroutedGroups();
   }
 }

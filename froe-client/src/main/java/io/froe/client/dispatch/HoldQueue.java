@@ -1,5 +1,6 @@
 package io.froe.client.dispatch;
 
+import com.google.common.collect.Lists;
 import com.google.rpc.Code;
 import io.froe.protocol.RangeRoute;
 import io.froe.runtime.Backoff;
@@ -26,6 +27,7 @@ final class HoldQueue {
   private static final Duration MAX_BACKOFF = Duration.ofMillis(250);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(3);
   private static final int RETRY_THREADS = 4;
+  private static final int MAX_OPERATIONS_PER_RETRY_TASK = 8192;
 
   /** What a group waits for, besides a change of its route. */
   enum Trigger {
@@ -103,6 +105,11 @@ final class HoldQueue {
     }
   }
 
+  /** Takes over its operations off the caller's thread: a silent server's queue is long. */
+  void closeDestination(Destination destination) {
+    retryExecutor.execute(destination::close);
+  }
+
   /** Dispatches the groups whose routes have changed. */
   void releaseReroutedGroups() {
     List<Group> rerouted;
@@ -156,7 +163,10 @@ final class HoldQueue {
       }
     }
     operationsByTable.forEach(
-        (tableName, operations) ->
-            retryExecutor.execute(() -> dispatcher.dispatchOperations(tableName, operations)));
+        (tableName, operations) -> {
+          for (List<Operation> part : Lists.partition(operations, MAX_OPERATIONS_PER_RETRY_TASK)) {
+            retryExecutor.execute(() -> dispatcher.dispatchOperations(tableName, part));
+          }
+        });
   }
 }
