@@ -17,6 +17,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Pauses of healthy ranges](healthy-range-pauses.md) | Reads are hedged, and a move resumes writes when its flush stalls |
 | [When to fence a server](failure-detection.md) | A lost lock alone fences no server. Now the backstop of the next entry |
 | [One view of health](one-view-of-health.md) | Peers' connections and pings tell silent, hung and slow nodes apart |
+| [Health under load](health-under-load.md) | Limits grow with the load; a broken link drains, and full disks evict nobody |
 
 ## Log and HDFS
 

@@ -21,4 +21,4 @@ Three findings had not shown on one machine:
 ## Open
 
 - **The p99 follows the flushes, not the recovery.** A cluster that had reached `log.max-files` had 200 to 1,200 ms before its fault. One that had not went from 90 to 400-500 ms for about 35 s after its heal, and then back.
-- **Full disks fence servers.** When all eight disks filled, the catalog's small log still synced, so three servers that could create no log file looked stalled. That should evict nobody. Each failed attempt also left a log file and an empty prefix copy, about 1.3 pairs a second on each server.
+- **Full disks fence servers.** When all eight disks filled, the catalog's small log still synced, so three servers that could create no log file looked stalled. That should evict nobody. Each failed attempt also left a log file and an empty prefix copy, about 1.3 pairs a second on each server. [Fixed](health-under-load.md#false-alarms).

@@ -56,4 +56,5 @@ have been in a collection or the dying server. Clients now hold a second long po
 | Bad rounds on eight VMs at 60% of the peak, with a crash and a silent host | 5 for a DataNode | One reached `SUSPECT` (3), during a recovery |
 
 The verdict on a silent host came 1.07, 1.17 and 1.19 s after the fault. Four lost probes would save 0.2 s, and leave
-0.1 s of margin over a 0.5 s outage. An hour at 90% of the peak has not been run.
+0.1 s of margin over a 0.5 s outage.
+[Health under load](health-under-load.md) has the later margins.
