@@ -79,6 +79,8 @@ public final class GrpcTransport implements Transport, AutoCloseable {
 
   private volatile @Nullable EventLoops controlLoop;
 
+  private volatile boolean isClosed;
+
   private record PeerKey(String endpoint, int connectionIndex) {}
 
   private record Peer(ManagedChannel channel, AtomicLong lastReconnectNanos) {}
@@ -136,6 +138,9 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   public Channel getChannel(String endpoint, int connectionIndex) {
     Peer peer =
         peersByKey.computeIfAbsent(new PeerKey(endpoint, connectionIndex), this::createPeer);
+    if (isClosed) {
+      peer.channel.shutdownNow();
+    }
     // The backoff of gRPC grows to two minutes, during which a restarted peer would be unreachable.
     if (peer.channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
       long now = System.nanoTime();
@@ -218,6 +223,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
 
   @Override
   public void close() {
+    isClosed = true;
     bulkStreams.close();
     servers.forEach(Server::shutdownNow);
     peersByKey.values().forEach(peer -> peer.channel.shutdownNow());

@@ -254,6 +254,7 @@ public final class TableServer {
             locator,
             dataApi.getDispatcher(),
             incarnation.log(),
+            context.getMemoryPool().getPacer(),
             dataApi::setEvicted);
     isEvicted = health::isEvicted;
     // A restarted server may still be evicted, and must not look ready until it knows.

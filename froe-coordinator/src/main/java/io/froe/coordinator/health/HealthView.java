@@ -146,6 +146,7 @@ final class HealthView {
     witness.hostCpuLoad = report.getHostCpuLoad();
     witness.cpuUsage = report.getCpuUsage();
     witness.logBytesPerSecond = report.getLogBytesPerSecond();
+    witness.hasCostlyWork = report.getHasCostlyWork();
     report.getPipelinesList().forEach(evidence -> pipelines.addEvidence(witness.id, evidence));
     witness.reportDelay = Duration.of(report.getReportDelayMicros(), ChronoUnit.MICROS);
     witness.isCutOffFromDrain = false;

@@ -17,6 +17,9 @@ final class LoadRatios {
 
   private static final double MIN_IDLE_SHARE = 0.2;
 
+  /** The collections of costly requests pause a server, even if all its peers use as much CPU. */
+  private static final double COSTLY_WORK_RATIO = 4;
+
   private final double idleShare;
   private final Map<NodeId, Double> ratiosByServer = new TreeMap<>();
 
@@ -25,6 +28,9 @@ final class LoadRatios {
     addRatios(servers, server -> server.operationsPerSecond + BASE_OPERATIONS_PER_SECOND);
     addRatios(servers, server -> server.cpuUsage + BASE_CPU_USAGE);
     addRatios(servers, server -> server.logBytesPerSecond + BASE_LOG_BYTES_PER_SECOND);
+    servers.stream()
+        .filter(server -> server.hasCostlyWork)
+        .forEach(server -> ratiosByServer.merge(server.id, COSTLY_WORK_RATIO, Math::max));
   }
 
   /** Returns at least 1. */

@@ -43,6 +43,7 @@ final class ObservedServer {
   double cpuUsage;
   double hostCpuLoad;
   double logBytesPerSecond;
+  boolean hasCostlyWork;
   // A moving average, which follows a new hot range only after several seconds.
   double operationsPerSecond;
 

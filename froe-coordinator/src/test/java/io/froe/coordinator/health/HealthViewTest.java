@@ -26,6 +26,7 @@ final class HealthViewTest {
   private final Random random = new Random(1);
   private long nowNanos;
   private double slowHostCpuUsage = 1;
+  private boolean hasCostlyWork;
 
   HealthViewTest() {
     Map<String, String> hostsByDataNode = new TreeMap<>();
@@ -55,6 +56,15 @@ final class HealthViewTest {
   @Test
   void evictsNoNodeWhenHalfOfTheHostsAreSlow() {
     assertThat(runRounds(8, host -> host % RACK_COUNT < 10)).isEmpty();
+  }
+
+  @Test
+  void sparesSlowServerOnlyWhileItRunsCostlyRequests() {
+    hasCostlyWork = true;
+    assertThat(runRounds(8, host -> host == 3)).doesNotContain("server-3");
+
+    hasCostlyWork = false;
+    assertThat(runRounds(8, host -> host == 3)).contains("server-3");
   }
 
   @Test
@@ -102,6 +112,7 @@ final class HealthViewTest {
         HealthReport.newBuilder()
             .setIncarnation(host + 1L)
             .setSessionTimeoutMillis(4000)
+            .setHasCostlyWork(hasCostlyWork)
             .setCpuUsage(isSlow.test(host) ? slowHostCpuUsage : 1);
     List<Integer> peers =
         IntStream.rangeClosed(1, 4).mapToObj(distance -> (host + distance) % HOST_COUNT).toList();

@@ -20,6 +20,7 @@ public final class WorkPacer {
   private static final long MAX_CHARGE_NANOS = Duration.ofSeconds(4).toNanos();
 
   private static final long SHARING_NANOS = Duration.ofSeconds(20).toNanos();
+  private static final long BUSY_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long MIN_SWITCH_NANOS = Duration.ofMillis(100).toNanos();
   private static final long POLL_NANOS = Duration.ofMillis(50).toNanos();
 
@@ -31,6 +32,7 @@ public final class WorkPacer {
   // A race between two switches only loses a sample.
   private volatile TableSwitch lastSwitch;
   private volatile long sharedUntilNanos;
+  private volatile long busyUntilNanos;
 
   @GuardedBy("this")
   private long nextTurnNanos;
@@ -40,6 +42,7 @@ public final class WorkPacer {
     this.plan = plan;
     nextTurnNanos = environment.getMonotonicNanos();
     sharedUntilNanos = nextTurnNanos;
+    busyUntilNanos = nextTurnNanos;
     lastSwitch = new TableSwitch(0, 0, nextTurnNanos - MIN_SWITCH_NANOS);
   }
 
@@ -68,8 +71,14 @@ public final class WorkPacer {
     return byteCount > Math.min(16 << 20, plan.getHeapBytes() / 64);
   }
 
+  /** Returns whether costly work was charged recently enough to still cause collections. */
+  public boolean hasRecentWork() {
+    return busyUntilNanos - environment.getMonotonicNanos() > 0;
+  }
+
   /** Postpones the next turn by the time that {@code byteCount} takes at the current limit. */
   public synchronized void chargeBytes(long byteCount) {
+    busyUntilNanos = environment.getMonotonicNanos() + BUSY_NANOS;
     double fraction =
         isShared()
             ? plan.getCostlyWorkFraction()

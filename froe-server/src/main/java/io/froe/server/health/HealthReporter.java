@@ -16,6 +16,7 @@ import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.memory.WorkPacer;
 import io.froe.server.hosting.CoordinatorLocator;
 import io.froe.storage.wal.write.LogWriter;
 import io.froe.transport.Transport;
@@ -47,6 +48,7 @@ public final class HealthReporter {
   private final CoordinatorLocator locator;
   private final Dispatcher dispatcher;
   private final LogWriter log;
+  private final WorkPacer pacer;
   private final Consumer<Boolean> evictionListener;
   private final PeerProber peers;
   private final PipelineProber pipelines;
@@ -78,12 +80,14 @@ public final class HealthReporter {
       CoordinatorLocator locator,
       Dispatcher dispatcher,
       LogWriter log,
+      WorkPacer pacer,
       Consumer<Boolean> evictionListener) {
     this.environment = environment;
     this.address = address;
     this.locator = locator;
     this.dispatcher = dispatcher;
     this.log = log;
+    this.pacer = pacer;
     this.evictionListener = evictionListener;
     peers = new PeerProber(environment, transport, address);
     pipelines = new PipelineProber(environment, fileStore, log, address.getIncarnation());
@@ -179,6 +183,7 @@ public final class HealthReporter {
             .setHasLogAdvanced(durablePosition > reportedDurablePosition)
             .setExitToken(exitToken.get())
             .setLogBytesPerSecond(logBytesPerSecond)
+            .setHasCostlyWork(pacer.hasRecentWork())
             .addAllPeers(peers.takeEvidence())
             .addAllPipelines(log.getSyncRecorder().takeEvidence())
             .addAllEarlierVerdicts(includesVerdicts ? verdicts.getNodesList() : List.of());

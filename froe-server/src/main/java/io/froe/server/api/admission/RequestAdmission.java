@@ -44,7 +44,7 @@ public final class RequestAdmission {
     pools =
         new AdmittingListener.Pools(
             environment.createExecutor("request", environment.getProcessorCount()),
-            environment.createBackgroundExecutor(
+            environment.createExecutor(
                 "large-request", Math.max(2, environment.getProcessorCount() / 2)));
   }
 

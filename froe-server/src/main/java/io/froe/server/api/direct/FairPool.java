@@ -19,15 +19,6 @@ import org.jspecify.annotations.Nullable;
  * table that has the fewest. Thread-safe.
  */
 final class FairPool {
-  /** The scheduling priority of the threads. */
-  enum Priority {
-    NORMAL,
-    /**
-     * Low for a task that had to queue, because its table already used its share of the threads.
-     */
-    LOW_FOR_BACKLOG,
-    LOW
-  }
 
   private static final class TableQueue {
     final long tableId;
@@ -69,7 +60,7 @@ final class FairPool {
 
   private final String name;
   private final Executor executor;
-  private final Executor backlogExecutor;
+
   private final int threadCount;
   private final int maxQueuedCount;
 
@@ -83,23 +74,13 @@ final class FairPool {
   @GuardedBy("this")
   private int queuedCount;
 
-  FairPool(
-      Environment environment,
-      String name,
-      Priority priority,
-      int threadCount,
-      int maxQueuedCount) {
+  FairPool(Environment environment, String name, int threadCount, int maxQueuedCount) {
+
     this.name = name;
     this.threadCount = threadCount;
     this.maxQueuedCount = maxQueuedCount;
-    backlogExecutor =
-        priority == Priority.NORMAL
-            ? environment.createExecutor(name, 2 * threadCount)
-            : environment.createBackgroundExecutor(name, 2 * threadCount);
-    executor =
-        priority == Priority.LOW_FOR_BACKLOG
-            ? environment.createExecutor(name, 2 * threadCount)
-            : backlogExecutor;
+    // Not background threads: on a busy host, every safepoint would wait for them to be scheduled.
+    executor = environment.createExecutor(name, 2 * threadCount);
   }
 
   /** Returns false if the table's share of the queue is full. */
@@ -116,7 +97,7 @@ final class FairPool {
       started = startNextTask();
     }
     if (started != null) {
-      executor.execute(() -> runFirstTask(started));
+      executor.execute(() -> runTasks(started));
     }
     return true;
   }
@@ -128,15 +109,7 @@ final class FairPool {
         tableId, maxQueuedCount, name);
   }
 
-  private void runFirstTask(StartedTask task) {
-    task.runTask();
-    StartedTask next = finishTask(task.queue);
-    if (next != null) {
-      backlogExecutor.execute(() -> runBacklog(next));
-    }
-  }
-
-  private void runBacklog(StartedTask first) {
+  private void runTasks(StartedTask first) {
     for (StartedTask task = first; task != null; task = finishTask(task.queue)) {
       task.runTask();
     }

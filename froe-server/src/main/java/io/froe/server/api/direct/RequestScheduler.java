@@ -12,7 +12,6 @@ import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.memory.MemoryPool;
 import io.froe.runtime.memory.WorkPacer;
-import io.froe.server.api.direct.FairPool.Priority;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.edit.InvalidRequestException;
@@ -86,19 +85,17 @@ final class RequestScheduler {
     this.rejectionHandler = rejectionHandler;
     int threadCount = settings.get(ApiSettings.READ_THREADS);
     int maxQueuedCount = settings.get(ApiSettings.MAX_QUEUED_READS);
-    rowPool = new FairPool(environment, "row-read", Priority.NORMAL, threadCount, maxQueuedCount);
+    rowPool = new FairPool(environment, "row-read", threadCount, maxQueuedCount);
     scanPool =
         new FairPool(
             environment,
             "scan",
-            Priority.LOW_FOR_BACKLOG,
             Math.min(
                 (threadCount + 1) / 2,
                 memory.getPlan().getMaxScanThreadCount(settings.get(ApiSettings.PAGE_SIZE))),
             maxQueuedCount);
     largeRowPool =
-        new FairPool(
-            environment, "large-row-read", Priority.LOW, LARGE_ROW_THREADS, MAX_QUEUED_LARGE_ROWS);
+        new FairPool(environment, "large-row-read", LARGE_ROW_THREADS, MAX_QUEUED_LARGE_ROWS);
   }
 
   /**

@@ -16,9 +16,7 @@ class FairPoolTest {
 
   private final Simulation simulation = new Simulation(3);
   private final SimulatedProcess process = simulation.createProcess("server");
-  private final FairPool pool =
-      new FairPool(
-          process, "test", FairPool.Priority.LOW_FOR_BACKLOG, THREAD_COUNT, MAX_QUEUED_COUNT);
+  private final FairPool pool = new FairPool(process, "test", THREAD_COUNT, MAX_QUEUED_COUNT);
   private final Multiset<Long> runningTableIds = HashMultiset.create();
   private int finishedCount;
 
