@@ -22,3 +22,7 @@ processes showed none of the first two, because the page cache survives a kill.
   vote before it has caught up. The runbook turns the switch on once.
 - A format never overwrites. A first NameNode with an empty disk finds data on the JournalNodes, and
   copies its peer's image instead. Alone, it would create a new cluster id, which the DataNodes refuse.
+
+## A NameNode with an empty disk never rejoined
+
+On separate machines, after power losses had restarted two JournalNodes, the copy of the image failed for good with `Invalid log manifest`. A restarted JournalNode keeps its unfinished segment, and its syncer later downloads the finalized one beside it. It then lists and serves neither, so each restart also cost one copy of those edits. The JournalNode now renames the unfinished file, and the copy of an image no longer lists the segments.

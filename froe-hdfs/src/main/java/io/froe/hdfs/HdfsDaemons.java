@@ -165,7 +165,9 @@ public final class HdfsDaemons {
         NameNode.format(new Configuration(configuration));
       }
       if (!directories.isFormatted() && nameNodes.stream().anyMatch(Ports::isListening)) {
-        BootstrapStandby.run(new String[] {"-nonInteractive"}, new Configuration(configuration));
+        BootstrapStandby.run(
+            new String[] {"-nonInteractive", "-skipSharedEditsCheck"},
+            new Configuration(configuration));
       }
     } catch (IOException e) {
       logger.warn("Cannot initialize {} yet: {}", directories.roots(), e.toString());
@@ -193,7 +195,7 @@ public final class HdfsDaemons {
     setDefault(
         GuardedDatasetFactory.DELETION_PERIOD_MILLIS,
         Long.toString(settings.get(HdfsDaemonSettings.DELETION_PERIOD).toMillis()));
-    // A fence may hold its handler while the replica is verified.
+    // Calls that wait for a stalled disk must leave handlers for pings.
     setDefault("dfs.datanode.handler.count", "32");
     setDefault("dfs.datanode.address", formatAddress(0));
     setDefault("dfs.datanode.http.address", formatAddress(RuntimeSettings.HTTP_PORT_OFFSET));
@@ -251,7 +253,13 @@ public final class HdfsDaemons {
     JournalNode journalNode = new JournalNode();
     journalNode.setConf(configuration);
     journalNode.start();
+    Path segmentDirectory =
+        Path.of(
+            configuration.get("dfs.journalnode.edits.dir"),
+            configuration.get("dfs.nameservices", ""),
+            "current");
     while (journalNode.isStarted()) {
+      StaleSegments.renameSegments(segmentDirectory.toFile());
       Thread.sleep(LIVENESS_INTERVAL_MILLIS);
     }
   }
