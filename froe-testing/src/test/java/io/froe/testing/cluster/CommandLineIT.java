@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Runs the commands of {@code bin/froe} against a detached cluster, as a script would. */
@@ -195,6 +196,7 @@ class CommandLineIT {
   }
 
   @Test
+  @Tag("full")
   void importsAndRestoresMoreSamplesOfOneDeviceThanFitOneRequest() throws IOException {
     runCommand("table create samples --family f ENDPOINT");
     runCommand("table create restored --family f ENDPOINT");

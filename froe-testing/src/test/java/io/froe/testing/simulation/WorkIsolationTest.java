@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -109,6 +110,7 @@ class WorkIsolationTest {
 
   @ParameterizedTest
   @CsvSource({"ERROR, true", "CRASH, false"})
+  @Tag("full")
   void refusesARequestThatKilledTwoOwners(Death death, boolean needsRelease) throws IOException {
     table.putRow("large", "x".repeat(9 << 20));
     table.flushRanges("large");
