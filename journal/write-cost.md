@@ -49,3 +49,15 @@ The last one came from an odd profile: the first access to each freshly parsed r
 - **Spools in memory, or reused spool files,** would save the spool's new pages, up to 3% of the cluster's time. Both need a second path for a standby whose sort is behind. Not built.
 - **Leaving large values in the spool,** with runs that point to them, would save most of the standby's 12% for values of mixed sizes. Not built.
 - `-XX:MaxGCPauseMillis=25 -XX:MaxTenuringThreshold=1` gave 11.1 CPU s per million, and `-XX:+AlwaysPreTouch` 13.0, against 10.1 to 12.7 with the defaults. One run each.
+
+## Results
+
+[Performance](../docs/performance.md#compared-with-010) has the commands. Each cell is 1,000 writes/s and CPU s per million.
+
+| 8 cores, `1c8f223f` | round 1 | 2 | 3 |
+|---|---|---|---|
+| 0.1.0 | 634; 8.8 | 643; 9.0 | 704; 8.0 |
+| without standbys | 551; 9.6 | 570; 9.8 | 582; 9.2 |
+| with standbys | 487; 11.8 | 512; 11.4 | 493; 11.5 |
+
+Both limits are still missed, and 9 to 15% more CPU remain without standbys. One profiled pair did not reproduce that part (10.1 against 9.9). In it the request threads were 8% cheaper for each write than in 0.1.0, and flushes cost 0.19 µs more and the compiler 0.17. The mean log sync took 10 instead of 7 ms in every round, which is unexplained.
