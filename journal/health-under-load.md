@@ -9,7 +9,7 @@ after it for the silent hosts.
 
 | Problem | Options | Result |
 |---|---|---|
-| At the peak, the host with the most control roles saturated first. Its pings took 45 ms against 6, and it was fenced twice in two minutes; the throughput fell from 640,000 to 357,000 writes/s | Pings on a connection of their own: not enough, they still took 80 ms, probably in the VMs' tunnel. A higher fixed limit: it would hide 100 ms of delay. No eviction while the cluster is busy: it would keep a broken host too | The limits are divided by the median host's idle share. 30 minutes of overload then had at most 2 bad rounds. The factor is at most 5, so that a server stopped 90% of the time is still found on a saturated machine |
+| At the peak, the host with the most control roles saturated first. Its pings took 45 ms against 6, and it was fenced twice in two minutes; the throughput fell from 640,000 to 357,000 writes/s | Pings on a connection of their own: not enough, they still took 80 ms, probably in the VMs' tunnel. A higher fixed limit: it would hide 100 ms of delay. No eviction while the cluster is busy: it would keep a broken host too | The limits are divided by the median host's idle share. 26 minutes of overload then had at most 2 bad rounds. The factor is at most 5, so that a server stopped 90% of the time is still found on a saturated machine |
 | Full disks fenced three servers, because the catalog's open file still synced | A typed error for a lack of space: it misses quotas and safe mode. Rolling the catalog's log: closing a file frees its reservation, so that succeeds | The coordinator syncs a temporary file of a log's block size. A log does the same after 12 failed files, which ends the growth of 1.3 files a second |
 | On two starved cores a server was fenced as hung | The timeout follows the lateness of the peers' heartbeats | Built, but the guess about the cause was wrong: both cases were new processes in cold code, beside peers that were on time. The rule now also skips an incarnation's first 10 s |
 | The new rule for slow leaders replaced a healthy coordinator and a healthy NameNode at 60% of the peak: 52 ms against 5, 0 and 40, and 46 ms against 1, 31 and 12 | Its limit was 25 ms although a probe has two round trips, and the witness on the standby's own host is always fast | 50 ms, divided by the idle share. Only unit tests have run since; before, it replaced a NameNode and a coordinator with 100 ms of delay, each after 10 s |
@@ -56,6 +56,13 @@ after it for the silent hosts.
   rejected their whole queue, and one retry thread routed it. That now runs on four retry threads; the runs above precede it.
 - Five consecutive bad rounds, instead of 6 of 8, moved the eviction for 100 ms of delay from 6.6 and 6.1 s to 5.1 and 5.2 s.
   Packet loss still takes 7 s, because some seconds lose no probe.
+
+## The hour at 90%
+
+Five 4-core hosts ran `415e4c58` with `server.memory=8GB`, `log.max-files=16` and a max-age of 30 s. The peak of two
+minutes was 765,000 writes/s, which they could not sustain: of the 689,000 offered, about 649,000 succeeded, with a p99 of
+3 s. No node was `SUSPECT`, and no leader changed. The load ended after 49 minutes, when the generator had sent
+2^31 writes, the limit of its ledger. A whole hour needs two generators.
 
 ## A failed experiment
 
