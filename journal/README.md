@@ -70,6 +70,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Memory plan](memory-plan.md) | A guarantee for each budget, and a pool to borrow from |
 | [Overload](overload.md) | Small heaps failed in three ways; incomplete requests got a budget too |
 | [Large rows and slow scans](large-rows.md) | Large pages have their own threads and connections |
+| [Costly requests](costly-requests.md) | A control thread, time slices, larger G1 regions, and a limit on the rate of large allocations |
 | [Work of a request](work-bounds.md) | Predicates run without the range lock, and tables share the pools |
 | [Work that kills servers](work-isolation.md) | It is isolated after successive owners die |
 

@@ -64,7 +64,7 @@ Direct memory stayed at 710 MB after a run. Netty's leak detection found nothing
 | One large write filled the forwarding buffer alone, and small ones were refused meanwhile | Reading |
 | The test of stream resets waited for a status that a client delivers only after it has asked for the preceding bytes | A run on a quiet machine |
 
-## Longer stress runs (`b96c9835`): open
+## Longer stress runs (`b96c9835`)
 
 Each run had three servers of 1 GB, HDFS and `froe stress --clients 6` on one saturated 8-core VM. No server ran out of memory, and the ordinary client got no error.
 
@@ -77,4 +77,4 @@ Each run had three servers of 1 GB, HDFS and `froe stress --clients 6` on one sa
 
 The one verdict that was read was `process-hung`: no answer to pings for 2.7 s. The guess was full collections, and it was wrong, as ZGC shows.
 
-Thread dumps of another run with seed 4, which had pings of 576 ms but no fence, show the network threads busy for seconds on end. They build pages for streamed point reads (`SharedStreamHandler.onNext` to `ChunkWriter.growBuffer`), parse forwarded pages, and write them out. `RequestScheduler` bounds each first attempt, but not their sum: one socket read can hold thousands of small requests for large rows, and pings share those threads. The likely fix is a budget of bytes for each network thread and interval, beyond which first attempts go to the pool. It changes the point read path, so it needs a benchmark, and is not built.
+Thread dumps of another run with seed 4, which had pings of 576 ms but no fence, show the network threads busy for seconds on end. They build pages for streamed point reads (`SharedStreamHandler.onNext` to `ChunkWriter.growBuffer`), parse forwarded pages, and write them out. `RequestScheduler` bounds each first attempt, but not their sum: one socket read can hold thousands of small requests for large rows, and pings share those threads. The likely fix is a budget of bytes for each network thread and interval, beyond which first attempts go to the pool. It changes the point read path, so it needs a benchmark. [Costly requests](costly-requests.md) has what was built.
