@@ -8,7 +8,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 |---|---|
 | [Heal time](heal-time.md) | The JIT compiler dominated the first profile. A cold heal fell from 9 s to 3 s |
 | [Split outputs](piece-placement.md) | One recomputable output for each task stays on its worker, and the new owner sorts |
-| [Standby replay](standby-replay.md) | Sorted runs on a standby cut the heal from 3 s to 0.8 s, and from 5.9 s to about 1 s on eight machines |
+| [Standby replay](standby-replay.md) | Sorted runs on a standby cut the heal from 3 s to 0.6 s, and from 5.9 s to 0.7 s on eight machines |
+| [Rebalancing standbys](standby-rebalancing.md) | A moving range feeds both standbys until its flush |
+| [Warm-ups](warm-ups.md) | The serving warm-up and the heap touch no longer paid, and were removed |
 | [The machine test](machine-test.md) | Separate machines showed slow exit detection, a false eviction and page faults; the p99 under flushes is open |
 | [Speculative splitting](speculative-splitting.md) | Gained 0.4 s; removed in favor of standbys |
 | [Early writes](early-writes.md) | A recovering range accepts blind writes before its replay ends |

@@ -12,7 +12,7 @@ Variant B sorts ahead, and serves from the runs. It contains A: a spool that is 
 
 ## Decisions
 
-- **The owner chooses, and the standby reports.** No catalog record is needed, and a new coordinator learns everything from the first heartbeats. The price: nothing rebalances standbys, so a restarted server becomes one only of ranges that open later. The dead server's own rack gets none of its ranges.
+- **The owner chooses, and the standby reports.** No catalog record is needed, and a new coordinator learns everything from the first heartbeats. The price: each owner must [rebalance](standby-rebalancing.md) its own standbys. The dead server's own rack gets none of its ranges.
 - **Each update states a base and a last counter.** A late start, a skipped record and a flush then all mean the same: the base rises. The last counter proves the end, which dense counters do not.
 - **Positions are the writer's file and length.** A sealer's copy has other offsets, so it counts as uncovered and is split whole. It is one sync long.
 - **A damaged run is replayed again in place.** The design asked for a new epoch. But a range that cannot flush cannot close, so that meant halting the server. A run is a function of the sealed log, so it is swapped between two flush attempts instead.
@@ -106,6 +106,13 @@ The earlier figures, of `c8b9f32` (warm) and `b723fb2` (cold):
 | Split by the survivors, MB | 1.3 to 4.2 | 6,900 | |
 | Healthy ranges: longest gap in writes, ms | 95 to 125 | 89 to 123 | 1,000 |
 
+## Without the tail copy
+
+`2fb949f0` healed in 0.629, 0.533 and 0.519 s on one machine, with 12.6, 10.8 and 11.3 CPU s. [The machine test](machine-test.md) has the steps.
+
+- **A cold heal is still slower than in 0.1.0:** 3.54 against 3.19 s in one pair, and 86 against 77 CPU s. In profiles of a fifth of the backlog, the survivors' threads took these CPU s, new and old: compiler 3.7 and 3.4, fetch 2.5 and 2.4, split 2.0 and 1.7, network 1.9 and 1.6, sort 0.5 and 0.6. No item stands out. I moved the standbys' counter tracking out of the split's loop and spared the token history some copies; neither was measured alone, and the pair above includes both. On eight machines a cold heal takes 3.5 instead of 5.9 s, with 4.5 instead of 5.9 GB.
+- **With 1 MB values the benchmark measured its own probes.** At `de84faf2` all ranges served after 0.43 s, but the heal took 2.55 s. A round of probes moves 400 MB, and another began every second. With an interval of 4 s, `2fb949f0` served after 0.39 s and healed after 0.83 s. The interval and the other changes were not separated.
+
 ## Bugs and surprises
 
 - **One update for each call overflowed the queue.** A standby's network thread also executes writes, so a call can take hundreds of milliseconds. On a loaded machine 62 MB queued, and the owner replaced a healthy standby. A call now carries all queued updates.
@@ -124,4 +131,4 @@ The earlier figures, of `c8b9f32` (warm) and `b723fb2` (cold):
 - **`split.replay-delay`** gained writes 0.1 s against a busy replay, which a warm recovery does not have.
 - **Pieces over gRPC.** Only the simulation used them. It now runs the bulk streams' callers over its own network, because gRPC had cost healthy ranges far more in [the earlier comparison](heal-time.md).
 
-The four warm-ups stay, unmeasured. The second crash above shows what cold code still costs: its ranges opened 4 to 31 ms after their assignment, against 100 to 360 ms after a first crash.
+The warm-ups were [measured later](warm-ups.md). The second crash above shows what cold code still costs: its ranges opened 4 to 31 ms after their assignment, against 100 to 360 ms after a first crash.
