@@ -26,6 +26,8 @@ after it for the silent hosts.
 - **A delayed DataNode was never evicted under load.** A sync counted once for each 256 KB. A slow pipeline
   collects larger batches, so its syncs read as 44 ms, against 14. The part is now 1 MB, and a host with slow
   pings or a partition loses its DataNode with its server. The partition was not measured again.
+- **A takeover lost the deadline of a drain** (seed 50038637). The successor continued the eviction, so it gave no new
+  verdict, and never fenced the server. An evicted server that has ranges and stays bad now gets a new deadline.
 
 ## Bugs that the changes had
 
