@@ -296,8 +296,16 @@ final class HealthView {
       verdicts.add(
           new Verdict(
               Action.READMIT, node, 0, new Finding(Cause.NONE, "it has passed its probation")));
-    } else if (finding == null || history.isEvicted()) {
+    } else if (finding == null) {
       return;
+    } else if (history.isEvicted()) {
+      // The deadline of a drain ends with its term, and an evicted server can get ranges again.
+      if (history.isPersistentlyBad() && !reportingServers.stream().allMatch(this::isEvicted)) {
+        servers.stream()
+            .filter(server -> server.id.equals(node) && server.drain == null)
+            .filter(server -> ownsRanges.test(server.getIncarnation()))
+            .forEach(server -> startDrain(server, finding, now));
+      }
     } else if (history.isPersistentlyBad()
         && (node.isServer()
             ? budget.canEvictServer(finding.cause(), reportingServers)

@@ -305,6 +305,21 @@ final class GrayFailureTest {
   }
 
   @Test
+  void fencesUndrainedServerThatAnEarlierCoordinatorEvicted() throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, 3, 6)) {
+      load.cluster.getHdfs().addBreakpoint(FileOperation.CREATE_FILE, "/data/");
+      ServerFault.SLOW_FILE_STORE_ACCESS.injectFault(load);
+      load.cluster.runUntilProbe("health.evict.slow-syncs");
+      load.runSeconds(0.8);
+      load.cluster.awaitActiveCoordinator().crash();
+      load.runSeconds(15);
+
+      assertThat(load.countVerdicts("fence.slow-syncs")).isEqualTo(1);
+      assertThat(load.measureMaxLatency(5)).isLessThan(HEALTHY_LATENCY_SECONDS);
+    }
+  }
+
+  @Test
   void evictsServerInCrashLoop() throws IOException {
     try (LoadedCluster load = new LoadedCluster(SEED, 4, 6)) {
       for (int crashCount = 1; crashCount <= 3; crashCount++) {
