@@ -55,6 +55,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Memtable index](memtable.md) | A B+-tree instead of sorted runs |
 | [SSTable blocks](sstable-blocks.md) | The memtable's encoding under a codec, without prefix compression |
 | [Series blocks](series-blocks.md) | Separate streams as one more block codec, with the structure inferred from the data |
+| [Dashboard reads](dashboard-reads.md) | Reads waited behind writes on shared connections and threads |
+| [Mixed sizes](mixed-sizes.md) | Disks and standbys limit large values, and copies do not |
 | [Small cells](small-cells.md) | The cells of a row travel and are stored together; the telemetry benchmark |
 | [Read semantics](read-semantics.md) | Garbage collection is defined as immediate, so no result depends on compactions |
 | [Costs of a row's history](history-costs.md) | Aggregates store running totals, and deletes cost logarithmic time |

@@ -51,6 +51,22 @@ The generator of the first measurement, 14.4 million values through a running cl
 
 We guessed that streams would decode as fast as Zstandard. They are 35 to 92% slower, which misses the limit of 10% for a bare file cursor; what that does to a whole scan was not measured. Small random values pay it too, because their keys shrink by enough to be chosen as series. Large ones pay nothing.
 
+## CPU, second round
+
+Separate processes differed by up to 50% on these VMs, so `SeriesBenchmark` now alternates both formats in one process. [Performance](../docs/performance.md#cpu-of-series-blocks) has the results.
+
+| change | effect |
+|---|---|
+| The decoder returns the entries' offsets, so no second pass checks them; word copies for short strings; several Rice codes for each load; eight digits at a time | Doubles fell from 1.35 to 1.5 times the old scan time to 1.0 to 1.2. Not timed apart |
+| Series only at 0.4 of Zstandard's size if they do not shrink the values | Random 8-byte values take 13.8 bytes again, not 8.97. Their uncached reads through a cluster rose from 0.65 of 0.1.0's rate to 0.82 to 0.87 |
+| At most 128 rows in a series block | Single-row reads of one small cell reached 1.11 in one round. The public data sets changed by 3% or less |
+
+We guessed that the decoder's temporary arrays, about 100 bytes for each cell, were the cost. A young generation that fits the CPU cache changed no ratio, so they were not pooled. The profile is flat. Printing ten numbers cannot match Zstandard's copies, so JSON and times in qualifiers still take over twice as long, for a quarter of the space. **The limit of 10% is missed for them.**
+
+Random values are still 12 to 18% slower than in 0.1.0, with the same blocks. Profiles of both builds have the same shape, and the difference is spread over the request path; its cause was not found.
+
+A row for each day grew from 1.52 to between 1.8 and 2.15 bytes in `bench telemetry`, with no change to its encoding. We suspect that batches are now applied concurrently, which makes the counters irregular. Dropping sequences in a full compaction would remove that dependence, and is still not built.
+
 ## Where it is weak
 
 - **The 1.39 flatters the daily row.** That generator writes its devices in the same order each minute, so counters advance evenly. With 40 devices in random order it is 2.21, and more devices in a range cost more. A column of 1,440 versions fills blocks of its own, so each column stores the timestamps and counters again.

@@ -73,3 +73,11 @@ The first version asked the tree whether the row was new, which cost more than t
 **Splits of the busiest range.** A close flushed once, and then suspended writes for all that had arrived meanwhile. That first flush takes up to 3.5 s here, and every batch has a row in the busiest range. A close now repeats the flush until 1 MB remains. Its effect on the p99 was not measured by itself.
 
 On 32 cores, three runs of 15 s with `--history-devices 200` and before the last change reached 9.1 to 9.4 million values/s at 1.58 to 1.66 CPU s per million. One of them had `-XX:MaxGCPauseMillis=25 -XX:MaxTenuringThreshold=1`, which changed neither the pauses (9 ms at the median, at most 49) nor the p99.
+
+## The 20-minute run
+
+Short runs with large memtables hardly flush: on three servers of 4 GB, the table had 2.6 MB of files after a minute. The runs above probably included few compactions. [The 20-minute run](../docs/performance.md#telemetry) of `6528b73c` flushes at 32 MB in both systems, and reached 3.7 times HBase's rate at 1/4.3 of its CPU. HBase was faster in steady state than in its first minute (0.86 against 0.57 million values/s), so short runs had suggested a ratio of 5.
+
+In a profile of the steady state, flushes took 22% of the CPU and compactions 21%. The series encoder is nearly half of each, and unpacking the memtable's rows a third of a flush. Encoding series straight from packed rows, and copying a busy device's whole blocks in a merge, are the next steps; neither is built.
+
+Two attempts with HBase failed first. A call of its flush procedure never returned, and then its disk filled, apparently with archived logs. The benchmark now sets both off. Three alternating rounds on 32 cores also ran, but their output was lost, so there is no such comparison for this build.
