@@ -64,7 +64,7 @@ Chaos with both memory faults passed once on that VM. Its repetition on three st
 | 0.1.0 | 195 | 202 | 211 | 203 |
 | now | 181 | 205 | 191 | 192 |
 
-Two earlier pairs with a warm-up of 15 s had shown a gain of 4 and 15%, and we wrongly took the regression as gone. In the profile, reading the page costs the same for each row in both. The servers have 5% more samples, and `MethodMetrics`, the histogram of each request, has 4% of all. Plain counters for its buckets are the next thing to try.
+Two earlier pairs with a warm-up of 15 s had shown a gain of 4 and 15%, and we wrongly took the regression as gone. In the profile, reading the page costs the same for each row in both. The servers have 5% more samples, and `MethodMetrics`, the histogram of each request, has 4% of all. The cost is contention on one bucket's counter: Micrometer's timer takes 0.1 µs from one thread, and 0.5 to 0.9 µs from four, also with a single time window. A histogram with striped counters, as Prometheus's own client has, is the next thing to try.
 
 ## Other bugs found
 
