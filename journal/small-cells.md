@@ -40,7 +40,7 @@ The benchmark first reported twice HBase's real size, because HBase leaves repla
 
 ## The telemetry runs
 
-Commit `e15fb43d`, alternating, with the command in [Performance](../docs/performance.md#telemetry). In the first two rounds the VM waited for its host for about 1.3 cores.
+Commit `e15fb43d`, alternating, with `bench telemetry --memory 3GB --ranges 120 --max-age 20s --duration 30s --query-duration 3s`. In the first two rounds the VM waited for its host for about 1.3 cores.
 
 | round | million values/s, Froe; HBase | CPU s per million | p99 at 60%, ms | beside queries, each 10 s |
 |---|---|---|---|---|
