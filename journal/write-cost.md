@@ -61,3 +61,7 @@ The last one came from an odd profile: the first access to each freshly parsed r
 | with standbys | 487; 11.8 | 512; 11.4 | 493; 11.5 |
 
 Both limits are still missed, and 9 to 15% more CPU remain without standbys. One profiled pair did not reproduce that part (10.1 against 9.9). In it the request threads were 8% cheaper for each write than in 0.1.0, and flushes cost 0.19 µs more and the compiler 0.17. The mean log sync took 10 instead of 7 ms in every round, which is unexplained.
+
+On 32 cores the gap stays wider. Rounds 2 and 3 of `d48bd37f` had 58% more CPU than 0.1.0 and 16 to 18% less rate; one run without standbys had 2.08 million writes/s at 8.0 CPU s per million.
+
+The start-up explanation predicts a smaller gap after 40 s. A comparison of `081932f5` confirmed that for the rate (10 to 13% less), but **not for the CPU** (64 to 70% more in rounds 2 and 3). Its host withheld 6 to 8 cores, and it was not profiled. The first touch of heap and page-cache pages may cost more on such a host, which is untested. The next experiment is a profile of that later window on an idle host, with the DataNodes.
