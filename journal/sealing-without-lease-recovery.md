@@ -36,6 +36,8 @@ HDFS never re-replicates an open file, so its content has to reach a closed one.
 
 The copy of the tail needs about ten round trips and five NameNode edits, 0.1 to 0.5 s under load, and was the largest variable part of a warm heal. A note is written after its fsync. So if all three nodes respond, the lowest note is both an upper bound of what was acknowledged and on three disks, and the log can end there with no copy. Logs avoid their writer's host and rack, so this also covers a silent host and a rack. The sealer waits up to 100 ms for the third response, inside the read lease.
 
+The first version compared only the notes. Seed 54027626 truncated one replica below a sync that all three had noted and nobody had acknowledged. The seal kept that tail on two disks, the next term built on it, and the loss of those two lost the catalog. The model missed it because it excuses a damaged disk, and two reviews did too. All three replicas must now have the length.
+
 ## Removed
 
 `WriterState` and the wait that let a live writer notice the rename first; the coordinator's port check of its predecessor; whole-file copies inside a seal, with their permits; the writer's lease recovery of failed files.

@@ -44,9 +44,12 @@ final class SealedLength {
     return OptionalLong.of(Math.min(longest, notedBound.orElse(longest)));
   }
 
-  /** Returns whether all three nodes have fsynced the file up to the bound of {@code reports}. */
+  /** Returns whether all three nodes have fsynced, and still hold, the bytes up to the bound. */
   static boolean isBoundSynced(Collection<ReplicaReport> reports) {
+    long bound = findUpperBound(reports, List.of(), /* hasWaited= */ false).orElse(Long.MAX_VALUE);
     return reports.size() == FileStore.REPLICA_COUNT
-        && reports.stream().allMatch(report -> report.notedLength().isPresent());
+        && reports.stream()
+            .allMatch(
+                report -> report.notedLength().isPresent() && report.readableLength() >= bound);
   }
 }

@@ -158,6 +158,20 @@ class ReplicaLossTest {
   }
 
   @Test
+  void copiesATailThatOneNodeHasNotedAndLost() throws IOException {
+    writeRecords();
+    log.writerProcess.crash();
+    String path = LogFixture.getPath(1);
+    log.hdfs.truncateReplica(path, 0, log.hdfs.getFileBytes(path).length - 100);
+
+    SealedLog sealed = log.sealLog();
+
+    log.assertRecovered(sealed);
+    String tailPath = sealed.getExtents(sealed.getExtentsCount() - 1).getPath();
+    assertThat(log.hdfs.countIntactReplicas(tailPath, Set.of())).isEqualTo(3);
+  }
+
+  @Test
   void waitsForASecondReplicaAfterAReboot() throws IOException {
     List<StorageNode> nodes = writeRecords();
     log.writerProcess.crash();
