@@ -89,6 +89,8 @@ final class PipelineAnalysis {
           double[] others =
               samples.stream()
                   .filter(sample -> !sample.pipeline.nodes.contains(node))
+                  // Among few servers, the probes of evicted DataNodes would be the median.
+                  .filter(sample -> !node.isServer() || !hasFaultyDataNode(sample, isKnownFaulty))
                   .mapToDouble(Sample::millis)
                   .toArray();
           if (others.length == 0) {
@@ -118,6 +120,11 @@ final class PipelineAnalysis {
     }
     selectFaultyNodes(candidates, isKnownFaulty, result);
     return result;
+  }
+
+  private static boolean hasFaultyDataNode(Sample sample, Predicate<NodeId> isKnownFaulty) {
+    return sample.pipeline.nodes.stream()
+        .anyMatch(node -> !node.isServer() && isKnownFaulty.test(node));
   }
 
   private static long countDataNodes(Collection<NodeId> nodes) {
