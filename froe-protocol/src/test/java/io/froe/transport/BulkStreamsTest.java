@@ -109,10 +109,7 @@ class BulkStreamsTest {
 
   static String startListener(GrpcTransport transport, BulkStreams.Handler handler)
       throws IOException {
-    String endpoint;
-    try (ServerSocket socket = new ServerSocket(0)) {
-      endpoint = "127.0.0.1:" + socket.getLocalPort();
-    }
+    String endpoint = TestEndpoints.reserveEndpoint();
     transport.getBulkStreams().listen(endpoint, handler);
     return endpoint;
   }

@@ -10,7 +10,6 @@ import io.froe.runtime.Settings;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -53,10 +52,7 @@ final class GrpcTransportTest {
   }
 
   private Status receiveStatus(String description) throws IOException {
-    String endpoint;
-    try (ServerSocket socket = new ServerSocket(0)) {
-      endpoint = "127.0.0.1:" + socket.getLocalPort();
-    }
+    String endpoint = TestEndpoints.reserveEndpoint();
     BigtableGrpc.BigtableImplBase service =
         new BigtableGrpc.BigtableImplBase() {
           @Override

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.MutateRowRequest;
 import io.froe.runtime.Settings;
-import java.net.ServerSocket;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -17,10 +16,7 @@ import org.junit.jupiter.api.condition.OS;
 class PollingThreadsTest {
   @Test
   void servesCallsAndStopsPollingWhenClosed() throws Exception {
-    String endpoint;
-    try (ServerSocket socket = new ServerSocket(0)) {
-      endpoint = "127.0.0.1:" + socket.getLocalPort();
-    }
+    String endpoint = TestEndpoints.reserveEndpoint();
     List<Thread> pollers;
     try (GrpcTransport transport =
         GrpcTransport.create(Settings.createFrom(Map.of("node.polling-threads", "1")))) {

@@ -28,10 +28,7 @@ final class PortProbeTest {
   @ParameterizedTest
   @ValueSource(strings = {"en", "de", "fr"})
   void detectsRefusalInAnyLanguage(String language) throws IOException {
-    String endpoint;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      endpoint = "127.0.0.1:" + socket.getLocalPort();
-    }
+    String endpoint = TestEndpoints.reserveEndpoint();
     ProcessBuilder builder =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),

@@ -19,7 +19,6 @@ import io.froe.runtime.Settings;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,9 +53,7 @@ class TransportSecurityTest {
         GrpcTransport.create(
             createCertificateSettings("node", CA)
                 .withValues(Map.of("security.accepted-tokens-file", writeFile(tokens.toString()))));
-    try (ServerSocket socket = new ServerSocket(0)) {
-      endpoint = "127.0.0.1:" + socket.getLocalPort();
-    }
+    endpoint = TestEndpoints.reserveEndpoint();
     server.listen(
         endpoint,
         List.of(
