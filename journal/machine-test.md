@@ -61,3 +61,18 @@ The stall does not explain the first row's later peaks. Collections stayed under
 
 - **The p99 follows the flushes, not the recovery.** A cluster that had reached `log.max-files` had 200 to 1,200 ms before its fault. One that had not went from 90 to 400-500 ms for about 35 s after its heal, and then back.
 - **Full disks fence servers.** When all eight disks filled, the catalog's small log still synced, so three servers that could create no log file looked stalled. That should evict nobody. Each failed attempt also left a log file and an empty prefix copy, about 1.3 pairs a second on each server. [Fixed](health-under-load.md#false-alarms).
+
+## The first runs with a silent host
+
+The same set-up, with an earlier build. The time counts from the request to cut the host's network, so it is an upper bound. [Health](../docs/health.md#measured) has later runs, also with the control roles.
+
+| Unreleased | Two runs | Target | Release 0.1.0 |
+|---|---|---|---|
+| **Heal, s** | **2.2, 2.8** | 2: **missed** | 9.6 |
+| Backlog, GB | 4.8, over 5.2 | | 4.9 |
+| Peak, million writes/s | 0.83, 1.10 | | 1.0 |
+| Slowest request to a healthy range since the load began, s | 0.5, 1.1 | 0.5: **missed** | |
+| Usual write p99 of 5 s before the fault; the worst after the heal, ms | 70; 490, 120; 2,800 | 2 times: **missed** | |
+| Acknowledged writes read back; lost | 645 million; 0 | 0 | |
+
+The second run reached `log.max-files`, and its p99 includes those flushes.
