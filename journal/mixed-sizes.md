@@ -34,6 +34,8 @@ The guess was wrong: no copy in Froe's code has more than 0.7%. A copy runs at s
 
 **The short runs measured the VM.** The rate rose from 3,300 to 18,400 writes/s over the first 45 s, as the heap and the page cache were touched and the code was compiled. The disk was then full. In cold runs of 15 s Froe had 5,238 writes/s at 1,332 CPU s per million, and HBase 3,333 at 1,322.
 
+On 32 cores with touched memory and a warm-up at a fixed rate, `5e01e436` reached 1.53 and 1.78 times HBase's rate, at 1.26 and 1.06 times its CPU. Those 8 s windows end before most flushes.
+
 ## Limits
 
 For each write, Froe sends 30 KB of log and 30 KB of flush to the disks, and up to 20 KB for the standby. HBase sends 60 and 30 KB. Where the disk is the limit, the ratio is therefore at most 1.1 to 1.5.
