@@ -301,3 +301,87 @@ limits on written and stored bytes, and `SsTableTest` accepts range edits in any
 
 Not covered: TLS and Kerberos, Google's client libraries, backlogs of full size, a restore of the catalog,
 and destroyed disks on separate machines. The NameNode outage that was seen once on `700c7ee` did not recur, and is still unexplained.
+
+## Check of sealing in place, packed cells and gray faults
+
+Another model that wrote none of the store reviewed the log, standby, SSTable, read-path and catalog
+changes from `87119f1c` to `87cb2a4d`. It repeated its runs with new seeds after each round of fixes.
+The last round still found one slow heal, so the check is not clean.
+
+### Recorder
+
+It has the first five checks of the previous table, except the one with two DataNodes, which chaos
+covers. For series blocks and packed cells it adds six devices with 1 to unlimited samples in a row:
+integers, floats, decimal text, and values such as `-0`, `007` and NaN. Each scan by key and time, in
+either direction, must equal the samples sent, while an operator flushes, compacts and moves ranges.
+Server timestamps and expiry have a tolerance of 200 ms. The checker detected all of ten corruptions
+of a recorded history.
+
+Each cluster had six hosts in three racks, 2 GB heaps, and its control roles on other hosts. Every
+second one had 4 MB log files. The recorder reached both sides of each partition. A host's restart
+deleted its noted lengths.
+
+| Commit | Simulation: first seed, count, failures | Chaos faults | Faults on separate machines | Their acknowledged writes | Sent to a dead server |
+|---|---|---|---|---|---|
+| Five commits up to `1fa6910e` | 41000000, over 30,000, 5 | 21 | 14 | 606,030 | 2,502 |
+| `2fb949f0` | 50000000 and 53000000, 112,000, 1 | 567 | 56 | 1,683,187 | 8,826 |
+| `77bc184f` | 54000000, 36,000, 3 | 93 | 18 | 636,900 | 3,382 |
+| `87cb2a4d` | 57000000, 100,032, 1 | 30 | 8 | 246,692 | 1,154 |
+
+Neither chaos nor this checker reported a violation on real processes. The longest whole outage in
+chaos was 80 s, after a stop of all processes on `77bc184f`. Two chaos runs on four cores each were
+stopped unchecked after three minutes, at a load average of 93.
+
+On `2fb949f0`, each of the 34 safeguard patches failed a test that passes without it. The sixteen
+reproductions of the faults in 0.1.0 passed on `051d4e66`, and again on `2fb949f0` or `77bc184f`. Two
+were new on real processes: a log's three DataNodes paused for 130 s and then emptied in turn, and a
+start on a copy of a live root. Two that waited for a lease recovery now wait for the seal.
+
+### Findings
+
+| Finding | Found by | Status |
+|---|---|---|
+| **Loss of the catalog, against I2.** Three DataNodes had noted a sync that was never acknowledged, and one replica was then truncated. The seal kept that tail in place, a new term built on it, and the other two disks were destroyed | Seed 54027626 | Fixed in `87cb2a4d` |
+| A NameNode with an empty disk never rejoined. A restarted JournalNode keeps its unfinished segment beside the downloaded one, and can then neither list nor serve it | Separate machines, after 13 other faults. Only the logs showed it | Fixed in `538418fe`; two such NameNodes rejoined |
+| A new owner with a slow scratch disk was never fenced, and a standby with a stalled one got ranges: 64 to 66 s | Seeds 41200141, 41300320, 42000550, 43001767 | Fixed in `366392e0` |
+| The deadline of a slow server's drain ended with its coordinator: 75 s | Seed 50038637 | Fixed in `77bc184f` |
+| The probes of two evicted DataNodes hid the slower of two servers: 72 s | Seed 54024850 | Fixed in `87cb2a4d` |
+| Two timed seals in succession on a stock HDFS: 71 s | Seed 54013601 | Open |
+| Of three servers one stays evicted although healthy, one dies, and the slow third is only suspected: 80 s. By reading, the first holds the eviction budget | Seed 57050215 | Open |
+| The injector truncated all three replicas below a sync whose reply was lost | Seed 41100368 | A fault of the test; fixed in `0a38b2ff` |
+
+The review had seen that `isBoundSynced` ignored the readable lengths, and dismissed it: a truncated
+replica counts as a lost disk. That holds for acknowledged bytes, but a seal also adopts bytes that nobody
+was promised. The three failures on `77bc184f` also occur on `2fb949f0`, where 112,000 seeds had missed
+them, so further seeds will probably find more.
+
+Two limits were found by reading, and not run. A seal in place reads the tail from one replica, so it does
+not notice corruption in another. Files share the 6 s wait for a third replica, so a file that joins it late waits less.
+
+Two long outages on one cluster were outside P4. A power loss of two hosts took two of three ZooKeeper
+members (38 s). A rack's partition, 17 s after that recovery, cut off the last two replicas of a file
+whose third disk had just been destroyed (21 s).
+
+### Rare branches
+
+The 112,000 seeds on `2fb949f0` reached 207 probes. The rarest were `durability.flush-requested` (1 seed),
+`durability.snapshot-requested` (4), `health.evict.process-hung` (8), `wal.seal-torn-tail` (13),
+`wal.seal-verifies-replicas` (31), `catalog.truncation-found` (36) and `isolation.work-isolated` (60).
+They missed 18 with literal names, among them those of large requests and memory waits, `flush.rejected`,
+`replay.counter-gap`, `compaction.expired-files` and `hosting.older-message-ignored`.
+
+### Changed tests
+
+| Change | Judgment |
+|---|---|
+| `LogSealerTest`, `ReplicaLossTest`, `StandbyChangeTest`, `ChaosIT` | As strict or stricter |
+| `ReplicaFenceIT`, `RequestAdmissionTest`, `ReadMemoryTest` | They follow a changed mechanism, with equally exact values |
+| `EditOrderFailureTest`, `FailoverDuringRecoveryTest`, `StressIT` | A new setting or fault keeps the path or the load that they tested |
+| `LoadGeneratorIT` | More assertions; the time of its fault is now a lower bound |
+| The simulation waits after faults at the start, as it does between two tolerated faults | Accepted: such a fault could fence a server that the test regards as healthy |
+| The simulated operator also trusts a replica whose only peer has a damaged end | Accepted: nothing else can prove its length. It is an exception to P4 |
+| `ControlPlaneScaleIT` starts four stubs at a time, and stops their log writers | A lighter set-up. The overload that it avoids is an open finding |
+| `CompactionAmplificationTest` at 500 flushes | 33 files instead of 18, for a write amplification of 2.2 instead of 3.2 |
+
+Not covered: TLS and Kerberos under faults, backups, backlogs of full size, and clock errors below
+`clock.max-offset` on separate machines.
