@@ -82,4 +82,4 @@ In a profile of the steady state, flushes took 22% of the CPU and compactions 21
 
 Two attempts with HBase failed first. A call of its flush procedure never returned, and then its disk filled, apparently with archived logs. The benchmark now sets both off. Three alternating rounds on 32 cores also ran, but their output was lost.
 
-One repeated round of `5e01e436` there **failed the benchmark's check, and is not a result.** It had `--ranges 24 --max-age 40s --duration 20s --concurrency 128`, and counted 596 wrong answers. A failed batch counts as one, and 255 batches failed in the measured third of the load. We believe that the client refused them: it counts 2.9 KB for each sample, so 128 batches are 370 MB, and above 256 MB it refuses writes to a server that has over its share. The default of 64 stays below that. The benchmark prints no cause, so neither this nor the other 341 are confirmed. The round showed 3.7 times HBase's rate at 1/4.7 of its CPU, 1.8 to 4.7 times its queries, and a peak of 1.21 for each live byte with few merges.
+One repeated round of `5e01e436` there **failed the benchmark's check, and is not a result.** It had `--ranges 24 --max-age 40s --duration 20s --concurrency 128`, and counted 596 wrong answers. A failed batch counts as one, and 255 batches failed in the measured third of the load. We believe that the client refused them: it counts 2.9 KB for each sample, so 128 batches are 370 MB, and above 256 MB it refuses writes to a server that has over its share. The default of 64 stays below that. A repeat that printed the causes had 757 batches with such refusals, and 2,579 checksum mismatches in the final scan, which expects none of a failed batch's rows although other servers store theirs. With `--set client.buffer-size=4GB` the same command had no wrong answer. The round showed 3.7 times HBase's rate at 1/4.7 of its CPU, 1.8 to 4.7 times its queries, and a peak of 1.21 for each live byte with few merges.
