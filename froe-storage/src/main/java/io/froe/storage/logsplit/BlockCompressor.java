@@ -54,6 +54,10 @@ public final class BlockCompressor {
     } catch (ZstdException e) {
       throw new IOException("cannot decompress a piece block: " + e.getMessage(), e);
     }
+    if (actualLength != expectedLength) {
+      throw new IOException(
+          "piece block has actualLength=" + actualLength + ", expectedLength=" + expectedLength);
+    }
     consumer.acceptRecord(output, 0, actualLength);
   }
 

@@ -1,10 +1,11 @@
 package io.froe.storage.logsplit;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.EntryEncoder;
 import io.froe.storage.edit.EditPacker;
@@ -16,9 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks one piece block at a time and turns its records into entries, in buffers that stay in the
- * processor's cache. Not thread-safe.
+ * processor's cache.
+ *
+ * <p>Invariant: a pass yields all entries of each counter that it reports. One that exceeds its
+ * limit or fails yields nothing. Not thread-safe.
  */
 public final class BlockDecoder {
+  private static final int LIMIT_EXCEEDED = -1;
 
   private final EditReader reader = new EditReader();
   private final EntryEncoder entries;
@@ -29,7 +34,6 @@ public final class BlockDecoder {
   private int blockEnd;
   private long epoch;
   private int entryCount;
-  private int maxEntryBytes;
   private long maxServerTimestamp;
   private TokenTable tokens = new TokenTable();
 
@@ -48,21 +52,18 @@ public final class BlockDecoder {
     return decoder;
   }
 
-  /** Returns an upper bound on the entries of a block. */
-  public static long estimateEntryBytes(byte[] buffer, int offset, int length) throws IOException {
-    BlockDecoder decoder = new BlockDecoder();
-    decoder.openBlock(buffer, offset, length);
+  /** Returns an upper bound on the entries of the current block. */
+  public long estimateEntryBytes() throws MalformedEditException {
     long byteCount = 0;
     try {
-      decoder.epoch = EditReader.getEpoch(buffer, Bytes.skipVarint(buffer, decoder.recordsStart));
-      for (int position = decoder.recordsStart; position < decoder.blockEnd; ) {
-        position = decoder.openRecord(position);
-        for (EditReader edit = decoder.reader; edit.hasNextEntry(); edit.skipNextEntry()) {
-          byteCount += edit.getMaxNextEntryLength();
+      for (int position = recordsStart; position < blockEnd; ) {
+        position = openRecord(position);
+        for (; reader.hasNextEntry(); reader.skipNextEntry()) {
+          byteCount += reader.getMaxNextEntryLength();
         }
       }
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-      throw decoder.createMalformedException(e);
+      throw new MalformedEditException(epoch, e);
     }
     return byteCount;
   }
@@ -72,29 +73,22 @@ public final class BlockDecoder {
    * change until the block has been added to its run.
    */
   public void decodeBlock(byte[] buffer, int offset, int length) throws IOException {
-    tryDecodeBlock(buffer, offset, length, Integer.MAX_VALUE);
-  }
-
-  /** Returns false, with an incomplete result, once the entries exceed {@code limitBytes}. */
-  @CanIgnoreReturnValue
-  public boolean tryDecodeBlock(byte[] buffer, int offset, int length, int limitBytes)
-      throws IOException {
     openBlock(buffer, offset, length);
-    maxEntryBytes = limitBytes;
     decodeExcept(ImmutableRangeSet.of());
-    return entries.getLength() <= limitBytes;
   }
 
-  private IOException createMalformedException(RuntimeException cause) {
-    return new IOException(
-        "piece block of epoch=" + epoch + " has a malformed edit: " + cause, cause);
-  }
-
-  private void openBlock(byte[] buffer, int offset, int length) throws IOException {
+  /** Verifies a block, makes it the current one, and reads its epoch. */
+  public void openBlock(byte[] buffer, int offset, int length) throws IOException {
+    clearResult();
     PieceBlock.verifyBlock(buffer, offset, length);
     block = buffer;
     recordsStart = offset + PieceBlock.HEADER_LENGTH;
     blockEnd = offset + length;
+    try {
+      epoch = EditReader.getEpoch(block, Bytes.skipVarint(block, recordsStart));
+    } catch (IndexOutOfBoundsException e) {
+      throw new IOException("piece block of length=" + length + " has no whole record", e);
+    }
   }
 
   /** Drops the records in {@code known}, and adds the others to it. Returns whether any is new. */
@@ -106,27 +100,42 @@ public final class BlockDecoder {
     return !counters.isEmpty();
   }
 
-  /** Decodes the current block again, without the records whose counters are in {@code skipped}. */
-  void decodeExcept(RangeSet<Long> skipped) throws IOException {
+  /** Decodes the current block without the records whose counters are in {@code skipped}. */
+  void decodeExcept(RangeSet<Long> skipped) throws MalformedEditException {
+    checkState(tryDecodeExcept(skipped, Integer.MAX_VALUE));
+  }
+
+  /** Like {@link #decodeExcept}, but returns false once the entries exceed {@code limitBytes}. */
+  boolean tryDecodeExcept(RangeSet<Long> skipped, int limitBytes) throws MalformedEditException {
+    clearResult();
+    int position = recordsStart;
+    try {
+      while (position != LIMIT_EXCEEDED && position < blockEnd) {
+        position = decodeInterval(position, skipped, limitBytes);
+      }
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw new MalformedEditException(epoch, e);
+    } finally {
+      if (position != blockEnd) {
+        clearResult();
+      }
+    }
+    return position == blockEnd;
+  }
+
+  private void clearResult() {
     entries.clear();
     counters.clear();
     entryCount = 0;
     maxServerTimestamp = 0;
     tokens = new TokenTable();
-    try {
-      epoch = EditReader.getEpoch(block, Bytes.skipVarint(block, recordsStart));
-      for (int position = recordsStart; position < blockEnd; ) {
-        position = decodeInterval(position, skipped);
-      }
-    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-      throw createMalformedException(e);
-    }
   }
 
   /**
-   * Decodes new records with consecutive counters, or skips one record. Returns the next offset.
+   * Decodes new records with consecutive counters, or skips one record. Returns the next offset, or
+   * {@link #LIMIT_EXCEEDED}.
    */
-  private int decodeInterval(int start, RangeSet<Long> skipped) {
+  private int decodeInterval(int start, RangeSet<Long> skipped, int limitBytes) {
     int position = openRecord(start);
     long first = reader.getCounter();
     if (skipped.contains(first) || counters.contains(first)) {
@@ -134,13 +143,17 @@ public final class BlockDecoder {
     }
     long limit = Math.min(findNextMember(skipped, first), findNextMember(counters, first));
     long next = first + 1;
-    decodeRecord();
+    if (!tryDecodeRecord(limitBytes)) {
+      return LIMIT_EXCEEDED;
+    }
     while (position < blockEnd && next < limit) {
       int end = openRecord(position);
       if (reader.getCounter() != next) {
         break;
       }
-      decodeRecord();
+      if (!tryDecodeRecord(limitBytes)) {
+        return LIMIT_EXCEEDED;
+      }
       position = end;
       next++;
     }
@@ -170,16 +183,17 @@ public final class BlockDecoder {
     return start + (int) length;
   }
 
-  private void decodeRecord() {
+  private boolean tryDecodeRecord(int limitBytes) {
     maxServerTimestamp = Math.max(maxServerTimestamp, reader.getServerTimestamp());
     reader.addTokenTo(tokens);
     if (packer != null && packer.tryPackEdit(reader, entries)) {
       entryCount++;
     }
-    while (reader.hasNextEntry() && entries.getLength() <= maxEntryBytes) {
+    while (reader.hasNextEntry() && entries.getLength() <= limitBytes) {
       reader.addNextEntry(entries);
       entryCount++;
     }
+    return entries.getLength() <= limitBytes;
   }
 
   public long getEpoch() {

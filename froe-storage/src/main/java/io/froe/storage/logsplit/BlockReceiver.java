@@ -1,5 +1,6 @@
 package io.froe.storage.logsplit;
 
+import com.google.common.collect.ImmutableRangeSet;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryReservation;
 import java.io.IOException;
@@ -67,10 +68,12 @@ public final class BlockReceiver implements AutoCloseable {
   }
 
   public void addBlock(byte[] buffer, int offset, int length) throws IOException {
-    BlockDecoder decoder = reusedDecoder;
-    if (length > MAX_UNRESERVED_BYTES / 2
-        || !decoder.tryDecodeBlock(buffer, offset, length, MAX_UNRESERVED_BYTES)) {
-      long entryBytes = BlockDecoder.estimateEntryBytes(buffer, offset, length);
+    boolean isLarge = length > MAX_UNRESERVED_BYTES / 2;
+    // The reused decoder would retain a large block.
+    BlockDecoder decoder = isLarge ? new BlockDecoder() : reusedDecoder;
+    decoder.openBlock(buffer, offset, length);
+    if (isLarge || !decoder.tryDecodeExcept(ImmutableRangeSet.of(), MAX_UNRESERVED_BYTES)) {
+      long entryBytes = decoder.estimateEntryBytes();
       // The consumer copies the entries.
       reservation.growTo(length + 2 * entryBytes);
       decoder = new BlockDecoder(Math.toIntExact(entryBytes));

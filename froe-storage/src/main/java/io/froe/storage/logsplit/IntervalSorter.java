@@ -22,13 +22,21 @@ public final class IntervalSorter {
     counters.add(Range.closedOpen(0L, firstCounter));
   }
 
-  /** Adds the block's edits, except for repeated ones and those before the interval. */
-  public void addBlock(BlockDecoder decoder) throws IOException {
-    if (decoder.retainNewRecords(counters)) {
+  /**
+   * Adds the edits of the decoder's current block, except for repeated ones and those before the
+   * interval. Returns false, and adds nothing, if their entries exceed {@code limitBytes}.
+   */
+  public boolean tryAddBlock(BlockDecoder decoder, int limitBytes) throws IOException {
+    if (!decoder.tryDecodeExcept(counters, limitBytes)) {
+      return false;
+    }
+    if (!decoder.getCounters().isEmpty()) {
+      counters.addAll(decoder.getCounters());
       tokens.mergeFrom(decoder.getTokens());
       maxServerTimestamp = Math.max(maxServerTimestamp, decoder.getMaxServerTimestamp());
       segment.addEntries(decoder);
     }
+    return true;
   }
 
   /** Returns the entries in the storage order, or throws unless they are exactly the interval. */
@@ -38,6 +46,10 @@ public final class IntervalSorter {
           "the blocks have counters=" + counters + ", expected all through " + lastCounter);
     }
     return segment.sortEntries();
+  }
+
+  public int getEntryCount() {
+    return segment.getEntryCount();
   }
 
   public TokenTable getTokens() {

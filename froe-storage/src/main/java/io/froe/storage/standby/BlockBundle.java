@@ -83,6 +83,11 @@ public final class BlockBundle {
       } catch (LZ4Exception e) {
         throw new IOException("cannot decompress a bundle of blocks: " + e.getMessage(), e);
       }
+      int expectedLength = Bytes.getInt(bundles, offset + Integer.BYTES);
+      if (end != expectedLength) {
+        throw new IOException(
+            "a bundle of blocks has contentLength=" + end + ", expectedLength=" + expectedLength);
+      }
       for (int position = 0; position < end; ) {
         int blockLength = readLength(blocks, position, 1, end - position - Integer.BYTES);
         consumer.acceptRecord(blocks, position + Integer.BYTES, blockLength);

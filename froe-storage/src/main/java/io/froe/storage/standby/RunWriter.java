@@ -2,6 +2,7 @@ package io.froe.storage.standby;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.runtime.memory.MemoryReservation;
@@ -65,17 +66,15 @@ final class RunWriter implements WritableFile {
       chunk.readBlocks(
           buffers,
           (block, offset, length) -> {
-            if (!decoder.tryDecodeBlock(block, offset, length, MAX_UNRESERVED_EXPANSION * length)) {
-              long entryBytes = BlockDecoder.estimateEntryBytes(block, offset, length);
-              if (!reservation.tryAddBytes(2 * entryBytes)) {
+            decoder.openBlock(block, offset, length);
+            IntervalSorter sorter = sortersByEpoch.get(decoder.getEpoch());
+            if (sorter != null && !sorter.tryAddBlock(decoder, MAX_UNRESERVED_EXPANSION * length)) {
+              long entryBytes = decoder.estimateEntryBytes();
+              if (!reservation.tryAddBytes(2 * entryBytes)
+                  || !sorter.tryAddBlock(decoder, Ints.saturatedCast(entryBytes))) {
                 throw new IOException(
                     "no memory is free for a block with entryBytes=" + entryBytes);
               }
-              decoder.decodeBlock(block, offset, length);
-            }
-            IntervalSorter sorter = sortersByEpoch.get(decoder.getEpoch());
-            if (sorter != null) {
-              sorter.addBlock(decoder);
             }
           });
     }
@@ -101,12 +100,20 @@ final class RunWriter implements WritableFile {
     SharedFile runFile = file;
     long offset = fileLength;
     SsTableWriter table = new SsTableWriter(tableSettings, this);
+    int entryCount = 0;
     try (CellCursor entries = sorter.sortEntries().openCursor(ReadMode.SEQUENTIAL)) {
       for (Entry entry = entries.seek(SeekKeys.beforeAll());
           entry != null;
           entry = entries.next()) {
         table.add(entry);
+        entryCount++;
       }
+    }
+    if (entryCount != sorter.getEntryCount()) {
+      throw new IOException(
+          String.format(
+              "the run of %s has entryCount=%d, expected %d",
+              interval, entryCount, sorter.getEntryCount()));
     }
     long length = table.finish(sorter.getTokens().toByteString().toByteArray());
     return new StandbyRun(interval, sorter.getMaxServerTimestamp(), runFile, offset, length);

@@ -38,7 +38,11 @@ class PieceFuzzTest {
             PieceBlock.writeHeader(block, block.length);
           }
           return random.nextInt(8) == 0
-              ? () -> BlockDecoder.estimateEntryBytes(block, 0, block.length)
+              ? () -> {
+                BlockDecoder estimator = new BlockDecoder();
+                estimator.openBlock(block, 0, block.length);
+                estimator.estimateEntryBytes();
+              }
               : () -> replayBlock(block, 0, block.length);
         });
   }

@@ -130,8 +130,8 @@ public final class SmallCellBenchmark {
         IntervalSorter sorter =
             new IntervalSorter(new SlabAllocator(4 << 20), 1, rangeRecords.size());
         for (byte[] block : blocks) {
-          decoder.decodeBlock(block, 0, block.length);
-          sorter.addBlock(decoder);
+          decoder.openBlock(block, 0, block.length);
+          sorter.tryAddBlock(decoder, Integer.MAX_VALUE);
         }
         sorter.sortEntries();
       }

@@ -1,5 +1,6 @@
 package io.froe.storage.logsplit;
 
+import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.Entry;
@@ -14,7 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Builds log records and piece blocks. */
-final class TestEdits {
+public final class TestEdits {
   private TestEdits() {}
 
   static byte[] createPut(long epoch, long counter) {
@@ -32,12 +33,29 @@ final class TestEdits {
     } catch (InvalidRequestException e) {
       throw new AssertionError(e);
     }
+    return finishRecord(encoder, epoch, counter);
+  }
+
+  private static byte[] finishRecord(EditEncoder encoder, long epoch, long counter) {
     encoder.finishEdit(epoch, counter, 0);
     return Arrays.copyOfRange(
         encoder.getBuffer(), encoder.getOffset(), encoder.getOffset() + encoder.getLength());
   }
 
-  static byte[] createBlock(List<byte[]> records) {
+  /** Returns an edit of one row with {@code cellCount} empty cells, in distinct columns. */
+  public static byte[] createWideEdit(long epoch, long counter, int keyLength, int cellCount)
+      throws InvalidRequestException {
+    EditEncoder encoder = new EditEncoder();
+    String row = Strings.padStart(Long.toString(counter), keyLength, '0');
+    encoder.beginEdit(ByteString.copyFromUtf8(row), null, ByteString.EMPTY);
+    for (int i = 0; i < cellCount; i++) {
+      encoder.addMutation(
+          EntryType.PUT, 1, ByteString.copyFromUtf8(Integer.toString(i)), 0, ByteString.EMPTY);
+    }
+    return finishRecord(encoder, epoch, counter);
+  }
+
+  public static byte[] createBlock(List<byte[]> records) {
     byte[] block = new byte[5 + records.stream().mapToInt(record -> record.length + 5).sum()];
     int position = PieceBlock.HEADER_LENGTH;
     for (byte[] record : records) {
