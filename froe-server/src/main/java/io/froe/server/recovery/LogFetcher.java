@@ -216,15 +216,7 @@ final class LogFetcher {
       task.putFlushedCounters(epoch, subscription.run.getFlushedCounter(epoch));
     }
     BlockReceiver.BlockConsumer consumer =
-        decoder -> {
-          RunAssembler run = runsByEpoch.get(decoder.getEpoch());
-          if (run == null) {
-            throw new IOException(
-                "block has epoch=" + decoder.getEpoch() + ", not a requested one");
-          }
-          run.addBlock(decoder);
-          context.memory().enforceBudget();
-        };
+        new BlockDispatcher(environment, runsByEpoch, context.memory());
     if (source.isLocalSplit()) {
       environment.reachProbe("replay.local-split");
       return fetcher.splitLocally(task.build(), consumer);

@@ -38,7 +38,7 @@ final class LogFetchers {
         new ReplayContext(
             environment,
             new QueueClient(environment, settings, transport, link),
-            () -> new PieceFetcher(environment, settings, transport, worker),
+            () -> new PieceFetcher(settings, transport, worker),
             memory,
             environment.createBackgroundExecutor(
                 "replay-fetch", Math.max(threadCount, remoteThreadCount)),

@@ -4,7 +4,6 @@ import io.froe.protocol.FetchBlocksRequest;
 import io.froe.protocol.ServerAddress;
 import io.froe.protocol.SplitTask;
 import io.froe.protocol.TaskOutput;
-import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.storage.logsplit.BlockCompressor;
 import io.froe.storage.logsplit.BlockDecoder;
@@ -24,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
  */
 final class PieceFetcher {
 
-  private final Environment environment;
   private final Transport transport;
   private final SplitWorker localWorker;
   private final Duration fetchTimeout;
@@ -32,9 +30,7 @@ final class PieceFetcher {
   private final BlockDecoder decoder = new BlockDecoder();
   private long byteCount;
 
-  PieceFetcher(
-      Environment environment, Settings settings, Transport transport, SplitWorker localWorker) {
-    this.environment = environment;
+  PieceFetcher(Settings settings, Transport transport, SplitWorker localWorker) {
     this.transport = transport;
     this.localWorker = localWorker;
     fetchTimeout = settings.get(SplitSettings.FETCH_TIMEOUT);
@@ -59,13 +55,8 @@ final class PieceFetcher {
             .setIsCompressed(!isLocal && needsCompression(output.getWorker()))
             .build();
     byteCount = 0;
-    BlockConsumer countingConsumer =
-        block -> {
-          consumer.acceptBlock(block);
-          environment.reachProbe("replay.blocks-added");
-        };
     try (BlockReceiver receiver =
-        new BlockReceiver(localWorker.getLargeRecordBudget(), decoder, countingConsumer)) {
+        new BlockReceiver(localWorker.getLargeRecordBudget(), decoder, consumer)) {
       RecordConsumer addFragment =
           (buffer, offset, length) -> {
             byteCount += length;

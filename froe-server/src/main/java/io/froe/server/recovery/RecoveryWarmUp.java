@@ -150,7 +150,7 @@ public final class RecoveryWarmUp {
         (record, offset, length) ->
             runsByEpoch.computeIfAbsent(
                 EditReader.getEpoch(record, offset), epoch -> createRun(epoch, memory)));
-    PieceFetcher fetcher = new PieceFetcher(environment, settings, transport, worker);
+    PieceFetcher fetcher = new PieceFetcher(settings, transport, worker);
     for (int i = 0; i < TASK_COUNT; i++) {
       // Out of order, as in a recovery.
       long start = spanLength * (3L * i % TASK_COUNT);

@@ -306,6 +306,19 @@ final class BigtableServiceTest {
   }
 
   @Test
+  void refusesADropPrefixThatIsLongerThanARowKey() {
+    RowDropper dropper = cluster.servers.get(0).dataApi.getRowDropper();
+    DropRowRangeRequest request =
+        DropRowRangeRequest.newBuilder()
+            .setName(TABLE)
+            .setRowKeyPrefix(toBytes("h".repeat(4097)))
+            .build();
+
+    assertThatThrownBy(() -> cluster.simulation.await(dropper.dropRows(request)))
+        .hasMessageStartingWith("INVALID_ARGUMENT: row_key_prefix has size=4097");
+  }
+
+  @Test
   void doesNotResendDropOfUnknownOutcome() {
     cluster.network.injectFault("DropRows", NetworkFault.DROP_RESPONSE);
     DropRowRangeRequest request =

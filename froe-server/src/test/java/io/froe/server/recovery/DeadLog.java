@@ -1,6 +1,7 @@
 package io.froe.server.recovery;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
@@ -75,6 +76,33 @@ final class DeadLog {
     int offset = encoder.getOffset();
     records.add(Arrays.copyOfRange(encoder.getBuffer(), offset, offset + encoder.getLength()));
     writer.append(encoder.getBuffer(), offset, encoder.getLength());
+  }
+
+  /**
+   * Logs a drop of the rows from {@code startKey} on, without truncating the key, as 6caa28a3 does.
+   */
+  void writeUncheckedDrop(long epoch, String startKey) throws IOException {
+    ByteString.Output mutation = ByteString.newOutput();
+    CodedOutputStream output = CodedOutputStream.newInstance(mutation);
+    output.writeRawByte(EntryType.DROP_ROW_RANGE.getCode());
+    output.writeUInt32NoTag(0);
+    output.writeStringNoTag(startKey);
+    output.writeFixed64NoTag(0);
+    output.writeStringNoTag("");
+    output.flush();
+    writeRawEdit(epoch, mutation.toByteString());
+  }
+
+  /** Logs an edit of the empty row key, whose encoded {@code mutations} may be invalid. */
+  void writeRawEdit(long epoch, ByteString mutations) {
+    EditEncoder encoder = new EditEncoder();
+    encoder.beginEdit(ByteString.EMPTY, null, ByteString.EMPTY);
+    encoder.finishEdit(epoch, skipCounter(epoch), 0);
+    byte[] record =
+        ByteString.copyFrom(encoder.getBuffer(), encoder.getOffset(), encoder.getLength())
+            .concat(mutations)
+            .toByteArray();
+    writer.append(record, 0, record.length);
   }
 
   long skipCounter(long epoch) {

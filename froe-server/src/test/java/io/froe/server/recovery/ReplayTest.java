@@ -365,6 +365,28 @@ class ReplayTest extends RecoveryTestBase {
     assertRecovered();
   }
 
+  @Test
+  void skipsALoggedDropWhoseStartKeyFitsNoEntry() throws IOException {
+    startCluster(Map.of());
+    log.writeUncheckedDrop(2, "a".repeat(65_536));
+    log.writeEdits(2, 5, expectedRowsByRange.get(2L));
+    startRecovery();
+
+    assertRecovered();
+  }
+
+  @Test
+  void keepsOnlyTheRangeOfAMalformedLastEditClosed() throws IOException {
+    startCluster(Map.of());
+    log.writeRawEdit(2, ByteString.copyFromUtf8("not a mutation"));
+    log.writeEdits(3, 5, expectedRowsByRange.get(3L));
+    startRecovery();
+
+    assertThat(assertStaysClosed(2)).contains("epoch=2", "malformed edit");
+    rangesById.remove(2L);
+    assertRecovered();
+  }
+
   private RangeFlushed flushRange(Range range) throws IOException {
     range.flush();
     return getOwner().commits.get(getOwner().commits.size() - 1).getRangeFlushed();

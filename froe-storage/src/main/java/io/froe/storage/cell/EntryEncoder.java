@@ -12,8 +12,10 @@ import java.util.Arrays;
  * offset in {@link #getBuffer}; the buffer may be replaced by any add. Not thread-safe.
  */
 public final class EntryEncoder {
+  /** The longest row key or qualifier that an entry can hold. */
+  public static final int MAX_KEY_PART_LENGTH = 0xFFFF;
+
   private static final byte[] EMPTY = {};
-  private static final int MAX_KEY_PART_LENGTH = 0xFFFF;
   private static final int MAX_BUFFER_LENGTH = Integer.MAX_VALUE - 8;
 
   private byte[] buffer;

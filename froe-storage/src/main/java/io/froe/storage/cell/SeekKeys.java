@@ -5,6 +5,9 @@ import java.util.Arrays;
 /**
  * Builds targets for {@link CellCursor#seek}. Only that of {@link #atSequence} can equal a stored
  * entry.
+ *
+ * <p>Row keys and qualifiers may have any length. Stored ones are shorter than {@link
+ * EntryEncoder#MAX_KEY_PART_LENGTH}, so a prefix of that length has the same position among them.
  */
 public final class SeekKeys {
   private static final byte[] EMPTY = {};
@@ -105,11 +108,14 @@ public final class SeekKeys {
       byte[] qualifier,
       EntryType type,
       long timestampMicros) {
-    EntryEncoder encoder = new EntryEncoder(Entries.MAX_OVERHEAD + rowLength + qualifier.length);
+    int rowPrefixLength = Math.min(rowLength, EntryEncoder.MAX_KEY_PART_LENGTH);
+    int qualifierLength = Math.min(qualifier.length, EntryEncoder.MAX_KEY_PART_LENGTH);
+    EntryEncoder encoder =
+        new EntryEncoder(Entries.MAX_OVERHEAD + rowPrefixLength + qualifierLength);
     encoder
-        .setRow(row, rowOffset, rowLength)
+        .setRow(row, rowOffset, rowPrefixLength)
         .setSequence(Long.MAX_VALUE, 0, 0)
-        .addEntry(type, familyId, qualifier, 0, qualifier.length, timestampMicros, EMPTY, 0, 0);
+        .addEntry(type, familyId, qualifier, 0, qualifierLength, timestampMicros, EMPTY, 0, 0);
     return Entry.of(encoder.getBuffer(), 0);
   }
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.froe.protocol.cells.CompactCellReader;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.Entries;
+import io.froe.storage.cell.EntryEncoder;
 import io.froe.storage.cell.EntryType;
 import io.froe.storage.token.WriteToken;
 import java.util.Arrays;
@@ -43,6 +44,10 @@ public final class EditEncoder {
    * @param result the reply to a repeat of {@code token}; ignored without a token
    */
   public void beginEdit(ByteString rowKey, @Nullable WriteToken token, ByteString result) {
+    checkArgument(
+        rowKey.size() < EntryEncoder.MAX_KEY_PART_LENGTH,
+        "rowKeyLength=%s does not fit an entry",
+        rowKey.size());
     end = BODY_OFFSET;
     flags = EditFormat.VERSION << EditFormat.VERSION_SHIFT;
     rowKeyLength = rowKey.size();
@@ -70,11 +75,12 @@ public final class EditEncoder {
   public void encodeRangeEdit(EntryType type, byte[] startKey, byte[] endKey, long schemaVersion) {
     beginEdit(ByteString.EMPTY, null, ByteString.EMPTY);
     putUncheckedMutation(
-        type.getCode(),
-        0,
-        ByteString.copyFrom(startKey),
-        schemaVersion,
-        ByteString.copyFrom(endKey));
+        type.getCode(), 0, truncateBound(startKey), schemaVersion, truncateBound(endKey));
+  }
+
+  /** Returns a prefix that fits an entry, and compares to every row key as {@code bound} does. */
+  private static ByteString truncateBound(byte[] bound) {
+    return ByteString.copyFrom(bound, 0, Math.min(bound.length, ApiLimits.MAX_ROW_KEY_BYTES + 1));
   }
 
   /** Adds a mutation, with the fields that an entry of {@code type} has. */

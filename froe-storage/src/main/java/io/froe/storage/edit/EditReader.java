@@ -87,6 +87,18 @@ public final class EditReader {
     rowOffset = position;
     position += rowLength;
     mutationIndex = 0;
+    if (rowLength == 0 && hasNextEntry() && hasOverlongStartKey()) {
+      skipNextEntry();
+    }
+  }
+
+  /**
+   * Releases up to 6caa28a3 logged such a range edit, but neither applied nor acknowledged it. It
+   * therefore has no entry in a replay either.
+   */
+  private boolean hasOverlongStartKey() {
+    return Bytes.getVarint(buffer, Bytes.skipVarint(buffer, position + 1))
+        > EntryEncoder.MAX_KEY_PART_LENGTH;
   }
 
   public long getEpoch() {

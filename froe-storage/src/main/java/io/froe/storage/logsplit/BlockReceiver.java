@@ -18,6 +18,14 @@ public final class BlockReceiver implements AutoCloseable {
   /** May block. */
   public interface BlockConsumer {
     void acceptBlock(BlockDecoder block) throws IOException;
+
+    /**
+     * Replaces {@link #acceptBlock} for a block with a malformed edit. If it returns, later blocks
+     * follow.
+     */
+    default void rejectBlock(MalformedEditException failure) throws IOException {
+      throw failure;
+    }
   }
 
   private final MemoryReservation reservation;
@@ -68,6 +76,15 @@ public final class BlockReceiver implements AutoCloseable {
   }
 
   public void addBlock(byte[] buffer, int offset, int length) throws IOException {
+    try {
+      consumer.acceptBlock(decodeBlock(buffer, offset, length));
+    } catch (MalformedEditException e) {
+      consumer.rejectBlock(e);
+    }
+    reservation.close();
+  }
+
+  private BlockDecoder decodeBlock(byte[] buffer, int offset, int length) throws IOException {
     boolean isLarge = length > MAX_UNRESERVED_BYTES / 2;
     // The reused decoder would retain a large block.
     BlockDecoder decoder = isLarge ? new BlockDecoder() : reusedDecoder;
@@ -79,7 +96,6 @@ public final class BlockReceiver implements AutoCloseable {
       decoder = new BlockDecoder(Math.toIntExact(entryBytes));
       decoder.decodeBlock(buffer, offset, length);
     }
-    consumer.acceptBlock(decoder);
-    reservation.close();
+    return decoder;
   }
 }

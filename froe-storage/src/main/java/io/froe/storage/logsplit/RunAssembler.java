@@ -64,6 +64,7 @@ public final class RunAssembler {
   private long maxServerTimestamp;
   private boolean isFinishing;
   private boolean isDiscarded;
+  private @Nullable IOException failure;
   private volatile String spillError = "";
 
   private RunAssembler(
@@ -111,6 +112,11 @@ public final class RunAssembler {
       fullSegment.sortEntries();
       returnSegment(fullSegment, null);
     }
+  }
+
+  /** Makes {@link #finishRun} throw {@code cause}, because an edit cannot be added. */
+  public synchronized void failRun(IOException cause) {
+    failure = cause;
   }
 
   /**
@@ -170,7 +176,7 @@ public final class RunAssembler {
    *
    * @param logsWithGaps the logs for which an operator has accepted the loss of edits
    * @return null if the assembler was discarded
-   * @throws IOException if the counters of an epoch are not dense
+   * @throws IOException if the counters of an epoch are not dense, or after {@link #failRun}
    */
   public @Nullable RecoveredRun finishRun(List<PendingLog> logsWithGaps) throws IOException {
     sortOpenSegments();
@@ -180,6 +186,9 @@ public final class RunAssembler {
       }
     }
     synchronized (this) {
+      if (failure != null) {
+        throw failure;
+      }
       for (PendingLog log : range.getPendingLogsList()) {
         if (!logsWithGaps.contains(log)) {
           counters.checkDensity(log);

@@ -10,6 +10,7 @@ import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.keys.RowKeys;
 import io.froe.runtime.Failures;
+import io.froe.storage.edit.ApiLimits;
 import io.grpc.Status;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -36,10 +37,14 @@ public final class RowDropper {
     if (request.hasDeleteAllDataFromTable() && !request.getDeleteAllDataFromTable()) {
       return CompletableFuture.completedFuture(null); // The API defines false as a no-op.
     }
-    if (prefix.isEmpty() && !request.hasDeleteAllDataFromTable()) {
+    if (!request.hasDeleteAllDataFromTable()
+        && (prefix.isEmpty() || prefix.size() > ApiLimits.MAX_ROW_KEY_BYTES)) {
       return CompletableFuture.failedFuture(
           Status.INVALID_ARGUMENT
-              .withDescription("expected a non-empty row_key_prefix, or delete_all_data_from_table")
+              .withDescription(
+                  String.format(
+                      "row_key_prefix has size=%d bytes; expected 1 to %d, or delete_all_data_from_table",
+                      prefix.size(), ApiLimits.MAX_ROW_KEY_BYTES))
               .asException());
     }
     Execution execution = new Execution(request.getName(), deadlines.createSupplier());

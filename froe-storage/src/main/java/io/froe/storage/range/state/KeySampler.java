@@ -1,9 +1,10 @@
 package io.froe.storage.range.state;
 
-import java.util.ArrayList;
+import io.froe.storage.edit.ApiLimits;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 
 /** Keeps the row keys of a sample of the most recent requests. Thread-safe. */
 public final class KeySampler {
@@ -11,28 +12,36 @@ public final class KeySampler {
   private static final int INTERVAL_BITS = 6;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
-  private final byte[][] keys = new byte[CAPACITY][];
-  private int nextIndex;
+  /** No budget counts the samples, and a server has hundreds of ranges. */
+  private static final int MAX_KEY_BYTES = 32 << 10;
+
+  private final Deque<byte[]> keys = new ArrayDeque<>();
+  private int keyBytes;
 
   /**
    * Considers the key of request {@code requestNumber}. The first requests are all kept. Later ones
    * are chosen by a hash, because a fixed interval can match the period of a workload.
+   *
+   * <p>A sample may become a range bound, so a read's key is truncated to the length of a row key.
    */
   public void offerKey(long requestNumber, byte[] buffer, int offset, int length) {
     if (requestNumber <= CAPACITY
         || (requestNumber * GOLDEN_RATIO) >>> (Long.SIZE - INTERVAL_BITS) == 0) {
-      addKey(Arrays.copyOfRange(buffer, offset, offset + length));
+      addKey(
+          Arrays.copyOfRange(
+              buffer, offset, offset + Math.min(length, ApiLimits.MAX_ROW_KEY_BYTES)));
     }
   }
 
   public synchronized List<byte[]> getKeys() {
-    List<byte[]> sample = new ArrayList<>(Arrays.asList(keys));
-    sample.removeIf(Objects::isNull);
-    return sample;
+    return List.copyOf(keys);
   }
 
   private synchronized void addKey(byte[] key) {
-    keys[nextIndex] = key;
-    nextIndex = (nextIndex + 1) % CAPACITY;
+    keys.addLast(key);
+    keyBytes += key.length;
+    while (keys.size() > CAPACITY || keyBytes > MAX_KEY_BYTES) {
+      keyBytes -= keys.removeFirst().length;
+    }
   }
 }

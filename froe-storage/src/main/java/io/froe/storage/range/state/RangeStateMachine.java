@@ -421,15 +421,27 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
     workspace.requireReadLease();
   }
 
-  /** Gives {@code edit} the next counter and applies it, which cannot fail. */
+  /**
+   * Gives {@code edit} the next counter, logs it and applies it. If that last step fails, the
+   * server halts, because its memory then differs from its log.
+   */
   @GuardedBy("lock")
   private void appendEdit(EditWorkspace workspace, EditEncoder edit, long serverTimestamp) {
     WriteBuffer buffer = layers.getActiveBuffer();
     edit.finishEdit(core.getEpoch(), lastCounter + 1, serverTimestamp);
-    byte[] record = edit.getBuffer();
     lastLogPosition = buffer.appendToLog(context.getLog(), edit);
     workspace.setLastEdit(++lastCounter, lastLogPosition);
+    try {
+      applyLoggedEdit(workspace, edit);
+    } catch (RuntimeException e) {
+      context.getEnvironment().halt(core + " cannot apply its logged counter=" + lastCounter, e);
+      throw e;
+    }
+  }
 
+  @GuardedBy("lock")
+  private void applyLoggedEdit(EditWorkspace workspace, EditEncoder edit) {
+    byte[] record = edit.getBuffer();
     EditReader reader = workspace.reader;
     reader.reset(record, edit.getOffset(), edit.getLength());
     timestamps.observeTimestamp(reader.getServerTimestamp());
