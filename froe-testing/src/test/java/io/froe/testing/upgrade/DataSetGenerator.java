@@ -32,13 +32,16 @@ import java.util.stream.Stream;
  *
  * <p>The archive has the disks of the NameNode and the DataNodes after a crash of all processes, at
  * which one server's log was open and the other's was sealed but not replayed. It also has the
- * release's own export of the table, and the requests that had tokens.
+ * release's own export of the table, and the requests that had tokens. A second table is in it as a
+ * backup, an exported backup and a deleted table.
  */
 final class DataSetGenerator {
   static final String EXPORT_FILE = "telemetry.jsonl";
   static final String REQUESTS_FILE = "token-requests.pb";
+  static final String SAMPLES_FILE = "samples.jsonl";
+  static final String BACKUP_DIRECTORY = "exported-backup";
 
-  /** Keeps the recorded tokens valid for all later test runs. */
+  /** Keeps the recorded tokens, the backup and the deleted table valid for all later test runs. */
   static final String TOKEN_WINDOW = "20000d";
 
   private final Path launcher;
@@ -71,12 +74,24 @@ final class DataSetGenerator {
           "cluster up --servers 2 --datanodes 3 --coordinators 1 --racks 3"
               + (" --base-port " + ports.getFirstPort() + " --set token.window=" + TOKEN_WINDOW)
               + " --set balancer.enabled=false --set catalog.snapshot-log-size=4KB"
+              + (" --set gc.deleted-table-retention=" + TOKEN_WINDOW)
               + " --set compaction.min-interval=1h --set lock.session-timeout=10m");
       String endpoint = findNode("server-0").get("endpoint").getAsString();
       DataSetWorkload workload =
           new DataSetWorkload(
               commandLine -> runFroe(commandLine + " --endpoint " + endpoint),
               BigtableGrpc.newBlockingStub(transport.getChannel(endpoint)));
+      workload.writeSamples("samples");
+      for (String commandLine :
+          List.of(
+              "export samples " + SAMPLES_FILE,
+              "backup create samples stored --keep " + TOKEN_WINDOW,
+              "backup export stored "
+                  + BACKUP_DIRECTORY
+                  + " --config froe-cluster/conf/server-0.properties",
+              "table delete samples")) {
+        runFroe(commandLine + " --endpoint " + endpoint);
+      }
       try (OutputStream output = Files.newOutputStream(directory.resolve(REQUESTS_FILE))) {
         for (MutateRowRequest request : workload.writeContent()) {
           request.writeDelimitedTo(output);
@@ -118,7 +133,8 @@ final class DataSetGenerator {
       for (String node : List.of("namenode-0", "datanode-0", "datanode-1", "datanode-2")) {
         copyTree(directory.resolve("froe-cluster/data").resolve(node), data.resolve(node));
       }
-      for (String name : List.of(EXPORT_FILE, REQUESTS_FILE)) {
+      copyTree(directory.resolve(BACKUP_DIRECTORY), archive.getPath(BACKUP_DIRECTORY));
+      for (String name : List.of(EXPORT_FILE, REQUESTS_FILE, SAMPLES_FILE)) {
         Files.copy(directory.resolve(name), archive.getPath(name));
       }
     }

@@ -15,6 +15,7 @@ import java.util.List;
 final class DataSetWorkload {
   static final String TABLE = "projects/froe/instances/froe/tables/telemetry";
   private static final int DEVICE_COUNT = 40;
+  private static final int SAMPLE_COUNT = 500;
 
   /** Runs a command of the release that is being recorded. */
   interface CommandRunner {
@@ -39,6 +40,22 @@ final class DataSetWorkload {
     for (String aggregate : List.of("sum", "min", "max")) {
       runner.runCommand("family create " + name + " " + aggregate + " --aggregate " + aggregate);
     }
+  }
+
+  /** Creates a table whose rows have enough regular samples to be stored in series blocks. */
+  void writeSamples(String name) throws IOException {
+    createTable(runner, name);
+    for (int device = 0; device < DEVICE_COUNT; device += 10) {
+      MutateRowRequest.Builder request =
+          MutateRowRequest.newBuilder()
+              .setTableName(TABLE.replace("telemetry", name))
+              .setRowKey(copyFromUtf8("device-%02d".formatted(device)));
+      for (int index = 0; index < SAMPLE_COUNT; index++) {
+        addCell(request, "plain", index * 10_000_000L, device + "." + index * index % 10);
+      }
+      var unused = api.mutateRow(request.build());
+    }
+    runner.runCommand("admin compact --table " + name);
   }
 
   /** Returns the requests that had an idempotency token. Each adds to a sum. */

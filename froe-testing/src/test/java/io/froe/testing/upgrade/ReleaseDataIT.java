@@ -77,7 +77,27 @@ final class ReleaseDataIT {
     DataSetWorkload.createTable(this::runCommand, "copy");
     runCommand("import copy DIR/" + EXPORT_FILE);
     assertThat(exportRows("copy")).as("the imported export").isEqualTo(expectedRows);
+    if (!archive.endsWith("0.1.0.zip")) {
+      verifySavedTables();
+    }
     runCommand("admin check");
+  }
+
+  private void verifySavedTables() throws IOException {
+    runCommand("table undelete samples");
+    runCommand("backup restore stored restored");
+    runCommand("backup delete stored --yes");
+    runCommand(
+        "backup import stored DIR/"
+            + DataSetGenerator.BACKUP_DIRECTORY
+            + " --config DIR/conf/server-0.properties");
+    runCommand("backup restore stored imported");
+    for (String table : List.of("samples", "restored", "imported")) {
+      assertThat(exportRows(table))
+          .as(table)
+          .isNotEmpty()
+          .isEqualTo(readRows(DataSetGenerator.SAMPLES_FILE));
+    }
   }
 
   private void startCluster(Path file) throws IOException {
