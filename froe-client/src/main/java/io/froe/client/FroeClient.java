@@ -35,6 +35,7 @@ import io.froe.protocol.ScanRequest;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
+import io.froe.transport.ClusterTransport;
 import io.froe.transport.GrpcTransport;
 import io.froe.transport.Transport;
 import io.grpc.MethodDescriptor;
@@ -109,9 +110,10 @@ public final class FroeClient implements AutoCloseable {
   private static FroeClient create(
       Environment environment,
       Settings settings,
-      Transport transport,
+      Transport processTransport,
       List<String> endpoints,
       Runnable closeResources) {
+    Transport transport = new ClusterTransport(processTransport);
     RoutingTable routingTable = new RoutingTable();
     RoutingPoller poller =
         new RoutingPoller(

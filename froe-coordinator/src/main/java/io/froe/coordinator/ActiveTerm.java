@@ -170,7 +170,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
                 publisher.getTime(),
                 process.adminExecutor()),
             new StatusQueries(name, catalog, sessions, pool, loads, timelines, health),
-            new OperatorCommands(log, pool, operations, balancer, recoveries),
+            new OperatorCommands(settings, log, pool, operations, balancer, recoveries),
             maintenance,
             replicas,
             new StoreCommands(

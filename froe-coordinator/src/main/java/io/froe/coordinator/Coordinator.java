@@ -18,6 +18,7 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.lock.LockService;
 import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.seal.LogSealer;
+import io.froe.transport.ClusterTransport;
 import io.froe.transport.Transport;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -46,9 +47,13 @@ public final class Coordinator {
   private static final int REACHABLE_STORE_LIMIT_FACTOR = 3;
   private static final Duration YIELD_DELAY = Duration.ofSeconds(5);
 
+  /** Longer than a NameNode failover. */
+  private static final Duration STORE_SILENCE_TIMEOUT = Duration.ofSeconds(15);
+
   private final ProcessResources process;
   private final Environment environment;
   private final LockService lockService;
+  private final ClusterTransport transport;
   private final CatalogStore store;
   private final CoordinatorGauges gauges = new CoordinatorGauges();
   private final Executor eventThread;
@@ -57,8 +62,9 @@ public final class Coordinator {
   private final Executor storeCheckThread;
   private volatile LockView lockView = LockView.UNREACHABLE;
   private int failedCheckCount;
-  // Since the last activation.
+  // The unfinished takeovers that were yielded since any coordinator was last seen active.
   private int yieldCount;
+  private long followedIndex;
   private int unansweredCheckCount;
   private CompletableFuture<Void> storeCheck = CompletableFuture.completedFuture(null);
   private volatile boolean isElected;
@@ -67,7 +73,9 @@ public final class Coordinator {
   private volatile Optional<ActiveTerm> activeTerm = Optional.empty();
   private volatile Optional<IOException> takeoverFailure = Optional.empty();
 
-  private Coordinator(ProcessResources process, LockService lockService) {
+  private Coordinator(
+      ProcessResources process, LockService lockService, ClusterTransport transport) {
+    this.transport = transport;
     this.process = process;
     this.lockService = lockService;
     environment = process.environment();
@@ -77,7 +85,7 @@ public final class Coordinator {
             process.settings(),
             process.fileStore(),
             process.sealer(),
-            () -> !lockView.holders().equals(Optional.of(Set.of())));
+            () -> lockView.holders());
     eventThread = environment.createExecutor("coordinator", 1);
     storeCheckThread = environment.createExecutor("store-check", 1);
     storeThread = environment.createExecutor("catalog-load", 1);
@@ -95,11 +103,13 @@ public final class Coordinator {
       LockService lockService,
       Transport transport)
       throws IOException {
+    ClusterTransport clusterTransport = new ClusterTransport(transport);
     Coordinator coordinator =
         new Coordinator(
-            ProcessResources.createResources(environment, settings, fileStore, transport),
-            lockService);
-    coordinator.startServices(settings, transport);
+            ProcessResources.createResources(environment, settings, fileStore, clusterTransport),
+            lockService,
+            clusterTransport);
+    coordinator.startServices(settings);
     return coordinator;
   }
 
@@ -132,7 +142,7 @@ public final class Coordinator {
                 term -> TermCondition.collectCondition(term.admin(), environment.getWallMicros())));
   }
 
-  private void startServices(Settings settings, Transport transport) throws IOException {
+  private void startServices(Settings settings) throws IOException {
     String endpoint = RuntimeSettings.getEndpoint(settings);
     transport.listen(
         endpoint,
@@ -170,11 +180,13 @@ public final class Coordinator {
     failedCheckCount = isUnable ? failedCheckCount + 1 : 0;
     if (isUnable && !isActive()) {
       checkFileStore();
+    } else {
+      unansweredCheckCount = 0;
     }
     Duration limit = isActive() ? YIELD_DELAY : getTakeoverLimit();
     if (HEALTH_CHECK_INTERVAL.multipliedBy(failedCheckCount).compareTo(limit) >= 0) {
       failedCheckCount = 0;
-      yieldCount++;
+      yieldCount += !isActive() && isStoreAnswering() ? 1 : 0;
       environment.reachProbe("coordinator.yielded");
       logger.warn("Cannot use the file store or reach most servers; letting a standby take over");
       lockService.yieldLeadership();
@@ -187,14 +199,18 @@ public final class Coordinator {
    * coordinators that all need longer do not abort each other's takeovers forever.
    */
   private Duration getTakeoverLimit() {
+    if (!isStoreAnswering()) {
+      return STORE_SILENCE_TIMEOUT;
+    }
     Settings settings = process.settings();
     return LogSealer.addClockMargin(settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY))
         .plus(settings.get(LivenessSettings.UNRESPONSIVE_TIMEOUT))
-        .multipliedBy((1L + yieldCount) * (isStoreAnswering() ? REACHABLE_STORE_LIMIT_FACTOR : 1));
+        .multipliedBy((1L + yieldCount) * REACHABLE_STORE_LIMIT_FACTOR);
   }
 
   private boolean isStoreAnswering() {
-    return HEALTH_CHECK_INTERVAL.multipliedBy(unansweredCheckCount).compareTo(YIELD_DELAY) < 0;
+    return HEALTH_CHECK_INTERVAL.multipliedBy(unansweredCheckCount).compareTo(STORE_SILENCE_TIMEOUT)
+        < 0;
   }
 
   /** Starts a call to the file store, unless the last one is unanswered. */
@@ -223,11 +239,15 @@ public final class Coordinator {
   private void takeOver(EventLoop loop) {
     long startNanos = environment.getMonotonicNanos();
     try {
-      CatalogLog log = store.takeOver(loop, this::reportTakeoverFailure);
+      transport.setClusterId(store.loadClusterId());
+      CatalogLog log = store.takeOver(loop, () -> isElected, this::reportTakeoverFailure);
       loop.execute(() -> activateTerm(log, startNanos));
     } catch (IOException e) {
       environment.reachProbe("coordinator.takeover-failed");
       reportTakeoverFailure(e);
+      if (e instanceof CatalogStore.ForeignClusterException) {
+        lockService.yieldLeadership();
+      }
       loop.stopTerm();
     }
   }
@@ -299,7 +319,8 @@ public final class Coordinator {
   private void followCatalog() {
     try {
       if (!hasTerm) {
-        store.followCatalog();
+        long index = store.followCatalog();
+        eventThread.execute(() -> recordFollowedIndex(index));
       }
     } catch (FileNotFoundException e) {
       logger.debug("The catalog is being formatted, taken over or trimmed: {}", e.toString());
@@ -307,5 +328,13 @@ public final class Coordinator {
       logger.warn("Cannot follow the catalog: {}", e.toString());
     }
     scheduleFollow();
+  }
+
+  /** A new durable record proves that a takeover has finished. */
+  private void recordFollowedIndex(long index) {
+    if (index > followedIndex) {
+      followedIndex = index;
+      yieldCount = 0;
+    }
   }
 }

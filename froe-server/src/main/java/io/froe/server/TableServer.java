@@ -8,6 +8,7 @@ import io.froe.protocol.ServerCondition;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ScratchStore;
 import io.froe.runtime.filestore.StorePaths;
@@ -35,9 +36,11 @@ import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.sstable.BlockCache;
 import io.froe.storage.standby.StandbyStore;
 import io.froe.storage.wal.write.LogWriter;
+import io.froe.transport.ClusterTransport;
 import io.froe.transport.ProtocolVersion;
 import io.froe.transport.Transport;
 import io.grpc.ServerServiceDefinition;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,7 +58,7 @@ public final class TableServer {
   private final FileStore fileStore;
   private final MonitoredScratchStore scratchStore;
   private final LockService lockService;
-  private final Transport transport;
+  private final ClusterTransport transport;
   private final CoordinatorLocator locator;
   private volatile boolean isReady;
   private volatile String exitToken = "";
@@ -77,8 +80,8 @@ public final class TableServer {
     this.fileStore = fileStore;
     this.scratchStore = new MonitoredScratchStore(environment, scratchStore);
     this.lockService = lockService;
-    this.transport = transport;
-    locator = CoordinatorLocator.start(environment, settings, lockService, transport);
+    this.transport = new ClusterTransport(transport);
+    locator = CoordinatorLocator.start(environment, settings, lockService, this.transport);
   }
 
   /** Returns at once. The server waits for a coordinator and the file store in the background. */
@@ -145,6 +148,7 @@ public final class TableServer {
       }
       long id = allocation.getIncarnation();
       try {
+        checkSharedFileStore(allocation);
         String logDirectory = StorePaths.getLogDirectory(id);
         fileStore.createDirectories(StorePaths.getDataDirectory(id));
         fileStore.createDirectories(logDirectory);
@@ -161,6 +165,26 @@ public final class TableServer {
         environment.sleep(settings.get(HostingSettings.MAINTENANCE_RETRY_DELAY));
       }
     }
+  }
+
+  /** A log that the coordinator cannot see could be neither fenced nor recovered. */
+  private void checkSharedFileStore(AllocateIncarnationResponse allocation) throws IOException {
+    if (fileStore.exists(allocation.getCatalogDirectory())) {
+      return;
+    }
+    if (!fileStore.confirmExists(StorePaths.CLUSTER_ID_ROOT + "/" + transport.getClusterId())) {
+      environment.halt(
+          "the coordinator has clusterId=%s, but this server's file store has clusterIds=%s: store.root, store.namenodes and zookeeper.root must be the coordinator's"
+              .formatted(
+                  transport.getClusterId(),
+                  fileStore.listIfPresent(StorePaths.CLUSTER_ID_ROOT).stream()
+                      .map(FileEntry::name)
+                      .toList()),
+          null);
+    }
+    throw new FileNotFoundException(
+        "the coordinator's directory=%s is missing: another coordinator takes over, or store.root is a copy of the cluster's root"
+            .formatted(allocation.getCatalogDirectory()));
   }
 
   private void startServices(Incarnation incarnation) throws IOException {

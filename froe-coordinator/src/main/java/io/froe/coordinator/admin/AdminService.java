@@ -63,7 +63,7 @@ import java.util.function.Supplier;
 
 /** The gRPC service for administration. It outlives terms; a standby answers UNAVAILABLE. */
 public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
-  private static final Duration MIRROR_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration MAX_MIRROR_STALL = Duration.ofSeconds(5);
   private static final int MAX_OPEN_QUERY_COUNT = 100;
 
   private final Executor queryThread;
@@ -291,17 +291,21 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
         });
   }
 
-  /** Answers once a restore of the catalog would keep the change, unless the mirror is stalled. */
+  /** Answers once a restore of the catalog would keep the change. */
   private <R> void runChange(
       StreamObserver<R> observer, Function<AdminHandlers, CompletableFuture<R>> change) {
     runOperation(
         observer,
-        term ->
-            change
-                .apply(term)
-                .thenCompose(
-                    response ->
-                        term.log().awaitMirror(MIRROR_TIMEOUT).thenApply(unused -> response)));
+        term -> {
+          // The change would suspend its table until the mirror is written.
+          RequestErrors.checkRequest(
+              term.log().getMirrorStallDuration().compareTo(MAX_MIRROR_STALL) < 0,
+              Status.UNAVAILABLE,
+              "nothing was changed, because the catalog's mirror cannot be written");
+          return change
+              .apply(term)
+              .thenCompose(response -> term.log().awaitMirror().thenApply(unused -> response));
+        });
   }
 
   private <R> void runOperation(

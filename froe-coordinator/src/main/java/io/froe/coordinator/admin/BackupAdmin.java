@@ -73,7 +73,7 @@ public final class BackupAdmin {
   CompletableFuture<SavedTable> createBackup(CreateBackupRequest request) {
     SavedTable backup =
         BackupDecisions.decideCreation(
-            catalog, request, time.requireClusterMicros(), maxEntryCount);
+            catalog, request, time.requireNonDecreasingMicros(), maxEntryCount);
     log.appendRecord(CatalogRecord.newBuilder().setSaveStarted(backup));
     return saver
         .awaitSave(backup.getTable().getId(), CREATION_WAIT_TIMEOUT)
@@ -81,7 +81,8 @@ public final class BackupAdmin {
   }
 
   SavedTable updateBackup(UpdateBackupRequest request) {
-    SavedTable backup = BackupDecisions.decideUpdate(catalog, request, time.requireClusterMicros());
+    SavedTable backup =
+        BackupDecisions.decideUpdate(catalog, request, time.requireNonDecreasingMicros());
     log.appendRecord(CatalogRecord.newBuilder().setSavedTableChanged(backup));
     return backup;
   }
@@ -199,7 +200,7 @@ public final class BackupAdmin {
   private long startImport(BackupManifest manifest) {
     long incarnation = catalog.getNextIncarnation();
     BackupDecisions.decideImport(
-        catalog, manifest, incarnation, time.requireClusterMicros(), maxEntryCount);
+        catalog, manifest, incarnation, time.requireNonDecreasingMicros(), maxEntryCount);
     log.appendRecord(CatalogRecord.newBuilder().setIncarnationAllocated(incarnation));
     return incarnation;
   }
@@ -212,7 +213,7 @@ public final class BackupAdmin {
         incarnation);
     BackupManifest imported =
         BackupDecisions.decideImport(
-            catalog, manifest, incarnation, time.requireClusterMicros(), maxEntryCount);
+            catalog, manifest, incarnation, time.requireNonDecreasingMicros(), maxEntryCount);
     log.appendRecord(CatalogRecord.newBuilder().setBackupImported(imported));
     return catalog.getSavedTables().getTable(imported.getBackup().getTable().getId());
   }

@@ -11,9 +11,11 @@ import io.froe.coordinator.assignment.RangeOperations;
 import io.froe.coordinator.assignment.ServerPool;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.coordinator.catalog.RoutingLimit;
 import io.froe.coordinator.catalog.TableDecisions;
 import io.froe.coordinator.recovery.RecoveryManager;
 import io.froe.coordinator.store.CatalogLog;
+import io.froe.coordinator.store.CatalogSettings;
 import io.froe.protocol.CatalogRecord;
 import io.froe.protocol.DrainChanged;
 import io.froe.protocol.DrainServerRequest;
@@ -21,6 +23,7 @@ import io.froe.protocol.FenceServerRequest;
 import io.froe.protocol.MoveRangeRequest;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.SplitRangeRequest;
+import io.froe.runtime.Settings;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -39,12 +42,14 @@ public final class OperatorCommands {
 
   private final CatalogLog log;
   private final Catalog catalog;
+  private final RoutingLimit routingLimit;
   private final ServerPool pool;
   private final RangeOperations operations;
   private final Balancer balancer;
   private final RecoveryManager recoveries;
 
   public OperatorCommands(
+      Settings settings,
       CatalogLog log,
       ServerPool pool,
       RangeOperations operations,
@@ -56,6 +61,7 @@ public final class OperatorCommands {
     this.balancer = balancer;
     this.recoveries = recoveries;
     catalog = log.getCatalog();
+    routingLimit = new RoutingLimit(catalog, settings.get(CatalogSettings.MAX_ROUTING_SIZE));
   }
 
   CompletableFuture<Void> moveRange(MoveRangeRequest request) {
@@ -75,6 +81,7 @@ public final class OperatorCommands {
   CompletableFuture<Void> splitRange(SplitRangeRequest request) {
     ByteString key = request.getSplitKey();
     TableDecisions.checkSplitKey(key);
+    routingLimit.checkSplit(key);
     return operateOnRange(
         request.getTable(),
         key,

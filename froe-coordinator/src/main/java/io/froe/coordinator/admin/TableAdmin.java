@@ -10,13 +10,16 @@ import com.google.bigtable.admin.v2.UpdateTableRequest;
 import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import io.froe.coordinator.admin.SchemaChanges.Decision;
+import io.froe.coordinator.catalog.BackupDecisions;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogTable;
 import io.froe.coordinator.catalog.RestoreDecisions;
+import io.froe.coordinator.catalog.RoutingLimit;
 import io.froe.coordinator.catalog.TableDecisions;
 import io.froe.coordinator.gc.GcSettings;
 import io.froe.coordinator.session.Publisher;
 import io.froe.coordinator.store.CatalogLog;
+import io.froe.coordinator.store.CatalogSettings;
 import io.froe.protocol.AcceptTimeRequest;
 import io.froe.protocol.CatalogRecord;
 import io.froe.protocol.DeletedTableSelection;
@@ -53,6 +56,8 @@ public final class TableAdmin {
   private final Publisher publisher;
   private final TableSaver saver;
   private final long retentionMicros;
+  private final long maxEntryCount;
+  private final RoutingLimit routingLimit;
 
   public TableAdmin(
       Environment environment,
@@ -67,6 +72,8 @@ public final class TableAdmin {
     this.changes = changes;
     this.publisher = publisher;
     catalog = log.getCatalog();
+    maxEntryCount = settings.get(GcSettings.MAX_BACKUP_ENTRIES);
+    routingLimit = new RoutingLimit(catalog, settings.get(CatalogSettings.MAX_ROUTING_SIZE));
     retentionMicros =
         TimeUnit.MICROSECONDS.convert(settings.get(GcSettings.DELETED_TABLE_RETENTION));
   }
@@ -76,6 +83,7 @@ public final class TableAdmin {
     return changes.applyChange(
         () -> {
           TableCreated creation = TableDecisions.decideCreation(catalog, request);
+          routingLimit.checkCreation(creation);
           return new Decision(
               creation.getTable(), CatalogRecord.newBuilder().setTableCreated(creation));
         },
@@ -100,9 +108,11 @@ public final class TableAdmin {
   }
 
   private CatalogRecord.Builder createDeletion(TableDescriptor table) {
-    if (retentionMicros == 0) {
+    if (retentionMicros == 0
+        && catalog.getSavedTables().findPendingBackup(table.getId()).isEmpty()) {
       return CatalogRecord.newBuilder().setTableDeleted(table.getId());
     }
+    BackupDecisions.checkDeletionCapacity(catalog, catalog.getTable(table.getId()), maxEntryCount);
     // A clock that is behind must not shorten the retention.
     long clusterMicros = publisher.getTime().getClusterMicros();
     long nowMicros =
@@ -123,6 +133,7 @@ public final class TableAdmin {
     SavedTable saved =
         requireNonNull(
             Iterables.getLast(RestoreDecisions.resolveDeletedTables(catalog, selection)));
+    RestoreDecisions.checkFlushable(catalog, saved);
     return saver
         .awaitSave(saved.getTable().getId(), UNDELETE_FLUSH_TIMEOUT)
         .thenCompose(
@@ -133,6 +144,7 @@ public final class TableAdmin {
 
   SavedTableList purgeTables(DeletedTableSelection selection) {
     List<SavedTable> tables = RestoreDecisions.resolveDeletedTables(catalog, selection);
+    tables.forEach(saved -> BackupDecisions.checkNoPendingBackup(catalog, saved.getTable()));
     tables.forEach(saver::removeSavedTable);
     return SavedTableList.newBuilder().addAllTables(tables).build();
   }
@@ -142,7 +154,7 @@ public final class TableAdmin {
     return applyRestore(
         () ->
             RestoreDecisions.decideRestore(
-                catalog, request, publisher.getTime().requireClusterMicros()),
+                catalog, request, publisher.getTime().requireNonDecreasingMicros()),
         isCancelled);
   }
 
@@ -151,6 +163,7 @@ public final class TableAdmin {
     return changes.applyChange(
         () -> {
           TableRestored restore = decider.get();
+          routingLimit.checkRestore(restore);
           return new Decision(
               restore.getTable(), CatalogRecord.newBuilder().setTableRestored(restore));
         },
@@ -167,6 +180,7 @@ public final class TableAdmin {
                   TableDecisions.resolveTable(catalog, request.getName()),
                   request.getModificationsList(),
                   publisher.getTime()::decideRuleEndMicros);
+          routingLimit.checkModification(table);
           return new Decision(table, CatalogRecord.newBuilder().setTableChanged(table));
         },
         isCancelled);

@@ -74,7 +74,8 @@ public final class TableSaver {
     ListMultimap<Long, SavedTable> savesByTableId =
         MultimapBuilder.treeKeys().arrayListValues().build();
     for (SavedTable saved : List.copyOf(catalog.getSavedTables().getTables())) {
-      if (saved.getExpireMicros() <= retentionMicros) {
+      if (saved.getExpireMicros() <= retentionMicros
+          && catalog.getSavedTables().findPendingBackup(saved.getTable().getId()).isEmpty()) {
         removeSavedTable(saved);
       } else if (saved.getPendingTableId() != 0) {
         savesByTableId.put(saved.getPendingTableId(), saved);

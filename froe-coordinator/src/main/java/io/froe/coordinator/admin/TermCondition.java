@@ -1,5 +1,6 @@
 package io.froe.coordinator.admin;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import io.froe.protocol.CoordinatorStatus;
 import io.froe.protocol.DurabilityReport;
@@ -45,7 +46,7 @@ public record TermCondition(
     return new TermCondition(
         term.queries().getCoordinatorStatus(),
         term.replicas().getSummary(),
-        term.log().getStallDuration(),
+        Comparators.max(term.log().getStallDuration(), term.log().getMirrorStallDuration()),
         term.queries().getUnavailableDuration(),
         term.queries().listActiveRecoveries(),
         List.copyOf(

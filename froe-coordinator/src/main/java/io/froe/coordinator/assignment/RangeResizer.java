@@ -5,10 +5,12 @@ import io.froe.coordinator.assignment.RangeLoad.SplitOrigin;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.catalog.RangeChanges;
+import io.froe.coordinator.catalog.RoutingLimit;
 import io.froe.coordinator.session.Publisher;
 import io.froe.coordinator.session.Publisher.Directive;
 import io.froe.coordinator.session.SessionManager;
 import io.froe.coordinator.store.CatalogLog;
+import io.froe.coordinator.store.CatalogSettings;
 import io.froe.coordinator.store.EventLoop;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.runtime.Environment;
@@ -49,6 +51,7 @@ public final class RangeResizer {
   private final ServerPool pool;
   private final LoadTracker loads;
   private final RangeOperations operations;
+  private final RoutingLimit routingLimit;
   private final boolean isSplitEnabled;
   private final boolean isMergeEnabled;
   private final long splitBytes;
@@ -75,6 +78,7 @@ public final class RangeResizer {
     this.operations = operations;
     catalog = log.getCatalog();
     loop = log.getLoop();
+    routingLimit = new RoutingLimit(catalog, settings.get(CatalogSettings.MAX_ROUTING_SIZE));
     isSplitEnabled = settings.get(AssignmentSettings.AUTO_SPLIT);
     isMergeEnabled = settings.get(AssignmentSettings.AUTO_MERGE);
     splitBytes = settings.get(AssignmentSettings.SPLIT_SIZE);
@@ -180,6 +184,14 @@ public final class RangeResizer {
 
   private void startSplit(
       RangeDescriptor range, RangeLoad load, ByteString key, KeyRequest request) {
+    if (!routingLimit.allowsSplit(key)) {
+      logger.warn(
+          "Cannot split range={}: the routes have reached {}",
+          range.getId(),
+          CatalogSettings.MAX_ROUTING_SIZE.key());
+      publisher.setDirective(range, Directive.NONE);
+      return;
+    }
     logger.info(
         "Splitting range={} with fileBytes={} and operationsPerSecond={}",
         range.getId(),

@@ -18,6 +18,7 @@ import io.froe.transport.ApiTimes;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -108,6 +109,26 @@ public final class BackupDecisions {
       range.getFilesBuilderList().forEach(file -> file.getIdBuilder().setIncarnation(incarnation));
     }
     return imported.build();
+  }
+
+  /** A pending backup gets its table's content at the end of its flush, so none may go before. */
+  public static void checkNoPendingBackup(Catalog catalog, TableDescriptor table) {
+    Optional<SavedTable> backup = catalog.savedTables.findPendingBackup(table.getId());
+    if (backup.isPresent()) {
+      throw RequestErrors.createError(
+          FAILED_PRECONDITION,
+          "table=%s is unchanged, because backup=%s is still being created and would lose the same cells: wait until it is ready, or delete it",
+          table.getName(),
+          backup.get().getBackupName());
+    }
+  }
+
+  /** The first saved table always fits, so that a table of any size can be deleted. */
+  public static void checkDeletionCapacity(
+      Catalog catalog, CatalogTable table, long maxEntryCount) {
+    if (!catalog.savedTables.getTables().isEmpty()) {
+      checkCapacity(catalog, table.getRanges(), maxEntryCount);
+    }
   }
 
   /** Returns the highest epoch that orders an edit or a GC rule change of the backup. */

@@ -59,6 +59,7 @@ public final class Catalog {
   long nextEpoch;
   int expectedServerCount;
   long retentionTimeMicros;
+  long routeBytes;
 
   public Catalog(CatalogSnapshot snapshot) {
     SnapshotHeader header = snapshot.header();
@@ -255,6 +256,7 @@ public final class Catalog {
   /** Adds a range that is not in the catalog, with its references. */
   void addRange(RangeDescriptor range) {
     putRange(range);
+    routeBytes += RoutingLimit.measureRoute(range.getStartKey());
     (range.getOwner() == 0 ? unassignedRangeIds : getServer(range.getOwner()).rangeIds)
         .add(range.getId());
     for (DataFile file : range.getFilesList()) {

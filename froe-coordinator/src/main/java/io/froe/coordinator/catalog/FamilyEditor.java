@@ -145,7 +145,9 @@ final class FamilyEditor {
     return family;
   }
 
-  private void putFamily(FamilyDescriptor.Builder family, GcRule rule) {
+  private void putFamily(FamilyDescriptor.Builder family, GcRule requestedRule) {
+    checkGcRule(family.getName(), requestedRule, /* depth= */ 1);
+    GcRule rule = CatalogMessages.normalizeMessage(GcRule.parser(), requestedRule);
     checkRequest(
         rule.getSerializedSize() <= MAX_GC_RULE_BYTES,
         INVALID_ARGUMENT,
@@ -153,7 +155,7 @@ final class FamilyEditor {
         family.getName(),
         rule.getSerializedSize(),
         MAX_GC_RULE_BYTES);
-    checkGcRule(family.getName(), rule, /* depth= */ 1);
+
     if (rule.getRuleCase() == GcRule.RuleCase.RULE_NOT_SET) {
       family.clearGcRule();
     } else {
@@ -206,7 +208,8 @@ final class FamilyEditor {
 
   /** Accepts the sum, minimum and maximum of 64-bit integers, and fills in the state type. */
   private static Type normalizeValueType(String family, Type type) {
-    Type.Aggregate aggregate = type.getAggregateType();
+    Type.Aggregate aggregate =
+        CatalogMessages.normalizeMessage(Type.parser(), type).getAggregateType();
     checkRequest(
         aggregate.getInputType().hasInt64Type()
             && !aggregate.getInputType().getInt64Type().getEncoding().hasOrderedCodeBytes()

@@ -294,6 +294,7 @@ final class RecordApplier {
   /** Removes a range from everything except the key index of its table. */
   private void removeRange(RangeDescriptor range) {
     catalog.rangesById.remove(range.getId());
+    catalog.routeBytes -= RoutingLimit.measureRoute(range.getStartKey());
     catalog.rangeIdsWithWorkFailures.remove(range.getId());
     catalog.unassignedRangeIds.remove(range.getId());
     range.getFilesList().forEach(file -> removeFileReference(file.getId()));

@@ -40,6 +40,16 @@ public final class RestoreDecisions {
         "deleted table", selection.getTable(), candidates, saved -> saved.getTable().getName());
   }
 
+  /** Throws if the flush that an undelete waits for needs the operator. */
+  public static void checkFlushable(Catalog catalog, SavedTable deleted) {
+    CatalogTable table = catalog.findTable(deleted.getPendingTableId());
+    checkRequest(
+        table == null || table.getRanges().stream().noneMatch(WorkFailures::isClosedUntilReleased),
+        Status.FAILED_PRECONDITION,
+        "the deleted table has an isolated range: run `froe admin release --table %s`, and repeat the undelete",
+        deleted.getTable().getName());
+  }
+
   public static TableRestored decideUndelete(Catalog catalog, DeletedTableSelection selection) {
     SavedTable saved = requireNonNull(Iterables.getLast(resolveDeletedTables(catalog, selection)));
     List<String> nameParts = Splitter.on('/').splitToList(saved.getTable().getName());

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,13 @@ public final class SavedTables {
 
   public SavedTable getTable(long id) {
     return Catalog.checkPresent(findTable(id), "savedTable", id);
+  }
+
+  /** Returns a backup that still waits for the flush of the table {@code tableId}. */
+  public Optional<SavedTable> findPendingBackup(long tableId) {
+    return getTables().stream()
+        .filter(saved -> saved.getPendingTableId() == tableId && !saved.getBackupName().isEmpty())
+        .findFirst();
   }
 
   /** Returns a copy in key order. */

@@ -140,6 +140,9 @@ public final class TableDecisions {
     FamilyEditor editor = new FamilyEditor(table.getDescriptor());
     for (Modification modification : modifications) {
       String name = modification.getId();
+      if (!modification.hasCreate()) {
+        BackupDecisions.checkNoPendingBackup(catalog, table.getDescriptor());
+      }
       if (modification.hasCreate()) {
         editor.createFamily(name, modification.getCreate());
       } else if (modification.hasUpdate()) {
@@ -218,9 +221,25 @@ public final class TableDecisions {
 
   /** Returns a copy of the selected ranges, in key order. */
   public static List<RangeDescriptor> selectRanges(Catalog catalog, RangeSelection selection) {
-    CatalogTable table = resolveTable(catalog, selection.getTable());
+    return selectRanges(resolveTable(catalog, selection.getTable()), selection);
+  }
+
+  private static List<RangeDescriptor> selectRanges(CatalogTable table, RangeSelection selection) {
     return selection.getRowKey().isEmpty()
         ? List.copyOf(table.getRanges())
         : List.of(table.getRangeForKey(selection.getRowKey()));
+  }
+
+  /** Like {@link #selectRanges}, with the deleted tables of that name that still have ranges. */
+  public static List<RangeDescriptor> selectRangesWithDeleted(
+      Catalog catalog, RangeSelection selection) {
+    return resolveName(
+            "table",
+            selection.getTable(),
+            List.copyOf(catalog.getTables()),
+            table -> table.descriptor.getName())
+        .stream()
+        .flatMap(table -> selectRanges(table, selection).stream())
+        .toList();
   }
 }

@@ -86,7 +86,7 @@ public final class WorkIsolator implements CatalogListener {
   /** Ends the isolations of the selected ranges. One more death isolates the same work again. */
   public ReleaseReport releaseRanges(RangeSelection selection) {
     ReleaseReport.Builder report = ReleaseReport.newBuilder();
-    for (RangeDescriptor range : TableDecisions.selectRanges(catalog, selection)) {
+    for (RangeDescriptor range : TableDecisions.selectRangesWithDeleted(catalog, selection)) {
       String description = WorkFailures.describeIsolation(range);
       if (!description.isEmpty()) {
         report.addIsolations("range=" + range.getId() + ": " + description);

@@ -22,6 +22,7 @@ import java.util.OptionalLong;
 public final class ClusterTime {
   private static final long MAX_CLOCK_STEP_MICROS = 2_000_000;
   private static final long RECORD_INTERVAL_MICROS = 10_000_000;
+  private static final Duration MAX_REGRESSION = Duration.ofMinutes(1);
 
   private final Environment environment;
   private final CatalogLog log;
@@ -52,6 +53,22 @@ public final class ClusterTime {
   public long requireClusterMicros() {
     checkConfirmed();
     return clock.getMicros();
+  }
+
+  /**
+   * Like {@link #requireClusterMicros}, but also throws while the clocks are behind a time that has
+   * passed. An expiry time that is computed from such clocks passes at their correction.
+   */
+  public long requireNonDecreasingMicros() {
+    long nowMicros = requireClusterMicros();
+    Duration regression =
+        Duration.ofMillis((log.getCatalog().getRetentionTimeMicros() - nowMicros) / 1000);
+    checkRequest(
+        regression.compareTo(MAX_REGRESSION) <= 0,
+        Status.FAILED_PRECONDITION,
+        "the clocks are regressionSeconds=%s behind the retention time. Correct them; if they are right, run `froe admin accept-time --confirm`",
+        regression.toSeconds());
+    return nowMicros;
   }
 
   /** Returns the time by which data may be discarded permanently, or 0 without a cluster time. */

@@ -22,7 +22,8 @@ import java.util.Set;
 
 /**
  * Sends each server its desired state: at most one message for each batch of records, built from
- * the catalog at the end of the batch and sent when that is durable.
+ * the catalog at the end of the batch and sent when that is durable, and its assignments and
+ * schemas are in the mirror.
  *
  * <p>Confined to the event loop.
  */
@@ -35,6 +36,7 @@ public final class Publisher implements CatalogListener, SessionListener {
     CLOSE
   }
 
+  private static final int MAX_QUEUED_MESSAGE_COUNT = 20_000;
   private static final Duration CLOCK_CHECK_INTERVAL = Duration.ofMillis(200);
 
   private final ClockQuorum clockQuorum;
@@ -49,6 +51,7 @@ public final class Publisher implements CatalogListener, SessionListener {
 
   private List<String> suspendedTableNames = List.of();
   private boolean needsHeartbeats;
+  private int queuedMessageCount;
 
   public Publisher(
       Environment environment, Settings settings, CatalogLog log, SessionManager sessions) {
@@ -159,6 +162,9 @@ public final class Publisher implements CatalogListener, SessionListener {
 
   /** Runs at the end of each batch. Servers with new assignments get their messages first. */
   public void publishChanges() {
+    if (queuedMessageCount >= MAX_QUEUED_MESSAGE_COUNT) {
+      return;
+    }
     RoutingHistory history = catalog.getRoutingHistory();
     if (history.getLastChangeIndex() > publishedRoutingIndex) {
       publishedRoutingIndex = history.getLastChangeIndex();
@@ -177,17 +183,23 @@ public final class Publisher implements CatalogListener, SessionListener {
         session.changedRangeIds.clear();
         session.revokedEpochs.clear();
         session.hints.clear();
-        log.runWhenDurable(
-            () ->
-                session.stream.sendMessage(
-                    builder
-                        .setClusterTimeMicros(time.getClusterMicros())
-                        .setRetentionTimeMicros(time.getRetentionMicros())
-                        .build()));
+        queuedMessageCount++;
+        log.runWhenPublishable(() -> sendMessage(session, builder));
       }
     }
     changedSessions.clear();
     needsHeartbeats = false;
+  }
+
+  private void sendMessage(ServerSession session, CoordinatorMessage.Builder message) {
+    if (queuedMessageCount-- == MAX_QUEUED_MESSAGE_COUNT) {
+      log.openBatch();
+    }
+    session.stream.sendMessage(
+        message
+            .setClusterTimeMicros(time.getClusterMicros())
+            .setRetentionTimeMicros(time.getRetentionMicros())
+            .build());
   }
 
   /** Returns the bytes of the routing field, so that it is serialized once for all servers. */

@@ -52,6 +52,7 @@ public final class ServerRequests {
           scheduleExpiry(incarnation);
           return AllocateIncarnationResponse.newBuilder()
               .setIncarnation(incarnation)
+              .setCatalogDirectory(log.getFiles().getDirectory())
               .setProtocolVersion(ProtocolVersion.CURRENT)
               .build();
         });

@@ -23,11 +23,11 @@ record CatalogDirectory(long term, String path) {
   static final String SNAPSHOT_PREFIX = "snapshot-";
 
   /** In the name, so that a coordinator of another format fails before it fences anything. */
-  private static final String FORMAT_SUFFIX = ".format-2";
+  private static final String FORMAT_SUFFIX = ".format-3";
 
   /** Format 1, of release 0.1.0, has no suffix. */
   private static final Pattern NAME =
-      Pattern.compile("term-([0-9]{1,18})-[0-9a-f]+(?:" + Pattern.quote(FORMAT_SUFFIX) + ")?");
+      Pattern.compile("term-([0-9]{1,18})-[0-9a-f]+(?:\\.format-[23])?");
 
   static String createName(long term, long attemptId) {
     return "term-" + term + "-" + Long.toHexString(attemptId) + FORMAT_SUFFIX;

@@ -1,6 +1,7 @@
 package io.froe.coordinator.store;
 
 import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.catalog.CatalogMessages;
 import io.froe.protocol.Barrier;
 import io.froe.protocol.CatalogRecord;
 import io.froe.runtime.Failures;
@@ -89,9 +90,12 @@ public final class CatalogLog {
         });
   }
 
+  /** Throws a status exception, and changes nothing, if a reader could not parse the record. */
   public void appendRecord(CatalogRecord.Builder record) {
-    writeRecord(catalog, writer, record.setDurableIndex(durableIndex));
-    mirror.addRecord(record.build());
+    CatalogRecord.Builder normalized =
+        CatalogMessages.normalizeMessage(CatalogRecord.parser(), record.build()).toBuilder();
+    writeRecord(catalog, writer, normalized.setDurableIndex(durableIndex));
+    mirror.addRecord(normalized.build());
     openBatch();
   }
 
@@ -117,11 +121,25 @@ public final class CatalogLog {
     mirror.runWhenMirrored(catalog.getIndex(), action);
   }
 
-  /** Updates the mirror at once. Completes when that is done, or else at {@code timeout}. */
-  public CompletableFuture<Void> awaitMirror(Duration timeout) {
+  /**
+   * Like {@link #runWhenDurable}, but also waits until the mirror has every assignment and schema,
+   * so that a restore of the catalog can replay what servers log under them.
+   */
+  public void runWhenPublishable(Runnable action) {
+    long requiredIndex = mirror.getRequiredIndex();
+    runWhenDurable(() -> mirror.runWhenPublishable(requiredIndex, action));
+  }
+
+  /** Returns the time for which no write of the mirror has succeeded although one was due. */
+  public Duration getMirrorStallDuration() {
+    return mirror.getStallDuration();
+  }
+
+  /** Updates the mirror at once, and completes when that is done. */
+  public CompletableFuture<Void> awaitMirror() {
     CompletableFuture<Void> end = new CompletableFuture<>();
     runWhenMirrored(() -> end.complete(null));
-    loop.schedule(timeout, () -> end.complete(null));
+
     loop.execute(() -> mirror.skipPause(this));
     return end;
   }

@@ -1,5 +1,6 @@
 package io.froe.coordinator.store;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -29,6 +31,9 @@ import java.util.stream.Stream;
 public final class CatalogRestorer {
   private static final String EVIDENCE_ROOT = "/lost+found";
   private static final int SCAN_THREAD_COUNT = 16;
+
+  /** Below the size of the HDFS blocks of data files. */
+  private static final long SAMPLE_INTERVAL_BYTES = 16 << 20;
 
   /**
    * What a restore yields and loses.
@@ -73,19 +78,22 @@ public final class CatalogRestorer {
     lostEdits.scanLogs(environment, executor, catalog);
     checkLogStarts(catalog, problems);
     Set<String> storedFiles = listDataFiles();
-    Set<String> referencedFiles = new TreeSet<>();
+    Map<String, Long> lengthsByPath = new TreeMap<>();
+    Set<String> referencedFiles = lengthsByPath.keySet();
     for (RangeDescriptor range : snapshot.listAllRanges()) {
       range
           .getFilesList()
           .forEach(
               file ->
-                  referencedFiles.add(
+                  lengthsByPath.put(
                       StorePaths.getDataFile(
-                          file.getId().getIncarnation(), file.getId().getNumber())));
+                          file.getId().getIncarnation(), file.getId().getNumber()),
+                      file.getLength()));
     }
     Sets.difference(referencedFiles, storedFiles)
         .forEach(
             path -> problems.add("file=" + path + " is missing, so reads of its ranges will fail"));
+    checkDataFiles(Maps.filterKeys(lengthsByPath, storedFiles::contains), problems);
     return new Plan(
         snapshot,
         mirror.findLastIndex(),
@@ -161,14 +169,55 @@ public final class CatalogRestorer {
       }
     }
     for (Map.Entry<Long, Long> log : firstNumbersByIncarnation.entrySet()) {
-      if (Stream.concat(
-              fileStore.listIfPresent(StorePaths.getLogDirectory(log.getKey())).stream(),
-              fileStore.listIfPresent(StorePaths.getSealedLogDirectory(log.getKey())).stream())
-          .noneMatch(file -> LogFileNames.isTrimmed(file.name(), log.getValue() + 1))) {
+      List<String> names =
+          Stream.concat(
+                  fileStore.listIfPresent(StorePaths.getLogDirectory(log.getKey())).stream(),
+                  fileStore.listIfPresent(StorePaths.getSealedLogDirectory(log.getKey())).stream())
+              .map(FileEntry::name)
+              .toList();
+      long missingNumber = log.getValue();
+      while (hasLogFile(names, missingNumber, missingNumber + 1)) {
+        missingNumber++;
+      }
+      if (missingNumber == log.getValue() || hasLogFile(names, missingNumber, Long.MAX_VALUE)) {
         problems.add(
             "the log of incarnation=%s lacks fileNumber=%s, so edits that were flushed after mirror_index may be lost"
-                .formatted(log.getKey(), log.getValue()));
+                .formatted(log.getKey(), missingNumber));
       }
+    }
+  }
+
+  /** Returns whether a file, or a copy of one, has a number in {@code [start, end)}. */
+  private static boolean hasLogFile(List<String> names, long start, long end) {
+    return names.stream()
+        .anyMatch(
+            name -> LogFileNames.isTrimmed(name, end) && !LogFileNames.isTrimmed(name, start));
+  }
+
+  /** Reads from every block, because the NameNode lists a file also after its replicas are gone. */
+  private void checkDataFiles(Map<String, Long> lengthsByPath, Set<String> problems)
+      throws IOException {
+    environment.await(
+        CompletableFuture.allOf(
+            lengthsByPath.entrySet().stream()
+                .map(
+                    file ->
+                        CompletableFuture.runAsync(
+                            () -> checkDataFile(file.getKey(), file.getValue(), problems),
+                            executor))
+                .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private void checkDataFile(String path, long length, Set<String> problems) {
+    byte[] sample = new byte[1];
+    try (ReadableFile file = fileStore.openFile(path)) {
+      for (long position = length - 1; position >= 0; position -= SAMPLE_INTERVAL_BYTES) {
+        file.readFully(position, sample, 0, sample.length);
+      }
+    } catch (IOException e) {
+      problems.add(
+          "file=%s is unreadable, so reads of its ranges will fail: %s"
+              .formatted(path, e.getMessage()));
     }
   }
 

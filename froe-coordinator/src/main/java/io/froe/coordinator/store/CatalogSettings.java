@@ -29,6 +29,14 @@ public final class CatalogSettings {
           "Upper limit on log.directory-check-validity for the catalog's log. A takeover waits this"
               + " long for a file that HDFS cannot close.");
 
+  public static final Setting<Long> MAX_ROUTING_SIZE =
+      Setting.defineSize(
+          "catalog.max-routing-size",
+          "32MB",
+          "Limit on the schemas and routes of all tables, which each node and client holds and"
+              + " receives as one message of at most 256MB. A route takes its two keys and 40 bytes."
+              + " Tables, families and splits beyond it are refused.");
+
   private static final int MIN_CHECKS_PER_VALIDITY = 4;
 
   private CatalogSettings() {}

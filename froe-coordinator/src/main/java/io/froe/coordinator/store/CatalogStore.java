@@ -26,10 +26,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +48,15 @@ import org.slf4j.LoggerFactory;
 public final class CatalogStore {
   private static final Logger logger = LoggerFactory.getLogger(CatalogStore.class);
   private static final int FORMAT_VERSION = 1;
+  private static final String CLUSTER_ID_PREFIX = "v1-";
+
+  /** The file store is empty, although the lock service has the servers of a running cluster. */
+  public static final class ForeignClusterException extends IOException {
+    private ForeignClusterException() {
+      super(
+          "store.root has no catalog, but table servers hold locks under zookeeper.root: give all nodes of a cluster the same store.root, and each cluster its own zookeeper.root");
+    }
+  }
 
   /** The newest snapshot's header, and a catalog that has at least its records. */
   private record LoadedSnapshot(SnapshotHeader header, Catalog catalog) {}
@@ -58,7 +70,7 @@ public final class CatalogStore {
   private final LogSealer sealer;
   private final LogSealer serverLogSealer;
   private final Executor executor;
-  private final BooleanSupplier mayServersRun;
+  private final Supplier<Optional<Set<Long>>> lockHolders;
   private final Executor mirrorExecutor;
   private @Nullable StandbyCatalog standby;
   private boolean hasLoadFailed;
@@ -68,25 +80,29 @@ public final class CatalogStore {
       Settings settings,
       FileStore fileStore,
       LogSealer serverLogSealer,
-      BooleanSupplier mayServersRun) {
-    this.mayServersRun = mayServersRun;
+      Supplier<Optional<Set<Long>>> lockHolders) {
+    this.lockHolders = lockHolders;
     this.environment = environment;
     this.settings = CatalogSettings.createLogSettings(settings);
     this.fileStore = fileStore;
     this.serverLogSealer = serverLogSealer;
     sealer = new LogSealer(environment, fileStore, this.settings);
     executor = environment.createExecutor("catalog-files", 4);
-    mirrorExecutor = environment.createExecutor("catalog-mirror", 2);
+    mirrorExecutor =
+        environment.createExecutor("catalog-mirror", 4 * MirrorWriter.MAX_ATTEMPT_COUNT);
   }
 
-  /** Brings the standby's catalog up to date, so that a takeover has little to replay. */
-  public void followCatalog() throws IOException {
+  /**
+   * Brings the standby's catalog up to date, so that a takeover has little to replay. Returns its
+   * index.
+   */
+  public long followCatalog() throws IOException {
     CatalogDirectory directory = CatalogDirectory.findCurrent(fileStore);
     long snapshotIndex = findSnapshotIndex(fileStore.listDirectory(directory.path()));
     if (standby != null) {
       standby.followLog(fileStore, directory, snapshotIndex);
     }
-    loadSnapshotIfAhead(directory, snapshotIndex);
+    return loadSnapshotIfAhead(directory, snapshotIndex).getCatalog().getIndex();
   }
 
   /**
@@ -95,14 +111,18 @@ public final class CatalogStore {
    *
    * @param onUnreadableFile gets the cause while the takeover waits for a file
    */
-  public CatalogLog takeOver(EventLoop loop, Consumer<IOException> onUnreadableFile)
+  public CatalogLog takeOver(
+      EventLoop loop, BooleanSupplier isElected, Consumer<IOException> onUnreadableFile)
       throws IOException {
     formatIfMissing();
     CatalogDirectory previous = CatalogDirectory.findCurrent(fileStore);
-    if (!previous.hasCurrentFormat() && mayServersRun.getAsBoolean()) {
+    if (!previous.hasCurrentFormat() && !lockHolders.get().equals(Optional.of(Set.of()))) {
       throw new IOException(
-          "Froe 0.1.0 wrote the catalog, and its table servers may still run: ZooKeeper has their"
+          "An earlier release wrote the catalog, and its table servers may still run: ZooKeeper has their"
               + " locks. The releases cannot run together; follow the upgrade steps in CHANGELOG.md");
+    }
+    if (!isElected.getAsBoolean()) {
+      throw new IOException("another coordinator was elected while the file store did not answer");
     }
     long term = previous.term() + 1;
     CatalogDirectory directory =
@@ -134,7 +154,10 @@ public final class CatalogStore {
         snapshot.catalog.getIndex() - loadedIndex,
         extents.size(),
         term);
-    new MirrorDirectory(fileStore).checkComplete(environment, snapshot.catalog);
+    MirrorDirectory mirror = new MirrorDirectory(fileStore);
+    mirror.checkComplete(environment, snapshot.catalog);
+    long routingIndex = snapshot.catalog.getRoutingHistory().getLastChangeIndex();
+    long unmirroredIndex = mirror.hasRecord(routingIndex) ? 0 : routingIndex;
     hasLoadFailed = false;
     mayCreateLog.complete(null);
     environment.reachProbe("catalog.takeover-loaded");
@@ -168,7 +191,7 @@ public final class CatalogStore {
         new CatalogFiles(directory, extents),
         new SnapshotWriter(
             environment, settings, fileStore, executor, directory, writer, inheritedBytes),
-        new MirrorWriter(environment, fileStore, mirrorExecutor, directory));
+        new MirrorWriter(environment, fileStore, mirrorExecutor, directory, unmirroredIndex));
   }
 
   /**
@@ -190,6 +213,9 @@ public final class CatalogStore {
     if (fileStore.exists(ROOT)) {
       return;
     }
+    if (!lockHolders.get().orElse(Set.of()).isEmpty()) {
+      throw new ForeignClusterException();
+    }
     for (String root : List.of(StorePaths.LOG_ROOT, StorePaths.DATA_ROOT)) {
       fileStore.createDirectories(root);
       if (!fileStore.listDirectory(root).isEmpty()) {
@@ -204,6 +230,19 @@ public final class CatalogStore {
     fileStore.rename(stagedRoot, ROOT);
     environment.reachProbe("catalog.formatted");
     logger.info("Formatted a new catalog");
+  }
+
+  /** Returns the ID of the cluster in this file store, which gets one if it has none. */
+  public String loadClusterId() throws IOException {
+    List<FileEntry> entries = fileStore.listIfPresent(StorePaths.CLUSTER_ID_ROOT);
+    if (!entries.isEmpty()) {
+      return entries.get(0).name();
+    }
+    String id = CLUSTER_ID_PREFIX + Long.toHexString(environment.nextRandomLong());
+    String stagedRoot = createStagingPath();
+    fileStore.createDirectories(stagedRoot + "/" + id);
+    fileStore.rename(stagedRoot, StorePaths.CLUSTER_ID_ROOT);
+    return id;
   }
 
   private LogWriter createWriter(CatalogDirectory directory, EventLoop loop) throws IOException {

@@ -3,6 +3,7 @@ package io.froe.coordinator.store;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.catalog.CatalogMessages;
 import io.froe.protocol.CatalogRecord;
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.TermStarted;
@@ -47,7 +48,8 @@ record LogRecords(List<ByteString> records) {
       input.readTag();
       long index = input.readUInt64();
       if (index > catalog.getIndex()) {
-        catalog.applyRecord(CatalogRecord.parseFrom(record));
+        catalog.applyRecord(
+            CatalogMessages.parseStored(CatalogRecord.parser(), record.newCodedInput()));
       }
       highestIndex = Math.max(highestIndex, index);
     }

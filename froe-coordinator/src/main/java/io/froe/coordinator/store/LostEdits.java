@@ -3,7 +3,10 @@ package io.froe.coordinator.store;
 import com.google.protobuf.ByteString;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.coordinator.catalog.CatalogTable;
 import io.froe.coordinator.catalog.RangeChanges;
+import io.froe.protocol.LogExtent;
+import io.froe.protocol.TableDescriptor;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
@@ -14,7 +17,9 @@ import io.froe.storage.wal.read.LogReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +30,7 @@ import java.util.function.Consumer;
 
 /**
  * Finds the logged edits that a catalog would not replay, because the records that assigned their
- * epochs are lost. Thread-safe; blocks.
+ * epochs or created their families are lost. Thread-safe; blocks.
  */
 public final class LostEdits {
   /** The edits of one epoch, with the lowest and the highest key of their rows. */
@@ -44,6 +49,7 @@ public final class LostEdits {
   final NavigableMap<Long, Epoch> epochsByNumber = new ConcurrentSkipListMap<>();
   final Set<String> filePaths = new ConcurrentSkipListSet<>();
 
+  private final Map<Long, TableDescriptor> tablesByEpoch = new HashMap<>();
   private final FileStore fileStore;
   private final long firstLostEpoch;
   private final Consumer<String> onProblem;
@@ -54,9 +60,21 @@ public final class LostEdits {
     this.onProblem = onProblem;
   }
 
-  /** Reads the log of every server that {@code catalog} does not know to be dead. */
+  /** Reads every log that {@code catalog} has not retired. */
   void scanLogs(Environment environment, Executor executor, Catalog catalog) throws IOException {
+    for (CatalogTable table : catalog.getTables()) {
+      table
+          .getRanges()
+          .forEach(range -> tablesByEpoch.put(range.getEpoch(), table.getDescriptor()));
+    }
     List<CompletableFuture<Void>> scans = new ArrayList<>();
+    for (CatalogServer server : catalog.getServers()) {
+      if (server.isDead()) {
+        for (LogExtent extent : server.getDeath().getLog().getExtentsList()) {
+          scans.add(CompletableFuture.runAsync(() -> checkExtent(extent), executor));
+        }
+      }
+    }
     for (FileEntry log : fileStore.listIfPresent(StorePaths.LOG_ROOT)) {
       long incarnation = StorePaths.parseIncarnation(log.name()).orElse(0);
       CatalogServer server = catalog.findServer(incarnation);
@@ -75,6 +93,28 @@ public final class LostEdits {
     environment.await(CompletableFuture.allOf(scans.toArray(CompletableFuture<?>[]::new)));
   }
 
+  private void checkExtent(LogExtent extent) {
+    try {
+      LogReader.read(fileStore, extent, 0, extent.getLength(), (bytes, offset, length) -> {});
+    } catch (IOException e) {
+      onProblem.accept(
+          "file=%s of a sealed log is unreadable, so its recovery will block: %s"
+              .formatted(extent.getPath(), e.getMessage()));
+    }
+  }
+
+  private void checkFamilies(EditReader edit, String path) {
+    TableDescriptor table = tablesByEpoch.get(edit.getEpoch());
+    for (; table != null && edit.hasNextEntry(); edit.skipNextEntry()) {
+      if (edit.getNextFamilyId() > table.getLastFamilyId()) {
+        onProblem.accept(
+            "file=%s has writes to a family of table=%s that was created after mirror_index, which are lost"
+                .formatted(path, table.getName()));
+        filePaths.add(path);
+      }
+    }
+  }
+
   private void scanFile(long incarnation, String path) {
     EditReader edit = new EditReader();
     try {
@@ -83,8 +123,9 @@ public final class LostEdits {
           path,
           0,
           (bytes, offset, length) -> {
-            if (EditReader.getEpoch(bytes, offset) >= firstLostEpoch) {
-              edit.reset(bytes, offset, length);
+            edit.reset(bytes, offset, length);
+            checkFamilies(edit, path);
+            if (edit.getEpoch() >= firstLostEpoch) {
               ByteString key = ByteString.copyFrom(bytes, edit.getRowOffset(), edit.getRowLength());
               // Counters are dense, so the highest is the number of edits, however often each is
               // logged.

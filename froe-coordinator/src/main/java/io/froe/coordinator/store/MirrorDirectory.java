@@ -52,6 +52,11 @@ final class MirrorDirectory {
     return listNames().stream().mapToLong(MirrorDirectory::parseIndex).reduce(0, Math::max);
   }
 
+  /** Returns whether a finished file has the record {@code index} or a later one. */
+  boolean hasRecord(long index) throws IOException {
+    return listNames().stream().anyMatch(name -> isComplete(name) && parseIndex(name) >= index);
+  }
+
   /**
    * Throws if the mirror or a server's directory proves records that {@code catalog} lacks. The end
    * of a log cannot show that, as in a copy of a running cluster's files.

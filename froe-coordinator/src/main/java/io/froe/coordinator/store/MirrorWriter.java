@@ -1,10 +1,14 @@
 package io.froe.coordinator.store;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import io.froe.coordinator.catalog.CatalogSnapshot;
 import io.froe.protocol.CatalogRecord;
+import io.froe.runtime.Backoff;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileStore;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,25 +16,54 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Copies one term's durable records to the {@link MirrorDirectory} in the background. No commit
- * waits for it, but every deletion does, so the mirror never refers to a deleted file.
+ * waits for it. Every deletion does, so the mirror never refers to a deleted file. So does the
+ * publication of an assignment or a schema, so the mirror can replay every logged edit.
  *
- * <p>Confined to the event loop. The file operations run on {@code executor}, one write at a time.
+ * <p>Confined to the event loop. The file operations run on {@code executor}, one file at a time.
  */
 final class MirrorWriter {
   private static final Logger logger = LoggerFactory.getLogger(MirrorWriter.class);
   private static final Duration WRITE_INTERVAL = Duration.ofMillis(500);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(20);
+  private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(150);
+  private static final Duration STATE_WRITE_TIME_PER_RANGE = Duration.ofNanos(25_000);
+
+  /** The limit on the concurrent attempts to write one file. */
+  static final int MAX_ATTEMPT_COUNT = 16;
+
+  /** The records without which a restored catalog would not replay some edits. */
+  private static final ImmutableSet<CatalogRecord.ChangeCase> REQUIRED_CHANGES =
+      Sets.immutableEnumSet(
+          CatalogRecord.ChangeCase.RANGES_ASSIGNED, CatalogRecord.ChangeCase.TABLE_CHANGED);
+
   private static final int MAX_PENDING_RECORD_COUNT = 100_000;
   private static final int MAX_RECORD_FILE_COUNT = 500;
 
   private interface Content {
     void writeTo(String path) throws IOException;
+  }
+
+  /** One file, whose write ends with the first attempt that succeeds or the last that fails. */
+  private static final class FileWrite {
+    final long index;
+    final Duration hedgeDelay;
+    final BooleanSupplier attempt;
+    int runningAttemptCount;
+    boolean hasEnded;
+
+    FileWrite(long index, Duration hedgeDelay, BooleanSupplier attempt) {
+      this.index = index;
+      this.hedgeDelay = hedgeDelay;
+      this.attempt = attempt;
+    }
   }
 
   private final Environment environment;
@@ -40,15 +73,29 @@ final class MirrorWriter {
   private final List<CatalogRecord> pendingRecords = new ArrayList<>();
 
   private final Queue<CatalogLog.Waiter> waiters = new ArrayDeque<>();
+  private final Queue<CatalogLog.Waiter> publications = new ArrayDeque<>();
   private long mirroredIndex;
+  private long requiredIndex;
+  // No pause precedes a write until the mirror has this index.
+  private long urgentIndex;
+  private long progressNanos;
+  private int failureCount;
   private int recordFileCount;
   private boolean needsState = true;
   private boolean isWriting;
-  private boolean isUrgent;
+
   private CompletableFuture<Void> pause = CompletableFuture.completedFuture(null);
 
+  /** {@code requiredIndex} is that of an earlier term's record which the mirror may lack, or 0. */
   MirrorWriter(
-      Environment environment, FileStore fileStore, Executor executor, CatalogDirectory directory) {
+      Environment environment,
+      FileStore fileStore,
+      Executor executor,
+      CatalogDirectory directory,
+      long requiredIndex) {
+    this.requiredIndex = requiredIndex;
+    urgentIndex = requiredIndex;
+    progressNanos = environment.getMonotonicNanos();
     this.environment = environment;
     this.fileStore = fileStore;
     this.executor = executor;
@@ -56,6 +103,10 @@ final class MirrorWriter {
   }
 
   void addRecord(CatalogRecord record) {
+    if (REQUIRED_CHANGES.contains(record.getChangeCase())) {
+      requiredIndex = record.getIndex();
+      urgentIndex = record.getIndex();
+    }
     needsState |= pendingRecords.size() >= MAX_PENDING_RECORD_COUNT;
     if (!needsState) {
       pendingRecords.add(record);
@@ -67,19 +118,41 @@ final class MirrorWriter {
     CatalogLog.runWaiters(waiters, mirroredIndex);
   }
 
-  /** Has the next write start without a pause. */
+  /** Returns the index of the last assignment or schema. */
+  long getRequiredIndex() {
+    return requiredIndex;
+  }
+
+  /**
+   * Like {@link #runWhenMirrored}, but not queued behind the deletions, which need later records.
+   */
+  void runWhenPublishable(long index, Runnable action) {
+    publications.add(new CatalogLog.Waiter(index, action));
+    CatalogLog.runWaiters(publications, mirroredIndex);
+  }
+
+  /** Returns the time for which records have waited without a successful write, or zero. */
+  Duration getStallDuration() {
+    return isWriting
+        ? Duration.ofNanos(environment.getMonotonicNanos() - progressNanos)
+        : Duration.ZERO;
+  }
+
+  /** Has the current records written without a pause. */
   void skipPause(CatalogLog log) {
-    isUrgent = true;
+    urgentIndex = log.getCatalog().getIndex();
     startWriteIfDue(log);
   }
 
   void startWriteIfDue(CatalogLog log) {
     long index = log.getCatalog().getIndex();
-    if (isWriting || index == mirroredIndex || !(isUrgent || pause.isDone())) {
+    if (isWriting || index == mirroredIndex || !(urgentIndex > mirroredIndex || pause.isDone())) {
       return;
     }
     isWriting = true;
-    isUrgent = false;
+    if (failureCount == 0) {
+      progressNanos = environment.getMonotonicNanos();
+    }
     boolean isState = needsState || recordFileCount >= MAX_RECORD_FILE_COUNT;
     Content content;
     if (isState) {
@@ -92,13 +165,52 @@ final class MirrorWriter {
     pendingRecords.clear();
     needsState = false;
     recordFileCount = isState ? 0 : recordFileCount + 1;
+    FileWrite write =
+        new FileWrite(
+            index,
+            MIN_HEDGE_DELAY.plus(
+                STATE_WRITE_TIME_PER_RANGE.multipliedBy(
+                    isState ? log.getCatalog().getRangeCount() : 0)),
+            () -> tryWriteFile(isState, index, content));
     log.runWhenDurable(
-        () ->
-            executor.execute(
-                () -> {
-                  boolean isWritten = tryWriteFile(isState, index, content);
-                  log.getLoop().execute(() -> endWrite(log, index, isWritten));
-                }));
+        () -> {
+          startAttempt(log, write);
+          scheduleHedge(log, write);
+        });
+  }
+
+  private void startAttempt(CatalogLog log, FileWrite write) {
+    write.runningAttemptCount++;
+    executor.execute(
+        () -> {
+          boolean isWritten = write.attempt.getAsBoolean();
+          log.getLoop().execute(() -> endAttempt(log, write, isWritten));
+        });
+  }
+
+  /** A stalled DataNode must not delay a recovery, so further attempts use other pipelines. */
+  private void scheduleHedge(CatalogLog log, FileWrite write) {
+    log.getLoop()
+        .schedule(
+            write.hedgeDelay,
+            () -> {
+              if (write.hasEnded) {
+                return;
+              }
+              if (urgentIndex > mirroredIndex && write.runningAttemptCount < MAX_ATTEMPT_COUNT) {
+                environment.reachProbe("catalog.mirror-write-hedged");
+                startAttempt(log, write);
+              }
+              scheduleHedge(log, write);
+            });
+  }
+
+  private void endAttempt(CatalogLog log, FileWrite write, boolean isWritten) {
+    write.runningAttemptCount--;
+    if (!write.hasEnded && (isWritten || write.runningAttemptCount == 0)) {
+      write.hasEnded = true;
+      endWrite(log, write.index, isWritten);
+    }
   }
 
   private boolean tryWriteFile(boolean isState, long index, Content content) {
@@ -113,7 +225,7 @@ final class MirrorWriter {
       // Only a state is ever written again under the same index.
       if (!isState || !fileStore.confirmDurable(path)) {
         content.writeTo(temporaryPath);
-        fileStore.rename(temporaryPath, path);
+        renameUnlessPresent(temporaryPath, path);
       }
       // A restore renames the catalog before it reads the mirror, so it will see this file.
       if (!fileStore.confirmExists(directory.path())) {
@@ -125,22 +237,43 @@ final class MirrorWriter {
       return true;
     } catch (IOException e) {
       logger.warn(
-          "Cannot write file={} of the catalog's mirror; deletions wait for it: {}",
+          "Cannot write file={} of the catalog's mirror; assignments, table changes and deletions wait for it: {}",
           path,
           e.toString());
       return false;
     }
   }
 
-  private void endWrite(CatalogLog log, long index, boolean isWritten) {
-    isWriting = false;
-    if (isWritten) {
-      mirroredIndex = index;
-    } else {
-      needsState = true;
+  /** Another attempt, with the same content, may have been first. */
+  private void renameUnlessPresent(String temporaryPath, String path) throws IOException {
+    try {
+      fileStore.rename(temporaryPath, path);
+    } catch (FileAlreadyExistsException e) {
+      if (!fileStore.confirmDurable(path)) {
+        throw e;
+      }
+      fileStore.delete(temporaryPath);
     }
-    pause = environment.createDelay(isWritten ? WRITE_INTERVAL : RETRY_DELAY);
+  }
+
+  private void endWrite(CatalogLog log, long index, boolean isWritten) {
+    if (!isWritten) {
+      needsState = true;
+      log.getLoop()
+          .schedule(
+              Backoff.computeMaxDelay(MIN_RETRY_DELAY, RETRY_DELAY, failureCount++),
+              () -> {
+                isWriting = false;
+                startWriteIfDue(log);
+              });
+      return;
+    }
+    isWriting = false;
+    failureCount = 0;
+    mirroredIndex = index;
+    pause = environment.createDelay(WRITE_INTERVAL);
     pause.thenRun(() -> log.getLoop().execute(() -> startWriteIfDue(log)));
+    CatalogLog.runWaiters(publications, mirroredIndex);
     CatalogLog.runWaiters(waiters, mirroredIndex);
     startWriteIfDue(log);
   }

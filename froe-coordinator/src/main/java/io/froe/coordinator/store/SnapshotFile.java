@@ -2,6 +2,8 @@ package io.froe.coordinator.store;
 
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.CodedInputStream;
+import io.froe.coordinator.catalog.CatalogMessages;
 import io.froe.coordinator.catalog.CatalogSnapshot;
 import io.froe.protocol.CatalogRecord;
 import io.froe.protocol.SnapshotChunk;
@@ -116,7 +118,10 @@ final class SnapshotFile {
                   path, magic, version, MAGIC, FORMAT_VERSION));
         }
         position += FRAME_HEADER_FIELD_BYTES + CHECKSUM_BYTES;
-        chunks.add(SnapshotChunk.parseFrom(readChecked(file, path, position, length)));
+        chunks.add(
+            CatalogMessages.parseStored(
+                SnapshotChunk.parser(),
+                CodedInputStream.newInstance(readChecked(file, path, position, length))));
         position += (long) length + CHECKSUM_BYTES;
       }
     }

@@ -1,6 +1,8 @@
 package io.froe.coordinator.store;
 
+import com.google.protobuf.CodedInputStream;
 import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.catalog.CatalogMessages;
 import io.froe.protocol.CatalogRecord;
 import io.froe.protocol.TermStarted;
 import io.froe.runtime.filestore.FileEntry;
@@ -78,7 +80,10 @@ final class StandbyCatalog {
           path,
           start,
           (bytes, offset, length) ->
-              addRecord(CatalogRecord.parser().parseFrom(bytes, offset, length)));
+              addRecord(
+                  CatalogMessages.parseStored(
+                      CatalogRecord.parser(),
+                      CodedInputStream.newInstance(bytes, offset, length))));
     } catch (IOException e) {
       logger.debug("Cannot follow logFile={} at present: {}", path, e.toString());
       return start;

@@ -87,7 +87,7 @@ final class VerdictBuilder {
     if (isPersistent(term.catalogStall())) {
       addProblem(
           Cause.CATALOG_STALLED,
-          "The catalog has not synced for %d s, so nothing recovers or flushes.",
+          "The catalog or its mirror has not synced for %d s, so nothing recovers.",
           term.catalogStall().toSeconds());
     }
     addRanges(term);

@@ -6,6 +6,9 @@ import java.util.regex.Pattern;
 
 /** The layout of servers' files under the cluster's root directory. */
 public final class StorePaths {
+  /** Has one entry, whose name is the cluster's ID. */
+  public static final String CLUSTER_ID_ROOT = "/cluster-id";
+
   public static final String LOG_ROOT = "/logs";
   public static final String DATA_ROOT = "/data";
   public static final String PROBE_ROOT = "/probes";

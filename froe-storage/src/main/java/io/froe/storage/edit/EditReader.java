@@ -164,6 +164,11 @@ public final class EditReader {
         + (int) Bytes.getVarint(buffer, cursor);
   }
 
+  /** Returns the family of the next mutation, or 0 if it concerns all families. */
+  public int getNextFamilyId() {
+    return (int) Bytes.getVarint(buffer, position + 1);
+  }
+
   /** Moves past the next mutation. */
   public void skipNextEntry() {
     position = Bytes.skipVarint(buffer, position + 1);

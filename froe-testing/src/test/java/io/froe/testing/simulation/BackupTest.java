@@ -11,6 +11,8 @@ import com.google.bigtable.admin.v2.DeleteTableRequest;
 import com.google.bigtable.admin.v2.GetBackupRequest;
 import com.google.bigtable.admin.v2.ListBackupsRequest;
 import com.google.bigtable.admin.v2.ListBackupsResponse;
+import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
+import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest.Modification;
 import com.google.bigtable.admin.v2.RestoreTableRequest;
 import com.google.bigtable.admin.v2.UpdateBackupRequest;
 import com.google.longrunning.GetOperationRequest;
@@ -21,12 +23,14 @@ import io.froe.protocol.SavedTable;
 import io.froe.server.admin.OperationsService;
 import io.froe.simulation.Breakpoint;
 import io.froe.simulation.Simulation;
+import io.froe.testing.history.RowCodec;
 import io.froe.transport.ApiTimes;
 import io.grpc.MethodDescriptor;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -235,6 +239,70 @@ final class BackupTest {
     cluster.getHdfs().connectDirectly().delete(path);
 
     assertThat(admin.findCatalogProblems()).anyMatch(problem -> problem.contains(path));
+  }
+
+  @Test
+  void refusesToRemoveCellsOrThePurgeOfTheTableWhileItIsPending() throws IOException {
+    SimulatedTable restored = table.copyModel(INSTANCE + "/tables/restored");
+    Breakpoint flush = simulation.addBreakpoint("flush.before-commit");
+    createBackup("b", table.getName());
+    Modification.Builder drop = Modification.newBuilder().setDrop(true);
+    Modification.Builder update = Modification.newBuilder();
+    update.getUpdateBuilder().getGcRuleBuilder().getMaxAgeBuilder().setSeconds(1);
+
+    for (Modification.Builder modification : List.of(drop, update)) {
+      ModifyColumnFamiliesRequest request =
+          ModifyColumnFamiliesRequest.newBuilder()
+              .setName(table.getName())
+              .addModifications(modification.setId(RowCodec.SUM_FAMILY))
+              .build();
+      assertThatThrownBy(
+              () -> admin.call(AdminServiceGrpc.getModifyColumnFamiliesMethod(), request))
+          .hasMessageContaining("still being created");
+    }
+    assertThatThrownBy(() -> purgeTable(table.getName()))
+        .hasMessageContaining("still being created");
+
+    flush.resume();
+    admin.waitUntil("the backup is complete", () -> getBackup("b").getPendingTableId() == 0);
+    restoreTable("b", "restored");
+    restored.verifyRows();
+  }
+
+  @Test
+  void refusesAnExpiryFromClocksThatAreBehind() {
+    createBackup("b", table.getName());
+    simulation.runFor(Duration.ofSeconds(15));
+    cluster.getNodeNames().forEach(name -> cluster.setClockOffset(name, Duration.ofDays(-30)));
+    simulation.runFor(Duration.ofSeconds(15));
+    CreateBackupRequest.Builder request = createRequest("c", table.getName());
+    request
+        .getBackupBuilder()
+        .setExpireTime(
+            ApiTimes.convertToTimestamp(simulation.getWallMicros() - TimeUnit.DAYS.toMicros(23)));
+    UpdateBackupRequest.Builder update =
+        UpdateBackupRequest.newBuilder().setBackup(request.getBackup().toBuilder().setName("b"));
+    update.getUpdateMaskBuilder().addPaths("expire_time");
+
+    assertThatThrownBy(() -> admin.call(AdminServiceGrpc.getCreateBackupMethod(), request.build()))
+        .hasMessageContaining("behind the retention time");
+    assertThatThrownBy(() -> admin.call(AdminServiceGrpc.getUpdateBackupMethod(), update.build()))
+        .hasMessageContaining("behind the retention time");
+
+    cluster.getNodeNames().forEach(name -> cluster.setClockOffset(name, Duration.ZERO));
+    simulation.runFor(Duration.ofSeconds(15));
+    assertThat(getBackup("b").getSizeBytes()).isPositive();
+  }
+
+  @Test
+  void countsDeletedTablesAgainstTheEntryLimit() throws IOException {
+    String[] splitKeys =
+        IntStream.range(0, 20).mapToObj(index -> "key-" + index).toArray(String[]::new);
+    simulation.await(cluster.getClient().deleteTable(cluster.createTable(splitKeys).getName()));
+
+    assertThatThrownBy(() -> simulation.await(cluster.getClient().deleteTable(table.getName())))
+        .hasMessageContaining("backup.max-entries=18");
+    table.verifyRows();
   }
 
   private CreateBackupRequest.Builder createRequest(String id, String tableName) {

@@ -3,10 +3,16 @@ package io.froe.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
+import com.google.bigtable.v2.MutateRowRequest;
+import com.google.protobuf.ByteString;
 import io.froe.coordinator.store.CatalogRestorer;
 import io.froe.coordinator.store.LocalMirror;
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.runtime.Cancellable;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileStore;
+import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.Simulation;
@@ -16,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,12 +96,13 @@ final class CatalogRestoreTest {
   @Test
   void reportsAndKeepsTheEditsOfAnAssignmentThatTheMirrorLacks() throws IOException {
     SimulatedTable survivingRows = table.copyModel(table.getName());
-    cluster.getHdfs().addBreakpoint(FileOperation.RENAME, "/mirror/");
+    List<String> earlierFiles = cluster.getHdfs().listFiles("/mirror/");
     String newServer = cluster.addServer();
     cluster.getAdmin().awaitServing();
     table.moveRange("a", newServer);
     table.putRows("b", 7);
     stopNodes();
+    deleteMirrorFilesExcept(earlierFiles);
 
     CatalogRestorer.Plan plan = restoreCatalog();
     simulation.runFor(Duration.ofSeconds(20));
@@ -178,11 +186,7 @@ final class CatalogRestoreTest {
     table.flushRanges("");
     simulation.runFor(Duration.ofSeconds(20));
     stopNodes();
-    for (String path : cluster.getHdfs().listFiles("/mirror/")) {
-      if (!earlierFiles.contains(path)) {
-        store.delete(path);
-      }
-    }
+    deleteMirrorFilesExcept(earlierFiles);
 
     assertThat(restoreCatalog().problems())
         .anyMatch(problem -> problem.contains("lacks fileNumber"));
@@ -198,6 +202,126 @@ final class CatalogRestoreTest {
 
     cluster.startStoppedNodes();
     table.verifyRows();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAWriteThatDirectlyFollowsAnAssignment(boolean isMirrorStalled) throws IOException {
+    Cancellable stall = isMirrorStalled ? stallMirror() : () -> {};
+    cluster.getProcess(table.findOwner("a")).crash();
+    simulation.runFor(Duration.ofSeconds(isMirrorStalled ? 10 : 0));
+    stall.cancel();
+    table.deleteRow("a-1");
+    table.putRow("b", "value");
+    stopNodes();
+
+    assertThat(restoreCatalog().keepsAllEdits()).isTrue();
+    table.verifyRows();
+  }
+
+  @Test
+  void newTermPublishesAnInheritedAssignmentOnlyAfterTheMirrorHasIt() throws IOException {
+    Cancellable stall = stallMirror();
+    cluster.getProcess(table.findOwner("a")).crash();
+    simulation.runFor(Duration.ofSeconds(3));
+    cluster.awaitActiveCoordinator().crash();
+
+    CompletableFuture<Void> put = table.startPut("b", "value");
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(put).isNotDone();
+    stall.cancel();
+    simulation.await(put);
+    table.verifyRows();
+  }
+
+  @Test
+  void oneHungMirrorWriteDoesNotDelayARecovery() throws IOException {
+    cluster.getHdfs().addBreakpoint(FileOperation.CLOSE, "/mirror/");
+    cluster.getProcess(table.findOwner("a")).crash();
+
+    CompletableFuture<Void> put = table.startPut("b", "value");
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(put).isCompleted();
+    assertThat(simulation.getProbeCount("catalog.mirror-write-hedged")).isPositive();
+  }
+
+  @Test
+  void confirmsAFamilyOnlyWhenTheMirrorHasIt() throws IOException {
+    Cancellable stall = stallMirror();
+
+    CompletableFuture<?> first = startFamilyCreation("first");
+    simulation.runFor(Duration.ofSeconds(10));
+    CompletableFuture<?> second = startFamilyCreation("second");
+
+    assertThat(first).isNotDone();
+    assertThatThrownBy(() -> simulation.await(second)).hasMessageContaining("mirror");
+    stall.cancel();
+    simulation.await(first);
+    table.verifyRows();
+  }
+
+  @Test
+  void reportsTheWritesToAFamilyThatADamagedMirrorLacks() throws IOException {
+    List<String> earlierFiles = cluster.getHdfs().listFiles("/mirror/");
+    simulation.await(startFamilyCreation("new"));
+    MutateRowRequest.Builder write =
+        MutateRowRequest.newBuilder()
+            .setTableName(table.getName())
+            .setRowKey(ByteString.copyFromUtf8("row"));
+    write.addMutationsBuilder().getSetCellBuilder().setFamilyName("new");
+    simulation.await(cluster.getClient().mutateRow(write.build()));
+    stopNodes();
+    deleteMirrorFilesExcept(earlierFiles);
+
+    assertThat(restoreCatalog().problems()).anyMatch(problem -> problem.contains("a family of"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/data/", "/logs/"})
+  void reportsFilesThatHaveANameButNoReadableReplica(String root) throws IOException {
+    long owner = cluster.getAdmin().findIncarnation(table.findOwner("a"));
+    cluster.getServerNames().forEach(name -> cluster.getProcess(name).crash());
+    cluster.getAdmin().awaitDeath(owner);
+    simulation.runFor(Duration.ofSeconds(1));
+    stopNodes();
+    for (String path : cluster.getHdfs().listFiles(root)) {
+      int lastOffset = cluster.getHdfs().getFileBytes(path).length - 1;
+      for (int index = 0; index < FileStore.REPLICA_COUNT; index++) {
+        cluster.getHdfs().corruptReplica(path, index, lastOffset, /* isSilent= */ false);
+      }
+    }
+
+    assertThat(restoreCatalog().problems())
+        .anyMatch(problem -> problem.contains(root) && problem.contains("is unreadable"));
+  }
+
+  private Cancellable stallMirror() {
+    return cluster
+        .getHdfs()
+        .addFaultInjector(
+            (process, operation, path) ->
+                operation == FileOperation.CREATE_FILE && path.startsWith("/mirror/")
+                    ? FileFault.FAIL_BEFORE
+                    : null);
+  }
+
+  private CompletableFuture<?> startFamilyCreation(String family) {
+    ModifyColumnFamiliesRequest.Builder request =
+        ModifyColumnFamiliesRequest.newBuilder().setName(table.getName());
+    request.addModificationsBuilder().setId(family).getCreateBuilder();
+    return cluster
+        .getAdmin()
+        .startCall(AdminServiceGrpc.getModifyColumnFamiliesMethod(), request.build());
+  }
+
+  private void deleteMirrorFilesExcept(List<String> keptPaths) throws IOException {
+    for (String path : cluster.getHdfs().listFiles("/mirror/")) {
+      if (!keptPaths.contains(path)) {
+        store.delete(path);
+      }
+    }
   }
 
   private void stopNodes() {

@@ -9,6 +9,7 @@ import io.froe.simulation.SimulatedProcess;
 import io.froe.testing.history.CheckReport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class SlowTakeoverTest {
@@ -64,6 +65,33 @@ class SlowTakeoverTest {
 
       assertThat(cluster.awaitActiveCoordinator()).isSameAs(takeover.getProcess());
       assertThat(cluster.getSimulation().getProbeCount("coordinator.yielded")).isZero();
+      table.verifyRows();
+    }
+  }
+
+  @Test
+  void earlierOutageDoesNotProlongATakeoverWithoutTheFileStore() throws IOException {
+    try (SimulatedCluster cluster = SimulatedCluster.createBuilder(25).startCluster()) {
+      SimulatedTable table = cluster.createTable();
+      table.putRows("row", 10);
+      SimulatedProcess first = cluster.awaitActiveCoordinator();
+      cluster.setNodeIsolated(first.getName(), true);
+      cluster.getSimulation().runFor(Duration.ofSeconds(60));
+      cluster.setNodeIsolated(first.getName(), false);
+      cluster.getSimulation().runFor(Duration.ofSeconds(20));
+      SimulatedProcess second = cluster.awaitActiveCoordinator();
+      assertThat(second).isNotSameAs(first);
+      String owner = table.findOwner("row");
+
+      cluster.getHdfs().setHostReachable(first.getName(), false);
+      second.crash();
+      cluster.runUntil(() -> first.equals(cluster.getLockService().getElectedProcess()));
+      cluster.startNode(second.getName());
+      cluster.getProcess(owner).crash();
+
+      CompletableFuture<Void> put = table.startPut("row-after", "value");
+      cluster.getSimulation().runFor(Duration.ofSeconds(30));
+      assertThat(put).isCompleted();
       table.verifyRows();
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.DeletedTableSelection;
 import io.froe.protocol.RangeState;
 import io.froe.runtime.Cancellable;
 import io.froe.simulation.SimulatedProcess;
@@ -154,6 +155,25 @@ class WorkIsolationTest {
           .isLessThan(Duration.ofSeconds(40));
       cluster.getAdmin().awaitRecoveriesRetired();
     }
+  }
+
+  @Test
+  void undeletesATableAfterTheReleaseOfItsIsolatedRange() throws IOException {
+    Cancellable defect = injectDefect("range.replay-step", Death.ERROR, Integer.MAX_VALUE);
+    cluster.getProcess(table.findOwner("row")).crash();
+    runWithSupervisor(Duration.ofSeconds(20));
+    defect.cancel();
+    simulation.await(cluster.getClient().deleteTable(table.getName()));
+    DeletedTableSelection selection =
+        DeletedTableSelection.newBuilder().setTable(table.getName()).build();
+
+    assertThatThrownBy(
+            () -> cluster.getAdmin().call(AdminServiceGrpc.getUndeleteTableMethod(), selection))
+        .hasMessageContaining("admin release");
+    releaseRange();
+    cluster.getAdmin().call(AdminServiceGrpc.getUndeleteTableMethod(), selection);
+
+    table.verifyRows();
   }
 
   @Test

@@ -1,0 +1,182 @@
+package io.froe.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import io.froe.runtime.network.PortState;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ClientInterceptors;
+import io.grpc.Deadline;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Confines the calls of a process to one cluster. Terms, incarnations, epochs and table names
+ * repeat among clusters, and so can endpoints.
+ *
+ * <p>Each call carries the caller's cluster ID, and a node with another ID refuses it. A caller
+ * without an ID adopts that of the first node that answers with one. Thread-safe.
+ */
+public final class ClusterTransport implements Transport {
+  /** In a request, an empty value asks for the receiver's ID. Google's clients send none. */
+  private static final Metadata.Key<String> HEADER =
+      Metadata.Key.of("froe-cluster-id", Metadata.ASCII_STRING_MARSHALLER);
+
+  private final Transport transport;
+  private final AtomicReference<String> clusterId = new AtomicReference<>("");
+  private final ClientInterceptor sender = new IdSender();
+
+  public ClusterTransport(Transport transport) {
+    this.transport = transport;
+  }
+
+  /** Returns an empty string until the ID is known. */
+  public String getClusterId() {
+    return requireNonNull(clusterId.get());
+  }
+
+  public void setClusterId(String id) {
+    clusterId.set(id);
+  }
+
+  @Override
+  public Channel getChannel(String endpoint) {
+    return getChannel(endpoint, 0);
+  }
+
+  @Override
+  public Channel getChannel(String endpoint, int connectionIndex) {
+    return ClientInterceptors.intercept(transport.getChannel(endpoint, connectionIndex), sender);
+  }
+
+  @Override
+  public Channel getControlChannel(String endpoint) {
+    return ClientInterceptors.intercept(transport.getControlChannel(endpoint), sender);
+  }
+
+  @Override
+  public void listen(String endpoint, List<ServerServiceDefinition> services) throws IOException {
+    ServerInterceptor checker = new IdChecker(endpoint);
+    transport.listen(
+        endpoint,
+        services.stream().map(service -> ServerInterceptors.intercept(service, checker)).toList());
+  }
+
+  @Override
+  public BulkStreams getBulkStreams() {
+    return transport.getBulkStreams();
+  }
+
+  @Override
+  public CompletableFuture<PortState> probePort(String endpoint, Duration timeout) {
+    return transport.probePort(endpoint, timeout);
+  }
+
+  @Override
+  public Deadline createDeadline(Duration timeout) {
+    return transport.createDeadline(timeout);
+  }
+
+  private static Status createMismatchStatus(String endpoint, String nodeId, String callerId) {
+    return Status.UNAVAILABLE.withDescription(
+        "endpoint=%s belongs to clusterId=%s, but the caller to clusterId=%s. If the cluster was replaced, restart the caller"
+            .formatted(endpoint, nodeId, callerId));
+  }
+
+  private final class IdChecker implements ServerInterceptor {
+    private final String endpoint;
+
+    IdChecker(String endpoint) {
+      this.endpoint = endpoint;
+    }
+
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+        ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+      String nodeId = getClusterId();
+      String callerId = headers.get(HEADER);
+      if (callerId == null || nodeId.isEmpty() || callerId.equals(nodeId)) {
+        return next.startCall(call, headers);
+      }
+      if (!callerId.isEmpty()) {
+        call.close(createMismatchStatus(endpoint, nodeId, callerId), new Metadata());
+        return new ServerCall.Listener<>() {};
+      }
+      return next.startCall(
+          new SimpleForwardingServerCall<>(call) {
+            @Override
+            public void sendHeaders(Metadata responseHeaders) {
+              responseHeaders.put(HEADER, nodeId);
+              super.sendHeaders(responseHeaders);
+            }
+          },
+          headers);
+    }
+  }
+
+  private final class IdSender implements ClientInterceptor {
+    @Override
+    public <Q, R> ClientCall<Q, R> interceptCall(
+        MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+      return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
+        @Override
+        public void start(Listener<R> listener, Metadata headers) {
+          String callerId = getClusterId();
+          headers.put(HEADER, callerId);
+          super.start(
+              callerId.isEmpty() ? new IdAdopter<>(next.authority(), listener) : listener, headers);
+        }
+      };
+    }
+  }
+
+  /** Also discards a response from another cluster than the one that answered first. */
+  private final class IdAdopter<R> extends SimpleForwardingClientCallListener<R> {
+    private final String endpoint;
+    private @Nullable Status mismatch;
+
+    IdAdopter(String endpoint, ClientCall.Listener<R> listener) {
+      super(listener);
+      this.endpoint = endpoint;
+    }
+
+    @Override
+    public void onHeaders(Metadata headers) {
+      String nodeId = headers.get(HEADER);
+      if (nodeId != null
+          && !nodeId.equals(clusterId.updateAndGet(id -> id.isEmpty() ? nodeId : id))) {
+        mismatch = createMismatchStatus(endpoint, nodeId, getClusterId());
+      }
+      super.onHeaders(headers);
+    }
+
+    @Override
+    public void onMessage(R message) {
+      if (mismatch == null) {
+        super.onMessage(message);
+      }
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      super.onClose(mismatch == null ? status : mismatch, trailers);
+    }
+  }
+}
