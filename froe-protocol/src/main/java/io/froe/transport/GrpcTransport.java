@@ -164,7 +164,11 @@ public final class GrpcTransport implements Transport, AutoCloseable {
     InetSocketAddress address = resolveAddress(endpoint);
     credentials.checkListenAddress(address);
     NettyServerBuilder builder =
-        NettyServerBuilder.forAddress(address, credentials.createServerCredentials())
+        NettyServerBuilder.forAddress(
+                address,
+                ObservedNegotiator.observeConnections(
+                    credentials.createServerCredentials(),
+                    (channel, http2) -> ResetReplacer.installHandler(http2)))
             .bossEventLoopGroup(getControlLoop())
             .workerEventLoopGroup(getDataLoops())
             .channelType(EventLoops.SERVER_CHANNEL_TYPE)
@@ -182,6 +186,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
             .intercept(partialRequestLimiter)
             .intercept(unsentResponseLimiter)
             .intercept(new StatusShortener())
+            .intercept(new CallSerializer())
             .addServices(services)
             .addServices(processServices);
 

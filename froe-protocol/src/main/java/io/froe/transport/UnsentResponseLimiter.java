@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the direct memory of responses that gRPC holds for clients that do not read them. Closing
  * a call frees nothing, because its status queues behind its messages. So above the limit, the
- * streams that have waited longest are reset, and their clients see {@code CANCELLED}.
+ * streams that have waited longest are reset, and {@link ResetReplacer} gives them a status.
  *
  * <p>gRPC tells only whether a call's unsent bytes are below its threshold, so the counts are upper
  * bounds. A call with small responses takes no lock here.

@@ -13,8 +13,11 @@ import io.froe.protocol.CommitRequest;
 import io.froe.protocol.CoordinatorServiceGrpc;
 import io.froe.protocol.DirectServiceGrpc;
 import io.froe.protocol.FenceServerRequest;
+import io.froe.protocol.NodeReport;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.ScanRequest;
+import io.froe.protocol.VerdictQuery;
+import io.froe.protocol.VerdictServiceGrpc;
 import io.froe.runtime.Settings;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
@@ -59,6 +62,7 @@ class TransportSecurityTest {
         List.of(
             new BigtableGrpc.BigtableImplBase() {}.bindService(),
             new DirectServiceGrpc.DirectServiceImplBase() {}.bindService(),
+            new VerdictServiceGrpc.VerdictServiceImplBase() {}.bindService(),
             new AdminServiceGrpc.AdminServiceImplBase() {}.bindService(),
             new CoordinatorServiceGrpc.CoordinatorServiceImplBase() {}.bindService()));
   }
@@ -83,6 +87,20 @@ class TransportSecurityTest {
                 "security.ca-file", writeFile(CA.certificatePem()),
                 "security.token-file", writeFile(role + "-token\n")));
     assertThat(callEachKind(settings)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"read, AD", "admin, AD", "node, AA"})
+  void acceptsNodeReportsOnlyFromNodes(String role, String expected) throws IOException {
+    try (GrpcTransport client = GrpcTransport.create(createCertificateSettings(role, CA))) {
+      String query =
+          callMethod(
+              client, VerdictServiceGrpc.getGetVerdictMethod(), VerdictQuery.getDefaultInstance());
+      String report =
+          callMethod(
+              client, VerdictServiceGrpc.getReportNodeMethod(), NodeReport.getDefaultInstance());
+      assertThat(query + report).isEqualTo(expected);
+    }
   }
 
   @Test

@@ -11,6 +11,7 @@ import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.InsecureServerCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Server;
@@ -57,7 +58,11 @@ final class UnsentResponseLimiterTest {
           }
         };
     server =
-        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+        NettyServerBuilder.forAddress(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                ObservedNegotiator.observeConnections(
+                    InsecureServerCredentials.create(),
+                    (connection, http2) -> ResetReplacer.installHandler(http2)))
             .directExecutor()
             .addStreamTracerFactory(limiter)
             .intercept(limiter)
@@ -90,7 +95,7 @@ final class UnsentResponseLimiterTest {
     for (int index = 0; index < callCount; index++) {
       actualCodes.add(codes.poll(30, SECONDS));
     }
-    assertThat(actualCodes).containsOnly(Status.Code.OK, Status.Code.CANCELLED);
+    assertThat(actualCodes).containsOnly(Status.Code.OK, Status.Code.UNAVAILABLE);
     assertThat(Collections.frequency(actualCodes, Status.Code.OK))
         .isBetween(LIMIT_RESPONSE_COUNT - 1, 2 * LIMIT_RESPONSE_COUNT);
   }

@@ -24,7 +24,8 @@ final class AccessInterceptor implements ServerInterceptor {
     AccessRole role =
         authenticator.findRole(
             call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION), headers.get(AUTHORIZATION));
-    if (!checkRole(call, role, AccessPolicy.getRequiredRole(call.getMethodDescriptor()))) {
+    if (!checkRole(
+        call, role, AccessPolicy.getRequiredRole(call.getMethodDescriptor().getFullMethodName()))) {
       return new ServerCall.Listener<>() {};
     }
     return next.startCall(call, headers);

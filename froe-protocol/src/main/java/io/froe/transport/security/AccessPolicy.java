@@ -10,12 +10,17 @@ import io.grpc.MethodDescriptor;
 import java.util.Objects;
 
 /** The role that each call needs. A service that is not listed is internal. */
-final class AccessPolicy {
+public final class AccessPolicy {
   private AccessPolicy() {}
 
-  static AccessRole getRequiredRole(MethodDescriptor<?, ?> method) {
-    String name = Objects.toString(method.getBareMethodName());
-    return switch (Objects.toString(method.getServiceName())) {
+  /** Returns whether the method changes nothing, so that a call of it can always be repeated. */
+  public static boolean isReadOnly(String fullMethodName) {
+    return READ.includes(getRequiredRole(fullMethodName));
+  }
+
+  public static AccessRole getRequiredRole(String fullMethodName) {
+    String name = Objects.toString(MethodDescriptor.extractBareMethodName(fullMethodName));
+    return switch (Objects.toString(MethodDescriptor.extractFullServiceName(fullMethodName))) {
       case "grpc.health.v1.Health" -> ANONYMOUS;
       case "grpc.reflection.v1.ServerReflection",
           "grpc.reflection.v1alpha.ServerReflection",
@@ -37,9 +42,9 @@ final class AccessPolicy {
       case "google.bigtable.admin.v2.BigtableTableAdmin",
           "google.bigtable.admin.v2.BigtableInstanceAdmin",
           "google.longrunning.Operations",
-          "froe.VerdictService",
           "froe.AdminService" ->
           name.startsWith("Get") || name.startsWith("List") ? READ : ADMIN;
+      case "froe.VerdictService" -> name.equals("GetVerdict") ? READ : NODE;
       default -> NODE;
     };
   }
