@@ -24,6 +24,9 @@ final class Replica {
   /** Outlives the DataNode's process, but not a reboot of its machine. */
   OptionalLong notedLength = OptionalLong.empty();
 
+  /** Outlives a reboot and a truncation, but not a rollback of the disk. */
+  int recordedLength;
+
   long generationStamp;
 
   /** Before this time, a power loss reverts the generation stamp of the last lease recovery. */
@@ -41,6 +44,7 @@ final class Replica {
   void syncBytes(int newLength) {
     length = Math.max(length, newLength);
     syncedLength = Math.max(syncedLength, newLength);
+    recordedLength = syncedLength;
     if (!isFenced) {
       notedLength = OptionalLong.of(syncedLength);
     }
@@ -50,18 +54,22 @@ final class Replica {
   void finalizeAt(int finalLength) {
     state = State.FINALIZED;
     length = finalLength;
+    recordedLength = finalLength;
     syncedLength = Math.min(syncedLength, finalLength);
   }
 
-  ReplicaReport createReport() {
-    OptionalLong noted = state == State.FINALIZED ? OptionalLong.of(length) : notedLength;
-    boolean isTrusted = noted.isEmpty() && node.trustsUnverifiedReplicas();
-    return new ReplicaReport(/* isFenced= */ true, length, noted, isTrusted);
+  void truncateTo(int maxLength) {
+    length = Math.min(length, maxLength);
+    syncedLength = Math.min(syncedLength, maxLength);
   }
 
-  boolean isDamagedBeyond(int offset) {
-    return isCorruptIn(offset, length) || notedLength.orElse(0) > Math.max(offset, length);
+  ReplicaReport createReport() {
+    OptionalLong noted = state == State.FINALIZED ? OptionalLong.of(recordedLength) : notedLength;
+    boolean isTrusted = noted.isEmpty() && node.trustsUnverifiedReplicas();
+    OptionalLong recorded = noted.isEmpty() ? OptionalLong.of(recordedLength) : OptionalLong.empty();
+    return new ReplicaReport(/* isFenced= */ true, length, noted, recorded, isTrusted);
   }
+
 
   boolean isCorruptIn(long start, long end) {
     return corruptOffset >= start && corruptOffset < end;

@@ -133,16 +133,9 @@ final class SimulatedFileStore implements FileStore {
           if (file.reportedLength == 0) {
             return List.of();
           }
-          List<LogReplica> replicas =
-              file.replicas.stream()
-                  .map(replica -> replica.node)
-                  .filter(StorageNode::hasReportedBlocks)
-                  .<LogReplica>map(node -> new SimulatedLogReplica(hdfs, calls, path, file, node))
-                  .toList();
-          if (replicas.isEmpty()) {
-            throw new IOException("the NameNode knows no replica of path=" + path);
-          }
-          return replicas;
+          return file.pipeline.stream()
+              .<LogReplica>map(node -> new SimulatedLogReplica(hdfs, calls, path, file, node))
+              .toList();
         });
   }
 

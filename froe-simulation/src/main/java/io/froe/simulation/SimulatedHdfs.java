@@ -118,17 +118,42 @@ public final class SimulatedHdfs {
 
   /**
    * Restarts the DataNode of one replica of an open file with only {@code length} bytes of it, as
-   * after the rollback of its disk. The noted length stays.
+   * after a rollback of its disk that the disk counter misses. The noted length stays.
    */
   public void truncateReplica(String path, int replicaIndex, int length) throws IOException {
     Replica replica = namespace.getFile(path).replicas.get(replicaIndex);
     simulation.writeTrace(() -> "truncate " + path + " to " + length + " on " + replica.node);
     replica.node.kill();
     if (replica.state != Replica.State.FINALIZED) {
-      replica.length = Math.min(replica.length, length);
-      replica.syncedLength = Math.min(replica.syncedLength, length);
+      replica.truncateTo(length);
+      replica.recordedLength = replica.syncedLength;
     }
     replica.node.restart();
+  }
+
+  /**
+   * Restarts the DataNode of one replica, finalized or not, with only {@code length} bytes in its
+   * block file. The noted and the recorded length stay.
+   */
+  public void truncateBlockFile(String path, int replicaIndex, int length) throws IOException {
+    Replica replica = namespace.getFile(path).replicas.get(replicaIndex);
+    simulation.writeTrace(() -> "truncate the block of " + path + " to " + length + " on " + replica.node);
+    replica.node.kill();
+    replica.truncateTo(length);
+    replica.node.restart();
+  }
+
+  /**
+   * Finalizes the replicas of an open file, as does a close that does not reach the NameNode. Has no
+   * effect unless all three are unfenced and have synced every written byte.
+   */
+  public void finalizeReplicas(String path) throws IOException {
+    StoredFile file = namespace.getFile(path);
+    if (file.replicas.stream().filter(replica -> !replica.isFenced && replica.syncedLength == file.writtenLength).count() == REPLICA_COUNT) {
+      simulation.writeTrace(() -> "finalize the replicas of " + path);
+      file.replicas.forEach(replica -> replica.finalizeAt(file.writtenLength));
+      file.isPipelineBroken = true;
+    }
   }
 
   /** Counts the usable replicas outside {@code excludedNodes} that hold all acknowledged bytes. */
@@ -145,20 +170,6 @@ public final class SimulatedHdfs {
     return countIntact(file, file.staleReplicas, excludedNodes);
   }
 
-  /**
-   * Returns whether {@code node} has a replica without a noted length that no other can confirm:
-   * one is lost, and the other is lost too or is damaged in bytes that this one lacks.
-   */
-  public boolean hasLoneUnverifiedReplica(String path, StorageNode node) throws IOException {
-    StoredFile file = namespace.getFile(path);
-    Replica replica = file.findReplica(node);
-    return file.reportedLength > 0
-        && replica != null
-        && replica.createReport().notedLength().isEmpty()
-        && file.replicas.size() < REPLICA_COUNT
-        && file.replicas.stream()
-            .allMatch(other -> other == replica || other.isDamagedBeyond(replica.length));
-  }
 
   /** While unavailable, only syncs of established pipelines and reads of open files succeed. */
   public void setNameNodeAvailable(boolean isAvailable) {
@@ -282,6 +293,7 @@ public final class SimulatedHdfs {
         file,
         avoidedNodes,
         node -> node.isResponsive() || (node.isPaused() && isPauseUndetected(node)));
+    file.pipeline = file.replicas.stream().map(replica -> replica.node).toList();
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.froe.simulation;
 
+import io.froe.runtime.filestore.ReplicaLostException;
 import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.ReplicaReport;
@@ -44,8 +45,11 @@ final class SimulatedLogReplica implements LogReplica {
 
   private ReplicaReport applyFence() throws IOException {
     Replica replica = file.findReplica(node);
-    if (!node.isResponsive() || replica == null) {
-      throw new IOException("node=" + node + " reports no replica of path=" + path);
+    if (!node.isResponsive()) {
+      throw new IOException("node=" + node + " does not respond");
+    }
+    if (replica == null) {
+      throw new ReplicaLostException(node.getHost());
     }
     if (hdfs.hasStockDataNodes()) {
       long length = replica.state == Replica.State.RESTARTED ? 0 : replica.syncedLength;

@@ -23,6 +23,9 @@ final class StoredFile {
   /** The replicas with an older stamp. HDFS never reads them, although their disks are intact. */
   final List<Replica> staleReplicas = new ArrayList<>();
 
+  /** The nodes to which the file was written, whether or not they still have a replica. */
+  List<StorageNode> pipeline = List.of();
+
   byte[] bytes = new byte[0];
   int writtenLength;
 

@@ -120,7 +120,7 @@ final class GuardedDataset {
 
   public void finalizeBlock(ExtendedBlock block, boolean syncsDirectory) throws IOException {
     dataset.finalizeBlock(block, syncsDirectory);
-    fence.forgetReplica(ExtendedBlockId.fromExtendedBlock(block));
+    fence.recordFinalLength(block);
   }
 
   public void invalidate(String blockPoolId, Block[] blocks) throws IOException {

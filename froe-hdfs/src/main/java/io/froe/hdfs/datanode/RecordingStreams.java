@@ -1,5 +1,6 @@
 package io.froe.hdfs.datanode;
 
+import io.froe.hdfs.datanode.LengthRecordFile.LengthRecord;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Failures;
@@ -21,6 +22,7 @@ final class RecordingStreams extends ReplicaOutputStreams {
   private static final int MAX_MEASURED_SYNC_BYTES = 1 << 20;
 
   private final LocalReplica replica;
+  private final LengthRecordFile recordFile;
   private final SyncGate gate;
   private final SyncDelayMonitor delayMonitor;
   private long writtenLength;
@@ -31,6 +33,7 @@ final class RecordingStreams extends ReplicaOutputStreams {
   RecordingStreams(
       ReplicaOutputStreams streams,
       LocalReplica replica,
+      LengthRecordFile recordFile,
       SyncGate gate,
       SyncDelayMonitor delayMonitor) {
     super(
@@ -40,6 +43,7 @@ final class RecordingStreams extends ReplicaOutputStreams {
         replica.getVolume(),
         replica.getFileIoProvider());
     this.replica = replica;
+    this.recordFile = recordFile;
     this.gate = gate;
     this.delayMonitor = delayMonitor;
   }
@@ -88,6 +92,10 @@ final class RecordingStreams extends ReplicaOutputStreams {
     if (!isDirectorySynced) {
       replica.fsyncDirectory();
       isDirectorySynced = true;
+    }
+    if (writtenLength > syncedLength) {
+      LengthRecord record = new LengthRecord(writtenLength, /* isFinal= */ false);
+      delayMonitor.measureSync(() -> recordFile.storeRecord(record));
     }
     syncedLength = writtenLength;
     gate.commitSync(syncedLength);

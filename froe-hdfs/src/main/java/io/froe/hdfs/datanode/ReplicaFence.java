@@ -1,5 +1,9 @@
 package io.froe.hdfs.datanode;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import org.apache.hadoop.hdfs.server.datanode.Replica;
+import io.froe.hdfs.datanode.LengthRecordFile.LengthRecord;
 import io.froe.protocol.ReplicaLengths;
 import java.io.IOException;
 import java.util.Map;
@@ -23,8 +27,7 @@ import org.apache.hadoop.hdfs.server.datanode.fsdataset.FsDatasetSpi;
  * GuardedDataset} resumes none. Thread-safe.
  */
 final class ReplicaFence {
-  private static final int CHUNK_LENGTH = 512;
-  private static final int CHECKSUM_LENGTH = 4;
+  private static final Logger logger = LoggerFactory.getLogger(ReplicaFence.class);
 
   private final FsDatasetSpi<?> dataset;
   private final SyncedLengths syncedLengths;
@@ -60,11 +63,19 @@ final class ReplicaFence {
     ReplicaLengths.Builder lengths =
         ReplicaLengths.newBuilder()
             .setReadableLength(Math.min(replica.getBytesOnDisk(), replica.getBlockDataLength()));
-    if (replica.getState() == ReplicaState.FINALIZED) {
-      lengths.setNotedLength(computeFinalizedLength(replica));
-    } else {
-      notedLength.ifPresent(lengths::setNotedLength);
+    if (notedLength.isPresent()) {
+      return lengths.setNotedLength(notedLength.getAsLong()).build();
     }
+    new LengthRecordFile(replica, ExtendedBlockId.fromExtendedBlock(block))
+        .findRecord()
+        .ifPresent(
+            record -> {
+              if (record.isFinal()) {
+                lengths.setNotedLength(record.length());
+              } else {
+                lengths.setRecordedLength(record.length());
+              }
+            });
     return lengths.build();
   }
 
@@ -83,8 +94,34 @@ final class ReplicaFence {
         : syncedLengths.findLength(blockId);
   }
 
-  /** Discards the state of a replica that has been finalized or deleted. */
+  /** Replaces the noted length of a replica that has just been finalized by a final record. */
+  void recordFinalLength(ExtendedBlock block) throws IOException {
+    ExtendedBlockId blockId = ExtendedBlockId.fromExtendedBlock(block);
+    // A replica without a gate is a copy of a closed file, whose length the NameNode knows.
+    if (gates.containsKey(blockId)) {
+      ReplicaInfo replica = findReplica(block);
+      new LengthRecordFile(replica, blockId)
+          .storeRecord(new LengthRecord(replica.getNumBytes(), /* isFinal= */ true));
+    }
+    forgetNotedLength(blockId);
+  }
+
+  /** Discards the state of a replica that is about to be deleted. */
+  @SuppressWarnings("deprecation") // No other method returns a replica in any state.
   void forgetReplica(ExtendedBlockId blockId) throws IOException {
+    forgetNotedLength(blockId);
+    Replica replica = dataset.getReplica(blockId.getBlockPoolId(), blockId.getBlockId());
+    try {
+      if (replica != null) {
+        new LengthRecordFile(replica, blockId).deleteRecord();
+      }
+    } catch (IOException e) {
+      // One failed disk must not keep the replicas on the others from being deleted.
+      logger.warn("Cannot delete the recorded length of block={}", blockId, e);
+    }
+  }
+
+  private void forgetNotedLength(ExtendedBlockId blockId) throws IOException {
     SyncGate gate = gates.get(blockId);
     if (gate != null) {
       gate.rejectSyncs();
@@ -104,11 +141,4 @@ final class ReplicaFence {
     throw new ReplicaNotFoundException(block);
   }
 
-  /** A restart takes the length from the block file, so only the checksums reveal a truncation. */
-  private static long computeFinalizedLength(ReplicaInfo replica) {
-    long chunkCount =
-        (replica.getMetadataLength() - BlockMetadataHeader.getHeaderSize()) / CHECKSUM_LENGTH;
-    boolean isTruncated = replica.getNumBytes() <= (chunkCount - 1) * CHUNK_LENGTH;
-    return isTruncated ? chunkCount * CHUNK_LENGTH : replica.getNumBytes();
-  }
 }

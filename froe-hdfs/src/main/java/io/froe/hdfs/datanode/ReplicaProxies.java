@@ -13,17 +13,19 @@ import org.apache.hadoop.util.DataChecksum;
 final class ReplicaProxies {
   final class ReceivingReplica {
     private final ReplicaInPipeline replica;
+    private final LengthRecordFile recordFile;
     private final SyncGate gate;
 
-    private ReceivingReplica(ReplicaInPipeline replica, SyncGate gate) {
+    private ReceivingReplica(ReplicaInPipeline replica, LengthRecordFile recordFile, SyncGate gate) {
       this.replica = replica;
+      this.recordFile = recordFile;
       this.gate = gate;
     }
 
     public ReplicaOutputStreams createStreams(boolean isCreate, DataChecksum checksum)
         throws IOException {
       return new RecordingStreams(
-          replica.createStreams(isCreate, checksum), (LocalReplica) replica, gate, delayMonitor);
+          replica.createStreams(isCreate, checksum), (LocalReplica) replica, recordFile, gate, delayMonitor);
     }
 
     /** HDFS calls this when the pipeline fails, and then syncs a possibly incomplete packet. */
@@ -77,7 +79,7 @@ final class ReplicaProxies {
 
   ReplicaInPipeline adaptForReceiver(ExtendedBlockId blockId, ReplicaInPipeline replica) {
     return receivingOverrides.createProxy(
-        replica, new ReceivingReplica(replica, fence.getGate(blockId)));
+        replica, new ReceivingReplica(replica, new LengthRecordFile(replica, blockId), fence.getGate(blockId)));
   }
 
   Replica adaptForSender(ExtendedBlockId blockId, Replica replica) {

@@ -80,6 +80,10 @@ final class SyncedLengths {
   }
 
   private Path getFile(ExtendedBlockId blockId) {
-    return directory.resolve(blockId.getBlockPoolId() + "_" + blockId.getBlockId());
+    return directory.resolve(getFileName(blockId));
+  }
+
+  static String getFileName(ExtendedBlockId blockId) {
+    return blockId.getBlockPoolId() + "_" + blockId.getBlockId();
   }
 }

@@ -11,7 +11,8 @@ public interface LogReplica {
    * Asks the node to acknowledge no further sync of the file. Changes no stored byte, and can be
    * repeated. Blocks for at most the store's timeout for one node.
    *
-   * @throws IOException if the node does not respond, or has no replica
+   * @throws ReplicaLostException if the node responds that it has no replica
+   * @throws IOException if the node does not respond
    */
   ReplicaReport fenceReplica() throws IOException;
 

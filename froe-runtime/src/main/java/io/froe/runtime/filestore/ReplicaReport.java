@@ -8,14 +8,25 @@ import java.util.OptionalLong;
  * @param isFenced false for a stock DataNode, which responds but goes on acknowledging syncs
  * @param readableLength the bytes that the replica holds, whether or not they are corrupt. It is 0
  *     for a replica that a stock DataNode has loaded after a restart.
- * @param notedLength an upper bound of the length that this node has acknowledged, kept apart from
- *     its disk. Empty after a reboot of its machine, and on a stock DataNode.
+ * @param notedLength an upper bound of the length that this node has acknowledged, which no old
+ *     disk image can lower. Empty after a reboot of its machine, unless the replica is finalized.
+ * @param recordedLength the length of the node's last sync according to its disk, if there is no
+ *     noted length. It reveals a truncated replica, but is rolled back together with the disk.
  * @param isTrusted the operator accepts this replica, which has no noted length, if no other
  *     responds
  */
 public record ReplicaReport(
-    boolean isFenced, long readableLength, OptionalLong notedLength, boolean isTrusted) {
+    boolean isFenced, long readableLength, OptionalLong notedLength, OptionalLong recordedLength, boolean isTrusted) {
   public ReplicaReport(boolean isFenced, long readableLength, OptionalLong notedLength) {
-    this(isFenced, readableLength, notedLength, /* isTrusted= */ false);
+    this(isFenced, readableLength, notedLength, OptionalLong.empty(), /* isTrusted= */ false);
+  }
+
+  /** Returns the length of the node's last sync, or 0 if it does not know it. */
+  public long getSyncedLength() {
+    return notedLength.orElse(recordedLength.orElse(0));
+  }
+
+  public boolean isTruncated() {
+    return readableLength < getSyncedLength();
   }
 }

@@ -1,5 +1,7 @@
 package io.froe.storage.filestore;
 
+import org.apache.hadoop.hdfs.server.datanode.ReplicaNotFoundException;
+import io.froe.runtime.filestore.ReplicaLostException;
 import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -127,20 +129,26 @@ final class DataNodeClient implements Closeable {
       throws IOException {
     try {
       ReplicaLengths lengths = ReplicaLengths.parseFrom(callExtension(node, call));
-      // Every node has acknowledged the length that the NameNode knows.
       return new ReplicaReport(
           isFence,
           lengths.getReadableLength(),
-          lengths.hasNotedLength()
-              ? OptionalLong.of(Math.max(lengths.getNotedLength(), block.getBlockSize()))
-              : OptionalLong.empty(),
+          decodeSyncedLength(lengths.hasNotedLength(), lengths.getNotedLength(), block),
+          decodeSyncedLength(lengths.hasRecordedLength(), lengths.getRecordedLength(), block),
           lengths.getIsTrusted());
     } catch (RemoteException e) {
+      if (e.getClassName().equals(ReplicaNotFoundException.class.getName())) {
+        throw new ReplicaLostException(node.getXferAddr());
+      }
       if (!isUnknownProtocol(e)) {
         throw e;
       }
       return requestStockReport(node, block);
     }
+  }
+
+  /** Every node has acknowledged the length that the NameNode knows. */
+  private static OptionalLong decodeSyncedLength(boolean isPresent, long length, LocatedBlock block) {
+    return isPresent ? OptionalLong.of(Math.max(length, block.getBlockSize())) : OptionalLong.empty();
   }
 
   private ReplicaReport requestStockReport(DatanodeInfo node, LocatedBlock block)

@@ -214,13 +214,14 @@ public final class HdfsFileStore implements FileStore, Closeable {
     if (block == null || block.getBlockSize() == 0) {
       return List.of();
     }
-    if (block.getLocations().length == 0) {
+    List<DatanodeInfo> nodes = LogPipelines.listNodes(client, resolvePath(path), block);
+    if (nodes.isEmpty()) {
       throw new IOException(
           "file="
               + resolvePath(path)
               + " has synced bytes, but no DataNode has reported a replica");
     }
-    return Arrays.stream(block.getLocations())
+    return nodes.stream()
         .<LogReplica>map(
             node ->
                 new HdfsLogReplica(dataNodeClient, readContext, resolvePath(path), blocks, node))

@@ -85,6 +85,10 @@ final class HdfsWritableFile implements WritableFile {
       stream.hsync();
       // A block that has just been filled is synced by its end, and has no pipeline any more.
       checkPipeline(/* isRequired= */ length % blockSize != 0);
+      boolean isLogFile = maxLength < blockSize;
+      if (isLogFile && syncedLength == 0 && length > 0) {
+        LogPipelines.storePipeline(client, getInodePath(), getLastPipeline());
+      }
       syncedLength = length;
     } catch (IOException e) {
       failure = e;
@@ -147,12 +151,16 @@ final class HdfsWritableFile implements WritableFile {
    * after all earlier edits are synced.
    */
   private void confirmClosed() throws IOException {
-    // This name survives a rename of the directory.
-    String inodePath = "/.reserved/.inodes/" + stream.getFileId();
+    String inodePath = getInodePath();
     client.setTimes(inodePath, System.currentTimeMillis(), /* atime= */ -1);
     if (!client.isFileClosed(inodePath)) {
       throw new IOException("the close of file=" + path + " was lost in a NameNode failure");
     }
+  }
+
+  /** Returns a name of the file that survives a rename of its directory. */
+  private String getInodePath() {
+    return "/.reserved/.inodes/" + stream.getFileId();
   }
 
   private void checkUsable() throws IOException {

@@ -112,7 +112,7 @@ final class ReplicaScan {
   /** The locations of an incomplete block are only those that the NameNode once chose for it. */
   private int countBlock(LocatedBlock block, boolean isComplete) {
     List<CompletableFuture<Boolean>> responses =
-        Arrays.stream(block.getLocations())
+        LogPipelines.removeDuplicates(Arrays.asList(block.getLocations())).stream()
             .filter(node -> node.isInService() && !block.isCorrupt())
             .map(node -> isComplete ? pingOnce(node) : checkOpenReplica(node, block))
             .toList();
@@ -129,7 +129,7 @@ final class ReplicaScan {
 
   private boolean hasSyncedBytes(DatanodeInfo node, LocatedBlock block) throws IOException {
     ReplicaReport report = dataNodeClient.inspectReplica(node, block);
-    return report.readableLength() >= report.notedLength().orElse(block.getBlockSize());
+    return !report.isTruncated() && report.readableLength() >= block.getBlockSize();
   }
 
   private CompletableFuture<Boolean> pingOnce(DatanodeInfo node) {

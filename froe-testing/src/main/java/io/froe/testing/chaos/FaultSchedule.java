@@ -153,12 +153,6 @@ final class FaultSchedule {
     awaitStableCluster(injection);
     if (!injection.damagedDisks.isEmpty() && workload.getHistory().getViolations().isEmpty()) {
       checkReplicasRestored();
-      if (injection.trustsUnverifiedReplicas) {
-        injectFault(
-            new Fault("restart-all-datanodes", PowerLoss::revokeTrust),
-            seed,
-            /* losesTwoDisks= */ false);
-      }
     }
   }
 

@@ -45,8 +45,6 @@ final class Injection {
   /** The DataNodes whose replicas this fault has deleted, rolled back or corrupted. */
   final Set<Node> damagedDisks = new LinkedHashSet<>();
 
-  boolean hasLostNotedLengths;
-  boolean trustsUnverifiedReplicas;
   private final List<String> steps = new ArrayList<>();
   private final Set<Node> failedNodes = new LinkedHashSet<>();
   private final Set<String> affectedServers = new TreeSet<>();

@@ -27,7 +27,6 @@ final class PowerLoss {
   static void cutPower(Injection fault) throws IOException {
     fault.killAllNodes();
     fault.addStep("drop unsynced bytes and noted lengths");
-    fault.hasLostNotedLengths = true;
     List<Path> noteFiles = Disks.listFiles(fault.cluster.getSyncedLengthDirectory());
     for (Node node : fault.cluster.getNodes(Role.DATANODE)) {
       String uuid = Disks.findDataNodeUuid(node.dataDirectory()).orElse(null);
@@ -41,7 +40,6 @@ final class PowerLoss {
 
   /**
    * Stops all processes and destroys two disks, which include those that {@code fault} has damaged.
-   * After a power loss it acts as the operator, who has to vouch for lone replicas of open files.
    */
   static void stopAllAndDestroyTwoDisks(Injection fault) throws IOException {
     if (fault.random.nextBoolean()) {
@@ -58,29 +56,9 @@ final class PowerLoss {
     for (Node node : nodes.subList(0, REPLICA_COUNT - 1)) {
       fault.destroyDisk(node);
     }
-    if (fault.hasLostNotedLengths) {
-      startDataNodes(fault, /* trustsUnverifiedReplicas= */ true);
-    }
   }
 
-  /** Restarts all DataNodes without the setting that {@link #stopAllAndDestroyTwoDisks} made. */
-  static void revokeTrust(Injection fault) throws IOException {
-    fault.killNodes(fault.cluster.getNodes(Role.DATANODE));
-    startDataNodes(fault, /* trustsUnverifiedReplicas= */ false);
-  }
 
-  private static void startDataNodes(Injection fault, boolean trustsUnverifiedReplicas)
-      throws IOException {
-    Map<String, String> overrides =
-        Map.of(
-            HdfsDaemonSettings.TRUST_UNVERIFIED_REPLICAS.key(),
-            String.valueOf(trustsUnverifiedReplicas));
-    fault.addStep("start all DataNodes with " + overrides);
-    fault.trustsUnverifiedReplicas = trustsUnverifiedReplicas;
-    for (Node node : fault.cluster.getNodes(Role.DATANODE)) {
-      fault.cluster.startNode(node.name(), overrides);
-    }
-  }
 
   private static void dropUnsyncedBytes(Node node, List<Path> noteFiles) throws IOException {
     for (ReplicaFile replica : ReplicaFile.listReplicas(List.of(node))) {

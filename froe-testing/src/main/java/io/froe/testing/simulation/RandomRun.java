@@ -231,14 +231,12 @@ public final class RandomRun {
   }
 
   private void awaitStableCluster() {
-    Runnable revokeTrust = actions.storage.trustLoneReplicas();
     runSupervised(
         () -> {
           do {
             cluster.getAdmin().awaitServing();
           } while (cluster.startStoppedNodes());
         });
-    revokeTrust.run();
   }
 
   /** Restarts nodes meanwhile, as a supervisor does: a fenced server halts when it finds out. */

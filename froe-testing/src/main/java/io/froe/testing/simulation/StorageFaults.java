@@ -151,15 +151,6 @@ final class StorageFaults {
     damagedNodes.retainAll(corruptNodes);
   }
 
-  /** Acts as the operator: vouches for the last replica of an open file after a reboot. */
-  Runnable trustLoneReplicas() {
-    List<StorageNode> nodes = hdfs.getNodes().stream().filter(this::hasLoneReplica).toList();
-    for (StorageNode node : nodes) {
-      simulation.countProbe("fault.lone-replica-trusted");
-      node.setTrustsUnverifiedReplicas(true);
-    }
-    return () -> nodes.forEach(node -> node.setTrustsUnverifiedReplicas(false));
-  }
 
   /** Returns whether the promises cover the loss of {@code nodes} after the earlier damage. */
   boolean isLossTolerated(Set<StorageNode> nodes) {
@@ -186,9 +177,6 @@ final class StorageFaults {
     }
   }
 
-  private boolean hasLoneReplica(StorageNode node) {
-    return !listFiles(path -> hdfs.hasLoneUnverifiedReplica(path, node)).isEmpty();
-  }
 
   /** Returns all DataNodes, first those of an under-replicated file or else of an open one. */
   private List<StorageNode> drawTargets() {

@@ -113,6 +113,17 @@ class LoneReplicaIT {
   }
 
   @Test
+  void sealsFromOneRebootedReplicaOnceTheOtherNodesReturnEmpty() throws IOException {
+    hdfs.killNodes(hdfs.cluster.getNodes());
+    rebootDataNodes();
+    hdfs.cluster.destroyNode(nodes.get(1).name());
+    hdfs.cluster.destroyNode(nodes.get(2).name());
+    hdfs.startNodes(hdfs.cluster.getNodes());
+
+    log.assertRecovered(log.startSeal());
+  }
+
+  @Test
   void keepsTheReplicasOfStoppedNodesThroughLeaseRecoveryRequests() throws IOException {
     hdfs.killNodes(nodes.subList(2, 3));
 

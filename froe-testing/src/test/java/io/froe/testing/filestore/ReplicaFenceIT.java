@@ -179,11 +179,30 @@ class ReplicaFenceIT {
     hdfs.startNodes(getDataNodes());
 
     assertThat(fenceReplica(path, 0))
-        .isEqualTo(new ReplicaReport(true, 8192, OptionalLong.empty(), /* isTrusted= */ true));
+        .isEqualTo(new ReplicaReport(true, 8192, OptionalLong.empty(), notedLength, /* isTrusted= */ true));
     assertThat(fenceReplica(path, 2))
-        .isEqualTo(new ReplicaReport(true, 8192, OptionalLong.empty()));
+        .isEqualTo(new ReplicaReport(true, 8192, OptionalLong.empty(), notedLength, /* isTrusted= */ false));
     hdfs.store.delete(path);
     awaitDeletion(blockFiles);
+  }
+
+  @Test
+  void reportsTheWrittenLengthOfTruncatedFinalizedReplicasAfterAReboot() throws IOException {
+    String path = "/finalized";
+    writeLogFile(path).close();
+    Polling.waitUntil("the replicas are reported", TIMEOUT, () -> hdfs.findReplicaNodes(path).size() == 3);
+    LogReplica replica = findReplica(path, 0);
+    Path blockFile = findBlockFiles(path).get(0);
+    hdfs.killNodes(getDataNodes().subList(0, 1));
+    FileUtils.deleteDirectory(hdfs.cluster.getSyncedLengthDirectory().toFile());
+    try (FileChannel truncated = FileChannel.open(blockFile, WRITE)) {
+      truncated.truncate(SYNCED_LENGTH - 1);
+    }
+    // Without the other replicas, the NameNode does not replace this one.
+    hdfs.killNodes(getDataNodes().subList(1, 3));
+    hdfs.startNodes(getDataNodes().subList(0, 1));
+
+    assertThat(replica.fenceReplica().notedLength()).hasValue(SYNCED_LENGTH);
   }
 
   @Test

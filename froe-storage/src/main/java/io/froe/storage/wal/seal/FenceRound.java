@@ -1,5 +1,9 @@
 package io.froe.storage.wal.seal;
 
+import java.util.HashSet;
+import java.util.Set;
+import io.froe.runtime.filestore.ReplicaLostException;
+import java.util.Collections;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.ReadableFile;
@@ -34,6 +38,7 @@ final class FenceRound {
   private final List<Response> responses = new ArrayList<>();
   private final List<String> outcomes = new ArrayList<>();
   private final Map<Response, Long> corruptOffsets = new LinkedHashMap<>();
+  private final Set<String> lostNodeNames = new HashSet<>();
   private boolean isVerified;
 
   FenceRound(Environment environment, Executor executor, List<LogReplica> replicas) {
@@ -63,7 +68,11 @@ final class FenceRound {
   }
 
   OptionalLong findUpperBound(boolean hasWaited) {
-    return SealedLength.findUpperBound(getReports(), corruptOffsets.values(), hasWaited);
+    List<Long> validLengths = new ArrayList<>(corruptOffsets.values());
+    // A node that has taken a new identity can be listed under both.
+    responses.forEach(response -> lostNodeNames.remove(response.replica().getNodeName()));
+    validLengths.addAll(Collections.nCopies(lostNodeNames.size(), 0L));
+    return SealedLength.findUpperBound(getReports(), validLengths, hasWaited);
   }
 
   boolean isBoundSynced() {
@@ -148,6 +157,9 @@ final class FenceRound {
       ReplicaReport report = environment.await(request.report);
       responses.add(new Response(request.replica, report));
       outcomes.add("node=" + node + " responded with " + report);
+    } catch (ReplicaLostException e) {
+      lostNodeNames.add(node);
+      outcomes.add(e.getMessage());
     } catch (IOException e) {
       outcomes.add("node=" + node + " failed with " + e);
     }

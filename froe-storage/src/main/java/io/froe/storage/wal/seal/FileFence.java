@@ -1,5 +1,7 @@
 package io.froe.storage.wal.seal;
 
+import java.util.ArrayList;
+import java.util.List;
 import static io.froe.storage.wal.seal.LogSealer.addClockMargin;
 
 import io.froe.runtime.Backoff;
@@ -38,6 +40,8 @@ final class FileFence {
   /** Below the read lease, which runs out meanwhile, and below the time of a copy under load. */
   private static final Duration ALL_RESPONSES_TIMEOUT = Duration.ofMillis(100);
 
+  private static final Duration ALL_READS_TIMEOUT = Duration.ofMillis(300);
+
   private final SealContext context;
   private final Environment environment;
   private final FencedFile file;
@@ -48,7 +52,6 @@ final class FileFence {
   private OptionalLong waitStartNanos = OptionalLong.empty();
   private boolean hasStockReplica;
   private boolean awaitsCheckExpiry;
-  private boolean isLengthSynced;
 
   /**
    * Sends the fence requests.
@@ -75,14 +78,35 @@ final class FileFence {
     return hasStockReplica;
   }
 
-  /** Waits briefly for the remaining responses, which {@link #isLengthSynced} needs. */
+  /** Waits briefly for the remaining responses, which {@link #readEachReplica} needs. */
   void awaitAllResponses() throws IOException {
     awaitRound().awaitAllOutcomes(ALL_RESPONSES_TIMEOUT);
   }
 
-  /** Returns whether three nodes have fsynced all that the running {@link #readFile} reads. */
-  boolean isLengthSynced() {
-    return isLengthSynced;
+  /**
+   * Applies {@code read} to each replica alone, concurrently. Called within {@link #readFile}.
+   *
+   * @return empty unless all three nodes have fsynced {@code length} bytes, and the read promptly
+   *     succeeds on each
+   */
+  <T> Optional<T> readEachReplica(long length, FencedFile.FileRead<T> read) throws IOException {
+    FenceRound current = awaitRound();
+    if (!current.isBoundSynced()) {
+      return Optional.empty();
+    }
+    List<CompletableFuture<T>> results = new ArrayList<>();
+    for (Response response : current.getResponses()) {
+      results.add(
+          Environment.submitTask(
+              context.copyExecutor(), () -> readReplicas(List.of(response), length, read)));
+    }
+    CompletableFuture<Boolean> isIntact =
+        CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+            .handle((unused, failure) -> failure == null);
+    environment.schedule(ALL_READS_TIMEOUT, () -> isIntact.complete(false));
+    return environment.await(isIntact)
+        ? Optional.of(environment.await(results.get(0)))
+        : Optional.empty();
   }
 
   /**
@@ -108,7 +132,7 @@ final class FileFence {
           leaseRecovery.pollClosed();
         }
         if (!awaitsCheckExpiry) {
-          reportDelay("no replica is known to be complete: " + current.describeOutcomes());
+          reportDelay("no replica is known to be complete. That takes one noted length, two recorded lengths or responses from all three DataNodes, and a replica that is not truncated: " + current.describeOutcomes());
         }
       } catch (IOException e) {
         round = startRound();
@@ -159,8 +183,7 @@ final class FileFence {
       try {
         OptionalLong length = findCompleteLength(current, linkedLength);
         if (length.isPresent()) {
-          isLengthSynced = current.isBoundSynced();
-          return Optional.of(readReplicas(current, length.getAsLong(), read));
+          return Optional.of(readReplicas(current.getResponses(), length.getAsLong(), read));
         }
       } catch (CorruptLogException | CombinedReplicas.UnreadableException e) {
         environment.reachProbe("wal.seal-next-replica");
@@ -196,7 +219,7 @@ final class FileFence {
       return OptionalLong.empty();
     }
     Duration validity =
-        readReplicas(current, stockLength, file::readHeader).directoryCheckValidity();
+        readReplicas(current.getResponses(), stockLength, file::readHeader).directoryCheckValidity();
     if (current.getStartNanos() - renameNanos < addClockMargin(validity).toNanos()) {
       awaitsCheckExpiry = true;
       return OptionalLong.empty();
@@ -233,9 +256,9 @@ final class FileFence {
                 >= LastReplicaWait.DURATION_NANOS);
   }
 
-  private <T> T readReplicas(FenceRound current, long length, FencedFile.FileRead<T> read)
+  private <T> T readReplicas(List<Response> responses, long length, FencedFile.FileRead<T> read)
       throws IOException {
-    try (ReadableFile replicas = new CombinedReplicas(current.getResponses(), length)) {
+    try (ReadableFile replicas = new CombinedReplicas(responses, length)) {
       return read.readFrom(new BatchReader(replicas, file.getPath(), length));
     }
   }

@@ -1,5 +1,7 @@
 package io.froe.storage.wal.seal;
 
+import io.froe.storage.wal.format.BatchReader;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -212,12 +214,7 @@ final class SealAttempt {
         readFile(
                 number,
                 OptionalLong.empty(),
-                reader ->
-                    fence != null && fence.isLengthSynced()
-                        ? file.keepTail(reader)
-                        : environment.await(
-                            Environment.submitTask(
-                                context.copyExecutor(), () -> file.copyTail(reader))))
+                reader -> keepOrCopyTail(file, fence, reader))
             .orElseThrow(
                 () ->
                     new CorruptLogException(
@@ -225,6 +222,14 @@ final class SealAttempt {
     Optional<LogExtent> prefix = announcePrefix(number, tail.kept());
     tail.copy().ifPresent(listener::acceptExtent);
     return Stream.concat(prefix.stream(), tail.copy().stream()).toList();
+  }
+
+  private FencedFile.Tail keepOrCopyTail(FencedFile file, @Nullable FileFence fence, BatchReader reader) throws IOException {
+    Optional<FencedFile.Tail> keptTail =
+        fence == null ? Optional.empty() : fence.readEachReplica(reader.getLength(), file::keepTail);
+    return keptTail.isPresent()
+        ? keptTail.get()
+        : environment.await(Environment.submitTask(context.copyExecutor(), () -> file.copyTail(reader)));
   }
 
   private Deque<LogExtent> findLinkedExtents(FileLink lastLink, long firstFileNumber)

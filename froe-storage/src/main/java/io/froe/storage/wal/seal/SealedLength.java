@@ -1,5 +1,6 @@
 package io.froe.storage.wal.seal;
 
+import java.util.LongSummaryStatistics;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReplicaReport;
 import java.util.Collection;
@@ -15,33 +16,38 @@ final class SealedLength {
    * Returns a length that includes every acknowledged byte, or empty if {@code reports} prove none.
    *
    * <p>An acknowledgment needs all three nodes, so any fenced node's noted length is such a bound.
-   * A reboot loses the note, and that replica could be an old image of its disk. Then the longest
-   * replica counts, provided that one of those compared is intact. A trusted replica needs no
-   * second one, but yields to a longer one: the operator trusts a whole node for the sake of one
-   * file.
+   * A reboot loses the note. Then the longest replica counts if every node has responded and one
+   * replica shows no damage. Otherwise it takes the recorded lengths of two nodes, because one could
+   * be from a disk image that is too recent for the disk counter. A trusted replica needs no second
+   * one, but yields to a longer one: the operator trusts a whole node for the sake of one file.
    *
    * @param reports of the replicas in which no corruption has been found
-   * @param corruptOffsets the offset of the first corrupt chunk of each other replica
-   * @param hasWaited whether the missing replicas have had enough time to respond
+   * @param validLengths the offset of the first corrupt chunk of each other replica; 0 if it is lost
+   * @param hasWaited whether the missing replicas have had time to contradict the others
    */
   static OptionalLong findUpperBound(
-      Collection<ReplicaReport> reports, Collection<Long> corruptOffsets, boolean hasWaited) {
+      Collection<ReplicaReport> reports, Collection<Long> validLengths, boolean hasWaited) {
     List<ReplicaReport> fenced = reports.stream().filter(ReplicaReport::isFenced).toList();
     OptionalLong notedBound =
         fenced.stream().flatMapToLong(report -> report.notedLength().stream()).min();
-    long rebootedCount = fenced.stream().filter(report -> report.notedLength().isEmpty()).count();
+    List<ReplicaReport> candidates =
+        fenced.stream().filter(report -> report.notedLength().isEmpty() && !report.isTruncated()).toList();
+    LongSummaryStatistics recordedLengths =
+        fenced.stream().flatMapToLong(report -> report.recordedLength().stream()).summaryStatistics();
     boolean hasIntactReplica =
-        fenced.size() + corruptOffsets.size() >= FileStore.REPLICA_COUNT
-            ? rebootedCount > 0
-            : hasWaited
-                && (rebootedCount == 2 || fenced.stream().anyMatch(ReplicaReport::isTrusted));
-    if (!hasIntactReplica) {
-      return notedBound;
-    }
-    long longest =
-        Stream.concat(fenced.stream().map(ReplicaReport::readableLength), corruptOffsets.stream())
+        fenced.size() + validLengths.size() >= FileStore.REPLICA_COUNT
+            ? !candidates.isEmpty()
+            : hasWaited && candidates.stream().anyMatch(ReplicaReport::isTrusted);
+    long bound =
+        Stream.concat(fenced.stream().map(ReplicaReport::readableLength), validLengths.stream())
             .reduce(0L, Math::max);
-    return OptionalLong.of(Math.min(longest, notedBound.orElse(longest)));
+    if (!hasIntactReplica) {
+      if (!hasWaited || recordedLengths.getCount() < 2) {
+        return notedBound;
+      }
+      bound = Math.max(bound, recordedLengths.getMax());
+    }
+    return OptionalLong.of(Math.min(bound, notedBound.orElse(bound)));
   }
 
   /** Returns whether all three nodes have fsynced, and still hold, the bytes up to the bound. */

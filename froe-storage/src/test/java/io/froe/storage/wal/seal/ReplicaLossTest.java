@@ -233,28 +233,28 @@ class ReplicaLossTest {
     nodes.get(1).destroyDisk();
     nodes.get(2).setDiskStalled(false);
     nodes.forEach(StorageNode::restart);
-    assertThatThrownBy(log::sealLog).isInstanceOf(CorruptLogException.class);
-
-    nodes.get(2).setTrustsUnverifiedReplicas(true);
+    
     log.assertRecovered(log.sealLog());
     assertThat(log.simulation.getProbeCount("wal.seal-verifies-replicas")).isPositive();
   }
 
   @Test
   void waitsOnceForAMissingNodeThatSeveralFilesShare() throws IOException {
-    try (LogFixture threeNodes = new LogFixture(2, 3)) {
-      threeNodes.startWriter();
-      threeNodes.writeRecords(50, 100);
-      threeNodes.writerProcess.crash();
-      threeNodes.hdfs.getNodes().forEach(StorageNode::cutPower);
-      threeNodes.hdfs.getNodes().get(0).destroyDisk();
-      threeNodes.hdfs.getNodes().forEach(StorageNode::restart);
+    try (LogFixture fourNodes = new LogFixture(2, 4)) {
+      fourNodes.startWriter();
+      fourNodes.writeRecords(50, 100);
+      fourNodes.writerProcess.crash();
+      fourNodes.hdfs.getNodes().forEach(StorageNode::cutPower);
+      fourNodes.hdfs.getNodes().forEach(StorageNode::restart);
+      List<StorageNode> sharedNodes = new ArrayList<>(fourNodes.getCurrentFileNodes());
+      sharedNodes.retainAll(fourNodes.hdfs.getReplicaNodes(LogFixture.getPath(2)));
+      sharedNodes.get(0).kill();
 
-      CompletableFuture<SealedLog> seal = threeNodes.startSeal(1);
-      threeNodes.simulation.runFor(ofSeconds(5));
+      CompletableFuture<SealedLog> seal = fourNodes.startSeal(1);
+      fourNodes.simulation.runFor(ofSeconds(5));
       assertThat(seal).isNotDone();
-      threeNodes.simulation.runUntil(seal::isDone, ofSeconds(4));
-      threeNodes.assertRecovered(threeNodes.simulation.await(seal));
+      fourNodes.simulation.runUntil(seal::isDone, ofSeconds(4));
+      fourNodes.assertRecovered(fourNodes.simulation.await(seal));
     }
   }
 
@@ -294,8 +294,8 @@ class ReplicaLossTest {
   @Test
   void boundsTheLengthOnlyByANoteOrAnIntactReplica() {
     ReplicaReport truncated = new ReplicaReport(true, 512, OptionalLong.of(2048));
-    ReplicaReport oldImage = new ReplicaReport(true, 1024, OptionalLong.empty());
-    ReplicaReport rebooted = new ReplicaReport(true, 1536, OptionalLong.empty());
+    ReplicaReport oldImage = createRebootedReport(1024);
+    ReplicaReport rebooted = createRebootedReport(1536);
     ReplicaReport stock = new ReplicaReport(false, 1536, OptionalLong.empty());
 
     assertThat(SealedLength.findUpperBound(List.of(truncated, oldImage), List.of(), true))
@@ -311,6 +311,82 @@ class ReplicaLossTest {
     assertThat(
             SealedLength.findUpperBound(List.of(truncated, oldImage, rebooted), List.of(), false))
         .hasValue(1536);
+  }
+
+  @Test
+  void needsAllThreeReplicasThatHaveNoRecordedLength() {
+    ReplicaReport report = new ReplicaReport(true, 512, OptionalLong.empty());
+
+    assertThat(SealedLength.findUpperBound(List.of(report, createRebootedReport(512)), List.of(), true)).isEmpty();
+    assertThat(SealedLength.findUpperBound(List.of(report, report, report), List.of(), false)).hasValue(512);
+  }
+
+  @Test
+  void waitsWithoutTimeoutForTheIntactReplicaBesideTwoTruncatedRebootedOnes() throws IOException {
+    List<StorageNode> nodes = writeRecords();
+    log.writerProcess.crash();
+    log.hdfs.truncateBlockFile(LogFixture.getPath(1), 0, 2 * Chunks.LENGTH);
+    log.hdfs.truncateBlockFile(LogFixture.getPath(1), 1, 2 * Chunks.LENGTH);
+    nodes.forEach(StorageNode::cutPower);
+    nodes.subList(0, 2).forEach(StorageNode::restart);
+
+    CompletableFuture<SealedLog> seal = log.startSeal(1);
+    log.simulation.runFor(ofSeconds(100));
+    assertThat(seal).isNotDone();
+    nodes.get(2).restart();
+
+    log.assertRecovered(log.simulation.await(seal));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void sealsFromOneRebootedReplicaOnceTheOtherNodesReportTheirLoss(int intactIndex) throws IOException {
+    List<StorageNode> nodes = writeRecords();
+    log.writerProcess.crash();
+    log.hdfs.getNodes().forEach(StorageNode::cutPower);
+    nodes.remove(intactIndex);
+    nodes.forEach(StorageNode::destroyDisk);
+    log.hdfs.getNodes().forEach(StorageNode::restart);
+
+    CompletableFuture<SealedLog> seal = log.startSeal(1);
+    log.simulation.runUntil(seal::isDone, ofSeconds(5));
+
+    log.assertRecovered(log.simulation.await(seal));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 512, Integer.MAX_VALUE})
+  void prefersIntactReplicasToATruncatedFinalizedOne(int lostByteCount) throws IOException {
+    writeRecords();
+    String path = LogFixture.getPath(1);
+    log.writerProcess.crash();
+    log.hdfs.finalizeReplicas(path);
+    log.hdfs.getNodes().forEach(StorageNode::cutPower);
+    log.hdfs.truncateBlockFile(path, 0, Math.max(0, log.hdfs.getFileBytes(path).length - lostByteCount));
+    log.hdfs.getNodes().forEach(StorageNode::restart);
+    assertThat(log.directStore.listLogReplicas(path).get(0).fenceReplica().notedLength()).isPresent();
+
+    log.assertRecovered(log.sealLog());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void copiesATailThatIsCorruptOnTwoReplicas(int intactIndex) throws IOException {
+    List<StorageNode> nodes = writeRecords();
+    log.writerProcess.crash();
+    String path = LogFixture.getPath(1);
+    int offset = log.hdfs.getFileBytes(path).length - 100;
+    log.hdfs.corruptReplica(path, (intactIndex + 1) % 3, offset, /* isSilent= */ false);
+    log.hdfs.corruptReplica(path, (intactIndex + 2) % 3, offset, /* isSilent= */ true);
+
+    SealedLog sealed = log.sealLog();
+    nodes.get(intactIndex).destroyDisk();
+
+    log.assertRecovered(sealed);
+  }
+
+  private static ReplicaReport createRebootedReport(long length) {
+    return new ReplicaReport(true, length, OptionalLong.empty(), OptionalLong.of(length), /* isTrusted= */ false);
   }
 
   /** Returns the nodes of the file that holds the records. */
