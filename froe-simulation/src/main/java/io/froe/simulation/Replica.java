@@ -66,10 +66,10 @@ final class Replica {
   ReplicaReport createReport() {
     OptionalLong noted = state == State.FINALIZED ? OptionalLong.of(recordedLength) : notedLength;
     boolean isTrusted = noted.isEmpty() && node.trustsUnverifiedReplicas();
-    OptionalLong recorded = noted.isEmpty() ? OptionalLong.of(recordedLength) : OptionalLong.empty();
+    OptionalLong recorded =
+        noted.isEmpty() ? OptionalLong.of(recordedLength) : OptionalLong.empty();
     return new ReplicaReport(/* isFenced= */ true, length, noted, recorded, isTrusted);
   }
-
 
   boolean isCorruptIn(long start, long end) {
     return corruptOffset >= start && corruptOffset < end;

@@ -140,6 +140,14 @@ final class SimulatedFileStore implements FileStore {
   }
 
   @Override
+  public List<String> listUnresponsiveNodes() {
+    return hdfs.getNodes().stream()
+        .filter(node -> !node.isResponsive())
+        .map(StorageNode::getHost)
+        .toList();
+  }
+
+  @Override
   public List<FileEntry> listDirectory(String path) throws IOException {
     return calls.call(FileOperation.LIST, path, () -> namespace.listDirectory(path));
   }

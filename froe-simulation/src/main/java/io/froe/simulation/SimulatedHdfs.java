@@ -137,19 +137,23 @@ public final class SimulatedHdfs {
    */
   public void truncateBlockFile(String path, int replicaIndex, int length) throws IOException {
     Replica replica = namespace.getFile(path).replicas.get(replicaIndex);
-    simulation.writeTrace(() -> "truncate the block of " + path + " to " + length + " on " + replica.node);
+    simulation.writeTrace(
+        () -> "truncate the block of " + path + " to " + length + " on " + replica.node);
     replica.node.kill();
     replica.truncateTo(length);
     replica.node.restart();
   }
 
   /**
-   * Finalizes the replicas of an open file, as does a close that does not reach the NameNode. Has no
-   * effect unless all three are unfenced and have synced every written byte.
+   * Finalizes the replicas of an open file, as does a close that does not reach the NameNode. Has
+   * no effect unless all three are unfenced and have synced every written byte.
    */
   public void finalizeReplicas(String path) throws IOException {
     StoredFile file = namespace.getFile(path);
-    if (file.replicas.stream().filter(replica -> !replica.isFenced && replica.syncedLength == file.writtenLength).count() == REPLICA_COUNT) {
+    if (file.replicas.stream()
+            .filter(replica -> !replica.isFenced && replica.syncedLength == file.writtenLength)
+            .count()
+        == REPLICA_COUNT) {
       simulation.writeTrace(() -> "finalize the replicas of " + path);
       file.replicas.forEach(replica -> replica.finalizeAt(file.writtenLength));
       file.isPipelineBroken = true;
@@ -169,7 +173,6 @@ public final class SimulatedHdfs {
     StoredFile file = namespace.getFile(path);
     return countIntact(file, file.staleReplicas, excludedNodes);
   }
-
 
   /** While unavailable, only syncs of established pipelines and reads of open files succeed. */
   public void setNameNodeAvailable(boolean isAvailable) {

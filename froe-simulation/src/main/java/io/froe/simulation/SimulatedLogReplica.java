@@ -1,8 +1,8 @@
 package io.froe.simulation;
 
-import io.froe.runtime.filestore.ReplicaLostException;
 import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.ReadableFile;
+import io.froe.runtime.filestore.ReplicaLostException;
 import io.froe.runtime.filestore.ReplicaReport;
 import java.io.IOException;
 import java.util.OptionalLong;

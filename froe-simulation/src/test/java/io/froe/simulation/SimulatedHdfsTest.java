@@ -140,7 +140,13 @@ class SimulatedHdfsTest {
     pipeline.forEach(StorageNode::restart);
     assertThat(fenceReplica(0).notedLength()).hasValue(BATCH_BYTES);
     assertThat(fenceReplica(1))
-        .isEqualTo(new ReplicaReport(true, BATCH_BYTES, OptionalLong.empty(), OptionalLong.of(BATCH_BYTES), /* isTrusted= */ false));
+        .isEqualTo(
+            new ReplicaReport(
+                true,
+                BATCH_BYTES,
+                OptionalLong.empty(),
+                OptionalLong.of(BATCH_BYTES),
+                /* isTrusted= */ false));
   }
 
   @Test

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -385,6 +386,12 @@ public final class AdminCommand {
       @Mixin ConnectionOptions connection,
       @Mixin OutputOptions output,
       @Option(names = "--confirm", description = "Lose the listed writes.") boolean isConfirmed,
+      @Option(
+              names = "--lost-datanodes",
+              paramLabel = "HOST:PORT",
+              split = ",",
+              description = "DataNodes that do not respond because their disks are gone for good.")
+          @Nullable List<String> lostDataNodes,
       @Parameters(paramLabel = "INCARNATION", description = "From `admin recoveries`.")
           long incarnation)
       throws IOException {
@@ -392,6 +399,7 @@ public final class AdminCommand {
         AcceptLossRequest.newBuilder()
             .setIncarnation(incarnation)
             .setIsConfirmed(isConfirmed)
+            .addAllLostDatanodes(lostDataNodes == null ? List.of() : lostDataNodes)
             .build();
     LossReport report = runOperation(connection, stub -> stub.acceptLoss(request));
     List<Report> files =

@@ -26,6 +26,7 @@ import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -125,7 +126,11 @@ public final class StoreCommands {
     CatalogServer server = getRecoveringServer(request);
     if (server.isDead()) {
       SealedLog sealedLog = server.getDeath().getLog();
-      return new SalvagePlan(true, () -> LogSalvager.salvageSealedLog(fileStore, sealedLog));
+      return new SalvagePlan(
+          true,
+          () ->
+              LogSalvager.salvageSealedLog(
+                  fileStore, sealedLog, Set.copyOf(request.getLostDatanodesList())));
     }
     long firstFileNumber = server.getFirstLogFileNumber();
     return new SalvagePlan(false, () -> salvageUnsealedLog(request, firstFileNumber));
@@ -149,6 +154,7 @@ public final class StoreCommands {
         fileStore,
         StorePaths.getSealedLogDirectory(request.getIncarnation()),
         firstFileNumber,
+        Set.copyOf(request.getLostDatanodesList()),
         request.getIsConfirmed());
   }
 

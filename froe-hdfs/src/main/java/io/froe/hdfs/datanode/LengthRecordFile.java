@@ -3,6 +3,7 @@ package io.froe.hdfs.datanode;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,8 +20,8 @@ import org.apache.hadoop.io.IOUtils;
  * The length of one replica at its last sync, in a file of its own on the replica's disk.
  *
  * <p>Invariant: a length is fsynced after the bytes that it counts, and before they are
- * acknowledged. A replica below it has therefore been damaged. A record that is torn, or has another
- * version, counts as absent. Has one writer at a time.
+ * acknowledged. A replica below it has therefore been damaged. A record that is torn, or has
+ * another version, counts as absent. Has one writer at a time.
  */
 final class LengthRecordFile {
   /** {@code isFinal}: the replica is finalized, so that no later record can have existed. */
@@ -76,6 +77,8 @@ final class LengthRecordFile {
   private static byte[] encodeRecord(LengthRecord record) {
     ByteBuffer bytes = ByteBuffer.allocate(FILE_LENGTH);
     bytes.put(FORMAT_VERSION).putLong(record.length()).put((byte) (record.isFinal() ? 1 : 0));
-    return bytes.putInt(Hashing.crc32c().hashBytes(bytes.array(), 0, CHECKSUM_OFFSET).asInt()).array();
+    return bytes
+        .putInt(Hashing.crc32c().hashBytes(bytes.array(), 0, CHECKSUM_OFFSET).asInt())
+        .array();
   }
 }

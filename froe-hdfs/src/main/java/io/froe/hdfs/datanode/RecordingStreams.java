@@ -1,7 +1,7 @@
 package io.froe.hdfs.datanode;
 
-import io.froe.hdfs.datanode.LengthRecordFile.LengthRecord;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.froe.hdfs.datanode.LengthRecordFile.LengthRecord;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Failures;
 import java.io.IOException;

@@ -1,8 +1,5 @@
 package io.froe.hdfs.datanode;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import org.apache.hadoop.hdfs.server.datanode.Replica;
 import io.froe.hdfs.datanode.LengthRecordFile.LengthRecord;
 import io.froe.protocol.ReplicaLengths;
 import java.io.IOException;
@@ -13,11 +10,13 @@ import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.hdfs.ExtendedBlockId;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.server.common.HdfsServerConstants.ReplicaState;
-import org.apache.hadoop.hdfs.server.datanode.BlockMetadataHeader;
+import org.apache.hadoop.hdfs.server.datanode.Replica;
 import org.apache.hadoop.hdfs.server.datanode.ReplicaInPipeline;
 import org.apache.hadoop.hdfs.server.datanode.ReplicaInfo;
 import org.apache.hadoop.hdfs.server.datanode.ReplicaNotFoundException;
 import org.apache.hadoop.hdfs.server.datanode.fsdataset.FsDatasetSpi;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Fences the replicas of one DataNode and reports their lengths. It changes no stored byte, and
@@ -140,5 +139,4 @@ final class ReplicaFence {
     }
     throw new ReplicaNotFoundException(block);
   }
-
 }

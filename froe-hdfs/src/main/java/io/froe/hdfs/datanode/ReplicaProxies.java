@@ -16,7 +16,8 @@ final class ReplicaProxies {
     private final LengthRecordFile recordFile;
     private final SyncGate gate;
 
-    private ReceivingReplica(ReplicaInPipeline replica, LengthRecordFile recordFile, SyncGate gate) {
+    private ReceivingReplica(
+        ReplicaInPipeline replica, LengthRecordFile recordFile, SyncGate gate) {
       this.replica = replica;
       this.recordFile = recordFile;
       this.gate = gate;
@@ -25,7 +26,11 @@ final class ReplicaProxies {
     public ReplicaOutputStreams createStreams(boolean isCreate, DataChecksum checksum)
         throws IOException {
       return new RecordingStreams(
-          replica.createStreams(isCreate, checksum), (LocalReplica) replica, recordFile, gate, delayMonitor);
+          replica.createStreams(isCreate, checksum),
+          (LocalReplica) replica,
+          recordFile,
+          gate,
+          delayMonitor);
     }
 
     /** HDFS calls this when the pipeline fails, and then syncs a possibly incomplete packet. */
@@ -79,7 +84,9 @@ final class ReplicaProxies {
 
   ReplicaInPipeline adaptForReceiver(ExtendedBlockId blockId, ReplicaInPipeline replica) {
     return receivingOverrides.createProxy(
-        replica, new ReceivingReplica(replica, new LengthRecordFile(replica, blockId), fence.getGate(blockId)));
+        replica,
+        new ReceivingReplica(
+            replica, new LengthRecordFile(replica, blockId), fence.getGate(blockId)));
   }
 
   Replica adaptForSender(ExtendedBlockId blockId, Replica replica) {

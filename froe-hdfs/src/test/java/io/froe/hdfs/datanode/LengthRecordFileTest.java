@@ -1,6 +1,7 @@
 package io.froe.hdfs.datanode;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.froe.hdfs.datanode.LengthRecordFile.LengthRecord;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -50,6 +50,9 @@ public interface FileStore {
     return Map.of();
   }
 
+  /** Returns the names of the known storage nodes that are in service and do not respond. */
+  List<String> listUnresponsiveNodes() throws IOException;
+
   /**
    * Makes {@code nodes} the last choice for new files and reads, until the next call. Never blocks.
    */
@@ -67,7 +70,7 @@ public interface FileStore {
    * Returns the known replicas of an open or closed log file, also those on dead nodes. The list is
    * empty only if no sync of the file has returned.
    *
-   * @throws IOException if the file has synced bytes, but no known replica
+   * @throws UnlistedReplicasException if the file has synced bytes, but no known replica
    */
   List<LogReplica> listLogReplicas(String path) throws IOException;
 

@@ -16,7 +16,11 @@ import java.util.OptionalLong;
  *     responds
  */
 public record ReplicaReport(
-    boolean isFenced, long readableLength, OptionalLong notedLength, OptionalLong recordedLength, boolean isTrusted) {
+    boolean isFenced,
+    long readableLength,
+    OptionalLong notedLength,
+    OptionalLong recordedLength,
+    boolean isTrusted) {
   public ReplicaReport(boolean isFenced, long readableLength, OptionalLong notedLength) {
     this(isFenced, readableLength, notedLength, OptionalLong.empty(), /* isTrusted= */ false);
   }

@@ -1,7 +1,5 @@
 package io.froe.storage.filestore;
 
-import org.apache.hadoop.hdfs.server.datanode.ReplicaNotFoundException;
-import io.froe.runtime.filestore.ReplicaLostException;
 import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -9,6 +7,7 @@ import com.google.common.reflect.Reflection;
 import io.froe.protocol.DiskStatus;
 import io.froe.protocol.ReplicaId;
 import io.froe.protocol.ReplicaLengths;
+import io.froe.runtime.filestore.ReplicaLostException;
 import io.froe.runtime.filestore.ReplicaReport;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -26,6 +25,7 @@ import org.apache.hadoop.hdfs.protocol.ClientDatanodeProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.server.datanode.ReplicaNotFoundException;
 import org.apache.hadoop.ipc.ProtobufRpcEngine2;
 import org.apache.hadoop.ipc.RPC;
 import org.apache.hadoop.ipc.RemoteException;
@@ -147,8 +147,11 @@ final class DataNodeClient implements Closeable {
   }
 
   /** Every node has acknowledged the length that the NameNode knows. */
-  private static OptionalLong decodeSyncedLength(boolean isPresent, long length, LocatedBlock block) {
-    return isPresent ? OptionalLong.of(Math.max(length, block.getBlockSize())) : OptionalLong.empty();
+  private static OptionalLong decodeSyncedLength(
+      boolean isPresent, long length, LocatedBlock block) {
+    return isPresent
+        ? OptionalLong.of(Math.max(length, block.getBlockSize()))
+        : OptionalLong.empty();
   }
 
   private ReplicaReport requestStockReport(DatanodeInfo node, LocatedBlock block)

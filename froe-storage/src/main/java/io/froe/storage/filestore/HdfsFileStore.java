@@ -13,6 +13,7 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.ReplicaCount;
+import io.froe.runtime.filestore.UnlistedReplicasException;
 import io.froe.runtime.filestore.WritableFile;
 import java.io.Closeable;
 import java.io.FileNotFoundException;
@@ -180,6 +181,11 @@ public final class HdfsFileStore implements FileStore, Closeable {
   }
 
   @Override
+  public List<String> listUnresponsiveNodes() throws IOException {
+    return fetchStatus().deadNodes();
+  }
+
+  @Override
   public void setUnhealthyNodes(Set<String> nodes) {
     prober.setUnhealthyNodes(nodes);
   }
@@ -216,10 +222,7 @@ public final class HdfsFileStore implements FileStore, Closeable {
     }
     List<DatanodeInfo> nodes = LogPipelines.listNodes(client, resolvePath(path), block);
     if (nodes.isEmpty()) {
-      throw new IOException(
-          "file="
-              + resolvePath(path)
-              + " has synced bytes, but no DataNode has reported a replica");
+      throw new UnlistedReplicasException(resolvePath(path));
     }
     return nodes.stream()
         .<LogReplica>map(

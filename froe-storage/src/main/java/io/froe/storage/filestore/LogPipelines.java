@@ -1,6 +1,7 @@
 package io.froe.storage.filestore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import io.froe.runtime.filestore.FileStore;
@@ -32,14 +33,19 @@ final class LogPipelines {
       throws IOException {
     String value = String.join("\n", nodes.stream().map(LogPipelines::formatNode).toList());
     client.setXAttr(
-        path, ATTRIBUTE, value.getBytes(UTF_8), EnumSet.of(XAttrSetFlag.CREATE, XAttrSetFlag.REPLACE));
+        path,
+        ATTRIBUTE,
+        value.getBytes(UTF_8),
+        EnumSet.of(XAttrSetFlag.CREATE, XAttrSetFlag.REPLACE));
   }
 
   /** Returns the nodes to which {@code block} was written, as far as they are known. */
   static List<DatanodeInfo> listNodes(DFSClient client, String path, LocatedBlock block)
       throws IOException {
-    List<DatanodeInfo> nodes = new ArrayList<>(removeDuplicates(Arrays.asList(block.getLocations())));
-    byte[] value = nodes.size() < FileStore.REPLICA_COUNT ? client.getXAttrs(path).get(ATTRIBUTE) : null;
+    List<DatanodeInfo> nodes =
+        new ArrayList<>(removeDuplicates(Arrays.asList(block.getLocations())));
+    byte[] value =
+        nodes.size() < FileStore.REPLICA_COUNT ? client.getXAttrs(path).get(ATTRIBUTE) : null;
     if (value != null) {
       new String(value, UTF_8).lines().map(LogPipelines::parseNode).forEach(nodes::add);
     }
@@ -55,7 +61,12 @@ final class LogPipelines {
 
   private static String formatNode(DatanodeInfo node) {
     return Joiner.on(' ')
-        .join(node.getDatanodeUuid(), node.getIpAddr(), node.getHostName(), node.getXferPort(), node.getIpcPort());
+        .join(
+            node.getDatanodeUuid(),
+            node.getIpAddr(),
+            node.getHostName(),
+            node.getXferPort(),
+            node.getIpcPort());
   }
 
   private static DatanodeInfo parseNode(String line) {

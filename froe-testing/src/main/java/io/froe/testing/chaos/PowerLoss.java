@@ -6,7 +6,6 @@ import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Longs;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.Role;
-import io.froe.hdfs.HdfsDaemonSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +14,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Stops a whole local cluster as a power loss would, and destroys the two disks that matter most.
@@ -57,8 +55,6 @@ final class PowerLoss {
       fault.destroyDisk(node);
     }
   }
-
-
 
   private static void dropUnsyncedBytes(Node node, List<Path> noteFiles) throws IOException {
     for (ReplicaFile replica : ReplicaFile.listReplicas(List.of(node))) {

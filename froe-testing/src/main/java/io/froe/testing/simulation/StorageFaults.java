@@ -151,7 +151,6 @@ final class StorageFaults {
     damagedNodes.retainAll(corruptNodes);
   }
 
-
   /** Returns whether the promises cover the loss of {@code nodes} after the earlier damage. */
   boolean isLossTolerated(Set<StorageNode> nodes) {
     boolean isStock = hdfs.hasStockDataNodes();
@@ -176,7 +175,6 @@ final class StorageFaults {
       node.kill();
     }
   }
-
 
   /** Returns all DataNodes, first those of an under-replicated file or else of an open one. */
   private List<StorageNode> drawTargets() {

@@ -179,9 +179,13 @@ class ReplicaFenceIT {
     hdfs.startNodes(getDataNodes());
 
     assertThat(fenceReplica(path, 0))
-        .isEqualTo(new ReplicaReport(true, 8192, OptionalLong.empty(), notedLength, /* isTrusted= */ true));
+        .isEqualTo(
+            new ReplicaReport(
+                true, 8192, OptionalLong.empty(), notedLength, /* isTrusted= */ true));
     assertThat(fenceReplica(path, 2))
-        .isEqualTo(new ReplicaReport(true, 8192, OptionalLong.empty(), notedLength, /* isTrusted= */ false));
+        .isEqualTo(
+            new ReplicaReport(
+                true, 8192, OptionalLong.empty(), notedLength, /* isTrusted= */ false));
     hdfs.store.delete(path);
     awaitDeletion(blockFiles);
   }
@@ -190,7 +194,8 @@ class ReplicaFenceIT {
   void reportsTheWrittenLengthOfTruncatedFinalizedReplicasAfterAReboot() throws IOException {
     String path = "/finalized";
     writeLogFile(path).close();
-    Polling.waitUntil("the replicas are reported", TIMEOUT, () -> hdfs.findReplicaNodes(path).size() == 3);
+    Polling.waitUntil(
+        "the replicas are reported", TIMEOUT, () -> hdfs.findReplicaNodes(path).size() == 3);
     LogReplica replica = findReplica(path, 0);
     Path blockFile = findBlockFiles(path).get(0);
     hdfs.killNodes(getDataNodes().subList(0, 1));

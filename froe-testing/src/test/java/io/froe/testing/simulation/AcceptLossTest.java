@@ -1,6 +1,7 @@
 package io.froe.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.froe.protocol.AcceptLossRequest;
 import io.froe.protocol.AdminServiceGrpc;
@@ -8,14 +9,17 @@ import io.froe.protocol.LossReport;
 import io.froe.protocol.RangeState;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
+import io.froe.simulation.StorageNode;
 import io.froe.storage.wal.LogFileNames;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log file has no intact replica: its ranges stay closed until an operator accepts the loss. */
 class AcceptLossTest {
@@ -79,6 +83,33 @@ class AcceptLossTest {
     assertThat(cluster.getAdmin().findCatalogProblems()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void discardsAFileOnStoppedDataNodesOnlyIfTheyAreNamedAsLost(boolean isLost) throws IOException {
+    String owner = table.findOwner("row");
+    long incarnation = cluster.getAdmin().findIncarnation(owner);
+    List<StorageNode> nodes =
+        cluster
+            .getHdfs()
+            .getReplicaNodes(LogFileNames.getPath(StorePaths.getLogDirectory(incarnation), 2));
+    nodes.forEach(StorageNode::kill);
+    cluster.getProcess(owner).crash();
+    cluster.getSimulation().runFor(Duration.ofSeconds(30));
+    String[] hosts = nodes.stream().map(StorageNode::getHost).toArray(String[]::new);
+
+    assertThatThrownBy(() -> acceptLoss(incarnation, /* isConfirmed= */ true))
+        .hasMessageContaining("--lost-datanodes")
+        .hasMessageContainingAll(hosts);
+
+    if (isLost) {
+      assertThat(acceptLoss(incarnation, /* isConfirmed= */ true, hosts).getIsAccepted()).isTrue();
+      cluster.getAdmin().awaitServing();
+    } else {
+      nodes.forEach(StorageNode::restart);
+      table.verifyRows();
+    }
+  }
+
   private void damageFile(String path, Damage damage) throws IOException {
     if (damage == Damage.MISSING_FILE) {
       cluster.getHdfs().connectDirectly().delete(path);
@@ -90,7 +121,7 @@ class AcceptLossTest {
     }
   }
 
-  private LossReport acceptLoss(long incarnation, boolean isConfirmed) {
+  private LossReport acceptLoss(long incarnation, boolean isConfirmed, String... lostDataNodes) {
     return cluster
         .getAdmin()
         .call(
@@ -98,6 +129,7 @@ class AcceptLossTest {
             AcceptLossRequest.newBuilder()
                 .setIncarnation(incarnation)
                 .setIsConfirmed(isConfirmed)
+                .addAllLostDatanodes(List.of(lostDataNodes))
                 .build());
   }
 }

@@ -90,13 +90,23 @@ public final class PrefixCopier {
     }
   }
 
+  private void writeCopyIfSourceExists(PrefixCopy copy) throws IOException {
+    try {
+      writeCopy(copy);
+    } catch (FileNotFoundException e) {
+      // The missing file can also be the unfinished copy, whose creation a failover has undone.
+      if (fileStore.confirmExists(copy.sourcePath())) {
+        throw e;
+      }
+      logger.debug("logFile={} was deleted or renamed before its copy", copy.sourcePath(), e);
+    }
+  }
+
   private void runAttempt(PrefixCopy copy, BooleanSupplier isCancelled, int failureCount) {
     try {
       if (!isCancelled.getAsBoolean()) {
-        writeCopy(copy);
+        writeCopyIfSourceExists(copy);
       }
-    } catch (FileNotFoundException e) {
-      logger.debug("logFile={} was deleted or renamed before its copy", copy.sourcePath(), e);
     } catch (IOException e) {
       logger.warn("Cannot write logFile={}; retrying: {}", copy.getPath(), e.toString());
       environment.schedule(

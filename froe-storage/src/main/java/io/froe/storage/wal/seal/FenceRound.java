@@ -1,12 +1,9 @@
 package io.froe.storage.wal.seal;
 
-import java.util.HashSet;
-import java.util.Set;
-import io.froe.runtime.filestore.ReplicaLostException;
-import java.util.Collections;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.ReadableFile;
+import io.froe.runtime.filestore.ReplicaLostException;
 import io.froe.runtime.filestore.ReplicaReport;
 import io.froe.storage.wal.CorruptLogException;
 import io.froe.storage.wal.format.BatchReader;
@@ -14,10 +11,13 @@ import io.froe.storage.wal.format.Chunks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;

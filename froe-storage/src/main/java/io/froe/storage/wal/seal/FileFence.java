@@ -1,7 +1,5 @@
 package io.froe.storage.wal.seal;
 
-import java.util.ArrayList;
-import java.util.List;
 import static io.froe.storage.wal.seal.LogSealer.addClockMargin;
 
 import io.froe.runtime.Backoff;
@@ -16,6 +14,8 @@ import io.froe.storage.wal.seal.FenceRound.Response;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -132,7 +132,9 @@ final class FileFence {
           leaseRecovery.pollClosed();
         }
         if (!awaitsCheckExpiry) {
-          reportDelay("no replica is known to be complete. That takes one noted length, two recorded lengths or responses from all three DataNodes, and a replica that is not truncated: " + current.describeOutcomes());
+          reportDelay(
+              "no replica is known to be complete. That takes one noted length, two recorded lengths or responses from all three DataNodes, and a replica that is not truncated: "
+                  + current.describeOutcomes());
         }
       } catch (IOException e) {
         round = startRound();
@@ -219,7 +221,8 @@ final class FileFence {
       return OptionalLong.empty();
     }
     Duration validity =
-        readReplicas(current.getResponses(), stockLength, file::readHeader).directoryCheckValidity();
+        readReplicas(current.getResponses(), stockLength, file::readHeader)
+            .directoryCheckValidity();
     if (current.getStartNanos() - renameNanos < addClockMargin(validity).toNanos()) {
       awaitsCheckExpiry = true;
       return OptionalLong.empty();

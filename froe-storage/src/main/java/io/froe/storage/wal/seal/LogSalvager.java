@@ -6,7 +6,6 @@ import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
-import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.storage.wal.LogFileNames;
 import io.froe.storage.wal.copy.PrefixCopy;
@@ -20,13 +19,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 
 /**
  * Finds what is still readable of a damaged log: each file up to its first unreadable batch. Its
  * result may lack acknowledged records, so it replaces a log only on an operator's command.
  *
- * <p>Every method blocks.
+ * <p>It fails instead if the missing bytes could be on a DataNode that does not respond, unless
+ * that node is among {@code lostNodes}. Every method blocks.
  */
 public final class LogSalvager {
   /** The readable part of a log, and the files that are not wholly in it. */
@@ -35,17 +36,19 @@ public final class LogSalvager {
   private static final long UNKNOWN_LENGTH = -1;
 
   private final FileStore fileStore;
+  private final Set<String> lostNodes;
   private final List<LostFile> lostFiles = new ArrayList<>();
   private final SealedLog.Builder log = SealedLog.newBuilder().setHasGaps(true);
 
-  private LogSalvager(FileStore fileStore) {
+  private LogSalvager(FileStore fileStore, Set<String> lostNodes) {
     this.fileStore = fileStore;
+    this.lostNodes = lostNodes;
   }
 
   /** Shortens the extents of {@code sealedLog} to their readable prefixes. */
-  public static Salvage salvageSealedLog(FileStore fileStore, SealedLog sealedLog)
-      throws IOException {
-    LogSalvager salvager = new LogSalvager(fileStore);
+  public static Salvage salvageSealedLog(
+      FileStore fileStore, SealedLog sealedLog, Set<String> lostNodes) throws IOException {
+    LogSalvager salvager = new LogSalvager(fileStore, lostNodes);
     for (LogExtent extent : sealedLog.getExtentsList()) {
       long length = salvager.findReadableLength(extent.getPath(), extent.getLength());
       if (length > 0) {
@@ -65,6 +68,7 @@ public final class LogSalvager {
       FileStore fileStore,
       String directory,
       long firstFileNumber,
+      Set<String> lostNodes,
       boolean shouldCopy)
       throws IOException {
     long firstNumber = Math.max(firstFileNumber, LogFileNames.FIRST_FILE_NUMBER);
@@ -75,7 +79,7 @@ public final class LogSalvager {
           .ifPresent(copy -> copyLengthsByPath.merge(copy.sourcePath(), copy.length(), Math::max));
       LogFileNames.parseFileNumber(entry.name()).ifPresent(numbers::add);
     }
-    LogSalvager salvager = new LogSalvager(fileStore);
+    LogSalvager salvager = new LogSalvager(fileStore, lostNodes);
     for (long number = firstNumber; number <= numbers.last(); number++) {
       FencedFile file = new FencedFile(environment, fileStore, directory, number);
       long length = salvager.findReadableLength(file.getPath(), UNKNOWN_LENGTH);
@@ -104,43 +108,43 @@ public final class LogSalvager {
     }
   }
 
-  private Salvage finishSalvage() throws IOException {
-    // An outage of the NameNode must not pass for the loss of files.
-    for (LostFile file : lostFiles) {
-      fileStore.exists(file.getExtent().getPath());
-    }
+  private Salvage finishSalvage() {
     return new Salvage(log.build(), List.copyOf(lostFiles));
   }
 
-  private ReadableFile openLongestReplica(String path) throws IOException {
-    if (fileStore.isFileClosed(path)) {
-      return fileStore.openFile(path);
-    }
-    long length = 0;
-    IOException failure = new IOException("no replica of logFile=" + path + " is readable");
-    List<LogReplica> replicas = fileStore.listLogReplicas(path);
-    for (LogReplica replica : replicas) {
-      try {
-        length = Math.max(length, replica.fenceReplica().readableLength());
-      } catch (IOException e) {
-        failure.addSuppressed(e);
+  /** Returns the end of the valid batches, and notes a loss unless only a torn batch follows. */
+  private long findReadableLength(String path, long recordedLength) throws IOException {
+    try {
+      if (recordedLength == UNKNOWN_LENGTH && !fileStore.isFileClosed(path)) {
+        return readOpenFile(path);
       }
+      try (ReadableFile file = PrefixCopy.openExtentFile(fileStore, path)) {
+        return readBatches(file, path, recordedLength);
+      }
+    } catch (FileNotFoundException e) {
+      addLostFile(path, Math.max(0, recordedLength), 0, e.toString());
+      return 0;
     }
-    if (length == 0 && !replicas.isEmpty()) {
-      throw failure;
-    }
-    return fileStore.openFilePrefix(path, length);
   }
 
-  /** Returns the end of the valid batches, and notes a loss unless only a torn batch follows. */
-  private long findReadableLength(String path, long recordedLength) {
-    long expectedLength = Math.max(0, recordedLength);
+  private long readOpenFile(String path) throws IOException {
+    ReplicaInspection replicas = new ReplicaInspection(fileStore, path);
+    int lostFileCount = lostFiles.size();
+    try (ReadableFile file = fileStore.openFilePrefix(path, replicas.getLongestLength())) {
+      long length = readBatches(file, path, UNKNOWN_LENGTH);
+      if (lostFiles.size() == lostFileCount && !replicas.isLengthProven()) {
+        replicas.checkBatchLost(length, lostNodes);
+        addLostFile(
+            path, replicas.getWrittenLength(), length, "no replica is known to be complete");
+      }
+      return length;
+    }
+  }
+
+  private long readBatches(ReadableFile file, String path, long recordedLength) throws IOException {
+    long expectedLength = recordedLength == UNKNOWN_LENGTH ? file.getLength() : recordedLength;
     long offset = 0;
-    try (ReadableFile file =
-        recordedLength == UNKNOWN_LENGTH
-            ? openLongestReplica(path)
-            : PrefixCopy.openExtentFile(fileStore, path)) {
-      expectedLength = recordedLength == UNKNOWN_LENGTH ? file.getLength() : recordedLength;
+    try {
       BatchReader reader = new BatchReader(file, path, Math.min(expectedLength, file.getLength()));
       while (offset < Chunks.roundDownToChunk(expectedLength)) {
         BatchHeader header = reader.readHeader(offset);
@@ -152,13 +156,22 @@ public final class LogSalvager {
         offset = end;
       }
     } catch (IOException e) {
-      lostFiles.add(
-          LostFile.newBuilder()
-              .setExtent(LogExtent.newBuilder().setPath(path).setLength(expectedLength))
-              .setReadableLength(offset)
-              .setError(e.toString())
-              .build());
+      String storedPath =
+          fileStore.exists(path)
+              ? path
+              : PrefixCopy.parsePath(path).map(PrefixCopy::sourcePath).orElse(path);
+      new ReplicaInspection(fileStore, storedPath).checkBatchLost(offset, lostNodes);
+      addLostFile(path, expectedLength, offset, e.toString());
     }
     return offset;
+  }
+
+  private void addLostFile(String path, long expectedLength, long readableLength, String error) {
+    lostFiles.add(
+        LostFile.newBuilder()
+            .setExtent(LogExtent.newBuilder().setPath(path).setLength(expectedLength))
+            .setReadableLength(readableLength)
+            .setError(error)
+            .build());
   }
 }

@@ -1,7 +1,5 @@
 package io.froe.storage.wal.seal;
 
-import io.froe.storage.wal.format.BatchReader;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -15,6 +13,7 @@ import io.froe.storage.wal.CorruptLogException;
 import io.froe.storage.wal.LogFileNames;
 import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.copy.PrefixCopy;
+import io.froe.storage.wal.format.BatchReader;
 import io.froe.storage.wal.format.Chunks;
 import io.froe.storage.wal.format.FileLink;
 import io.froe.storage.wal.format.FilePrefix;
@@ -36,6 +35,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -211,10 +211,7 @@ final class SealAttempt {
       fence.awaitAllResponses();
     }
     FencedFile.Tail tail =
-        readFile(
-                number,
-                OptionalLong.empty(),
-                reader -> keepOrCopyTail(file, fence, reader))
+        readFile(number, OptionalLong.empty(), reader -> keepOrCopyTail(file, fence, reader))
             .orElseThrow(
                 () ->
                     new CorruptLogException(
@@ -224,12 +221,16 @@ final class SealAttempt {
     return Stream.concat(prefix.stream(), tail.copy().stream()).toList();
   }
 
-  private FencedFile.Tail keepOrCopyTail(FencedFile file, @Nullable FileFence fence, BatchReader reader) throws IOException {
+  private FencedFile.Tail keepOrCopyTail(
+      FencedFile file, @Nullable FileFence fence, BatchReader reader) throws IOException {
     Optional<FencedFile.Tail> keptTail =
-        fence == null ? Optional.empty() : fence.readEachReplica(reader.getLength(), file::keepTail);
+        fence == null
+            ? Optional.empty()
+            : fence.readEachReplica(reader.getLength(), file::keepTail);
     return keptTail.isPresent()
         ? keptTail.get()
-        : environment.await(Environment.submitTask(context.copyExecutor(), () -> file.copyTail(reader)));
+        : environment.await(
+            Environment.submitTask(context.copyExecutor(), () -> file.copyTail(reader)));
   }
 
   private Deque<LogExtent> findLinkedExtents(FileLink lastLink, long firstFileNumber)

@@ -1,10 +1,10 @@
 package io.froe.storage.wal.seal;
 
-import java.util.LongSummaryStatistics;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReplicaReport;
 import java.util.Collection;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
@@ -17,12 +17,14 @@ final class SealedLength {
    *
    * <p>An acknowledgment needs all three nodes, so any fenced node's noted length is such a bound.
    * A reboot loses the note. Then the longest replica counts if every node has responded and one
-   * replica shows no damage. Otherwise it takes the recorded lengths of two nodes, because one could
-   * be from a disk image that is too recent for the disk counter. A trusted replica needs no second
-   * one, but yields to a longer one: the operator trusts a whole node for the sake of one file.
+   * replica shows no damage. Otherwise it takes the recorded lengths of two nodes, because one
+   * could be from a disk image that is too recent for the disk counter. A trusted replica needs no
+   * second one, but yields to a longer one: the operator trusts a whole node for the sake of one
+   * file.
    *
    * @param reports of the replicas in which no corruption has been found
-   * @param validLengths the offset of the first corrupt chunk of each other replica; 0 if it is lost
+   * @param validLengths the offset of the first corrupt chunk of each other replica; 0 if it is
+   *     lost
    * @param hasWaited whether the missing replicas have had time to contradict the others
    */
   static OptionalLong findUpperBound(
@@ -31,9 +33,13 @@ final class SealedLength {
     OptionalLong notedBound =
         fenced.stream().flatMapToLong(report -> report.notedLength().stream()).min();
     List<ReplicaReport> candidates =
-        fenced.stream().filter(report -> report.notedLength().isEmpty() && !report.isTruncated()).toList();
+        fenced.stream()
+            .filter(report -> report.notedLength().isEmpty() && !report.isTruncated())
+            .toList();
     LongSummaryStatistics recordedLengths =
-        fenced.stream().flatMapToLong(report -> report.recordedLength().stream()).summaryStatistics();
+        fenced.stream()
+            .flatMapToLong(report -> report.recordedLength().stream())
+            .summaryStatistics();
     boolean hasIntactReplica =
         fenced.size() + validLengths.size() >= FileStore.REPLICA_COUNT
             ? !candidates.isEmpty()

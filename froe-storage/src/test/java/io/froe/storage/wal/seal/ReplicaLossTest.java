@@ -16,6 +16,7 @@ import io.froe.storage.wal.CorruptLogException;
 import io.froe.storage.wal.LogFixture;
 import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.copy.PrefixCopier;
+import io.froe.storage.wal.copy.PrefixCopy;
 import io.froe.storage.wal.format.Chunks;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -233,7 +234,7 @@ class ReplicaLossTest {
     nodes.get(1).destroyDisk();
     nodes.get(2).setDiskStalled(false);
     nodes.forEach(StorageNode::restart);
-    
+
     log.assertRecovered(log.sealLog());
     assertThat(log.simulation.getProbeCount("wal.seal-verifies-replicas")).isPositive();
   }
@@ -317,8 +318,12 @@ class ReplicaLossTest {
   void needsAllThreeReplicasThatHaveNoRecordedLength() {
     ReplicaReport report = new ReplicaReport(true, 512, OptionalLong.empty());
 
-    assertThat(SealedLength.findUpperBound(List.of(report, createRebootedReport(512)), List.of(), true)).isEmpty();
-    assertThat(SealedLength.findUpperBound(List.of(report, report, report), List.of(), false)).hasValue(512);
+    assertThat(
+            SealedLength.findUpperBound(
+                List.of(report, createRebootedReport(512)), List.of(), true))
+        .isEmpty();
+    assertThat(SealedLength.findUpperBound(List.of(report, report, report), List.of(), false))
+        .hasValue(512);
   }
 
   @Test
@@ -340,7 +345,8 @@ class ReplicaLossTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void sealsFromOneRebootedReplicaOnceTheOtherNodesReportTheirLoss(int intactIndex) throws IOException {
+  void sealsFromOneRebootedReplicaOnceTheOtherNodesReportTheirLoss(int intactIndex)
+      throws IOException {
     List<StorageNode> nodes = writeRecords();
     log.writerProcess.crash();
     log.hdfs.getNodes().forEach(StorageNode::cutPower);
@@ -362,9 +368,11 @@ class ReplicaLossTest {
     log.writerProcess.crash();
     log.hdfs.finalizeReplicas(path);
     log.hdfs.getNodes().forEach(StorageNode::cutPower);
-    log.hdfs.truncateBlockFile(path, 0, Math.max(0, log.hdfs.getFileBytes(path).length - lostByteCount));
+    log.hdfs.truncateBlockFile(
+        path, 0, Math.max(0, log.hdfs.getFileBytes(path).length - lostByteCount));
     log.hdfs.getNodes().forEach(StorageNode::restart);
-    assertThat(log.directStore.listLogReplicas(path).get(0).fenceReplica().notedLength()).isPresent();
+    assertThat(log.directStore.listLogReplicas(path).get(0).fenceReplica().notedLength())
+        .isPresent();
 
     log.assertRecovered(log.sealLog());
   }
@@ -385,8 +393,25 @@ class ReplicaLossTest {
     log.assertRecovered(sealed);
   }
 
+  @Test
+  void repeatsAPrefixCopyWhoseUnfinishedFileHasDisappeared() throws IOException {
+    writeRecords();
+    PrefixCopy copy = new PrefixCopy(LogFixture.getPath(1), 2 * Chunks.LENGTH);
+    Breakpoint rename = log.hdfs.addBreakpoint(FileOperation.RENAME, ".copy-");
+    SimulatedProcess process = log.simulation.createProcess("coordinator");
+    new PrefixCopier(process, log.hdfs.connect(process)).scheduleCopy(copy, () -> false);
+    log.simulation.runFor(PrefixCopier.START_DELAY.plusSeconds(1));
+
+    log.directStore.delete(log.hdfs.listFiles(copy.sourcePath() + ".copy-").get(0));
+    rename.resume();
+    log.simulation.runFor(ofSeconds(5));
+
+    assertThat(log.directStore.exists(copy.getPath())).isTrue();
+  }
+
   private static ReplicaReport createRebootedReport(long length) {
-    return new ReplicaReport(true, length, OptionalLong.empty(), OptionalLong.of(length), /* isTrusted= */ false);
+    return new ReplicaReport(
+        true, length, OptionalLong.empty(), OptionalLong.of(length), /* isTrusted= */ false);
   }
 
   /** Returns the nodes of the file that holds the records. */
