@@ -29,7 +29,6 @@ import io.froe.server.hosting.MonitoredScratchStore;
 import io.froe.server.hosting.RangeHosting;
 import io.froe.server.hosting.WorkReporter;
 import io.froe.server.recovery.RangeReplayer;
-import io.froe.server.recovery.RecoveryWarmUp;
 import io.froe.server.recovery.SplitWorker;
 import io.froe.server.standby.StandbyHosting;
 import io.froe.storage.range.context.RangeContext;
@@ -285,7 +284,6 @@ public final class TableServer {
     session.addConnectListener(() -> health.fetchVerdicts().thenRun(() -> isReady = true));
     health.startReports(() -> exitToken);
     worker.start(address);
-    new RecoveryWarmUp(context, fileStore, transport, worker).start();
     hosting.start(routingTable::apply);
     logger.info(
         "{} listens at {} as incarnation={}",

@@ -44,9 +44,6 @@ import org.slf4j.LoggerFactory;
 public final class SplitWorker {
   private static final Logger logger = LoggerFactory.getLogger(SplitWorker.class);
 
-  /** The incarnation for outputs of which the coordinator is not told. No server has it. */
-  static final long PRIVATE_LOG = 0;
-
   private static final int BULK_PORT_OFFSET = 2;
 
   /** The part of the worker's memory for open blocks; outputs get the rest. */
@@ -158,14 +155,10 @@ public final class SplitWorker {
     return output;
   }
 
-  void deleteOutputs(long incarnation) {
+  private void deleteOutputs(long incarnation) {
     List<ScratchFile> files = outputs.removeLog(incarnation);
     deleteExecutor.execute(() -> files.forEach(ScratchFile::delete));
     runner.releaseBuffers();
-  }
-
-  private List<Long> getHeldLogs() {
-    return outputs.getLogs().stream().filter(incarnation -> incarnation != PRIVATE_LOG).toList();
   }
 
   private void registerAgain() {
@@ -191,7 +184,7 @@ public final class SplitWorker {
           ReportAttemptsRequest.newBuilder()
               .setIsRegistration(true)
               .addAllOutputs(
-                  getHeldLogs().stream()
+                  outputs.getLogs().stream()
                       .flatMap(log -> outputs.getOutputs(log).stream())
                       .map(this::describeOutput)
                       .toList()));
@@ -200,7 +193,7 @@ public final class SplitWorker {
         ClaimTasksRequest.newBuilder()
             .setWorker(address)
             .setFreeSlotCount(freeSlotCount)
-            .addAllHeldLogs(getHeldLogs())
+            .addAllHeldLogs(outputs.getLogs())
             .build();
     return queue
         .startCall(SplitQueueServiceGrpc.getClaimTasksMethod(), request)

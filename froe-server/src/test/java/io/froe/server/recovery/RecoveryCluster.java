@@ -152,7 +152,6 @@ final class RecoveryCluster implements AutoCloseable {
     final RangeContext rangeContext;
     final StandbyStore standbyStore;
     final RangeReplayer replayer;
-    final RecoveryWarmUp warmUp;
     final List<CommitRequest> commits = new ArrayList<>();
     final Set<Long> openAttempts = new TreeSet<>();
 
@@ -195,7 +194,6 @@ final class RecoveryCluster implements AutoCloseable {
               .setName(process.getName())
               .setEndpoint(endpoint)
               .build());
-      warmUp = new RecoveryWarmUp(rangeContext, fileStore, transport, worker);
     }
 
     Range openRange(RangeDescriptor descriptor, Map<Long, SealedLog> sealedLogs) {

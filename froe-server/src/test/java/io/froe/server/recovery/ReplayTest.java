@@ -339,33 +339,6 @@ class ReplayTest extends RecoveryTestBase {
   }
 
   @Test
-  void warmsUpOnceAfterAFullLogFileAndKeepsNothing() throws Exception {
-    startCluster(Map.of("split.warm-up-size", "16KB"));
-    getOwner().warmUp.start();
-    startRecovery();
-    assertRecovered();
-    cluster.queue.removeLog(log.incarnation);
-    simulation.runFor(Duration.ofSeconds(5));
-    assertThat(simulation.getProbeCount("replay.warm-up-finished")).isZero();
-
-    Mutation put =
-        Mutation.newBuilder().setSetCell(Mutation.SetCell.newBuilder().setFamilyName("f")).build();
-    for (int batchIndex = 0; batchIndex < 30; batchIndex++) {
-      MultiRangeWriter batch = new MultiRangeWriter(getOwner().rangeContext);
-      for (int i = 0; i < 50; i++) {
-        batch.add(rangesById.get(1L), ByteString.copyFromUtf8("new"), List.of(put), null);
-      }
-      simulation.await(batch.commit());
-    }
-    expectedRowsByRange.get(1L).put("new", "");
-    simulation.runFor(Duration.ofSeconds(10));
-
-    assertThat(simulation.getProbeCount("replay.warm-up-finished")).isOne();
-    assertThat(getOwner().getGaugeValue("froe.split.output.memory.bytes")).isZero();
-    assertRecovered();
-  }
-
-  @Test
   void skipsALoggedDropWhoseStartKeyFitsNoEntry() throws IOException {
     startCluster(Map.of());
     log.writeUncheckedDrop(2, "a".repeat(65_536));

@@ -44,12 +44,6 @@ public final class SplitSettings {
           Compression.BETWEEN_HOSTS,
           "Which pieces travel compressed: never, between-hosts or always.");
 
-  public static final Setting<Long> WARM_UP_SIZE =
-      Setting.defineSize(
-          "split.warm-up-size",
-          "64MB",
-          "Bytes of its own log that a server splits and replays, once it has written that"
-              + " much, so that a recovery runs compiled code. 0: no warm-up.");
   public static final Setting<Duration> CLAIM_TIMEOUT =
       Setting.defineDuration(
           "split.claim-timeout",
