@@ -7,6 +7,7 @@ import io.froe.hdfs.HdfsDaemons;
 import io.froe.runtime.Failures;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
+import io.froe.runtime.process.DirectoryLocks;
 import io.froe.runtime.process.Ports;
 import io.froe.transport.security.SecuritySettings;
 import java.io.IOException;
@@ -46,6 +47,8 @@ public final class DaemonMain {
   public static void runDaemon(Role role, Settings settings) throws Exception {
     configureLogging(settings);
     checkListenAddress(role, settings);
+    DirectoryLocks.lockDirectory(
+        Path.of(settings.get(RuntimeSettings.NODE_DIRECTORY)), role.toString());
     logger.info(
         "Starting {} name={} endpoint={} pid={}",
         role,

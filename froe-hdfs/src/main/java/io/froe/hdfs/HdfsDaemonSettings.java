@@ -18,6 +18,13 @@ public final class HdfsDaemonSettings {
           "",
           "Comma-separated host:port of every JournalNode. Required with more than one NameNode.",
           Setting::parseEndpoints);
+  public static final Setting<Boolean> TRUST_UNVERIFIED_JOURNAL =
+      Setting.defineBoolean(
+          "journalnode.trust-unverified-disk",
+          false,
+          "Whether a rebooted JournalNode may vote after it has heard from a majority, and not from"
+              + " all. An old disk can then lose writes, so turn it on only while another"
+              + " JournalNode is gone for good.");
   public static final Setting<Map<String, String>> RACKS_BY_HOST =
       new Setting<>(
           "namenode.racks",
@@ -42,8 +49,8 @@ public final class HdfsDaemonSettings {
       Setting.defineString(
           "datanode.synced-length-directory",
           "/dev/shm",
-          "Where a DataNode notes the synced length of each open replica. It must not be restored"
-              + " together with the DataNode's disks. A local cluster uses its own directory.");
+          "Where a DataNode or JournalNode notes what it has synced. It must not be restored"
+              + " together with the node's disks. A local cluster uses its own directory.");
   public static final Setting<Boolean> TRUST_UNVERIFIED_REPLICAS =
       Setting.defineBoolean(
           "datanode.trust-unverified-replicas",

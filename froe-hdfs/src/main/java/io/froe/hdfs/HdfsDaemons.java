@@ -8,8 +8,12 @@ import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.hdfs.datanode.DataNodeExtensionService;
 import io.froe.hdfs.datanode.GuardedDatasetFactory;
+import io.froe.hdfs.journalnode.JournalNodeClient;
+import io.froe.hdfs.journalnode.JournalServer;
+import io.froe.hdfs.namenode.GuardedNameNode;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
+import io.froe.runtime.process.DirectoryLocks;
 import io.froe.runtime.process.Polling;
 import io.froe.runtime.process.Ports;
 import io.froe.storage.filestore.DiskRollbackGuard;
@@ -19,11 +23,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.hdfs.qjournal.server.JournalNode;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.datanode.fsdataset.FsDatasetSpi;
 import org.apache.hadoop.hdfs.server.namenode.FSNamesystem;
@@ -47,6 +52,7 @@ public final class HdfsDaemons {
   private final Configuration configuration;
   private final List<HostAndPort> nameNodes;
   private final List<HostAndPort> journalNodes;
+  private final List<JournalNodeClient> journalClients;
   private final Path directory;
 
   private HdfsDaemons(Settings settings) {
@@ -55,6 +61,7 @@ public final class HdfsDaemons {
     nameNodes =
         HdfsDefaults.getNameNodeAddresses(settings).stream().map(HostAndPort::fromString).toList();
     journalNodes = settings.get(HdfsDaemonSettings.JOURNAL_ENDPOINTS);
+    journalClients = JournalNodeClient.createClients(settings, configuration);
     directory = Path.of(settings.get(RuntimeSettings.NODE_DIRECTORY)).toAbsolutePath();
     setDefault("hadoop.tmp.dir", directory.resolve("tmp").toString());
     setDefault("hadoop.prometheus.endpoint.enabled", "true");
@@ -103,7 +110,8 @@ public final class HdfsDaemons {
     configureAccess("namenode", settings.get(RuntimeSettings.NODE_HOST));
     if (nameNodes.size() > 1) {
       configureHighAvailability(index);
-      awaitPeers("JournalNodes", journalNodes, journalNodes.size() / 2 + 1);
+      awaitPeers(
+          "JournalNodes", journalClients, JournalNodeClient::isVoting, journalNodes.size() / 2 + 1);
       while (!directories.isFormatted()) {
         initializePairMember(index, directories);
       }
@@ -116,7 +124,7 @@ public final class HdfsDaemons {
     setDefault(ExcludedHosts.FILE_KEY, directory.resolve("excluded-hosts").toString());
     ExcludedHosts excludedHosts = new ExcludedHosts(configuration);
     String initialExclusions = excludedHosts.readContent();
-    NameNode nameNode = new NameNode(new Configuration(configuration));
+    NameNode nameNode = new GuardedNameNode(new Configuration(configuration));
     LeaseExpiry.disableExpiry(nameNode.getNamesystem());
     excludedHosts.startWatching(nameNode, initialExclusions);
     new ScheduledBlockCleaner(nameNode.getNamesystem().getBlockManager().getDatanodeManager())
@@ -125,7 +133,7 @@ public final class HdfsDaemons {
         .startMonitoring(settings.get(HdfsDaemonSettings.CORRELATED_FAILURE_TIMEOUT));
     if (nameNodes.size() > 1) {
       new FailoverController(settings, configuration, nameNode).startSupervisor();
-      new JournalRejoiner(nameNode, journalNodes).startRejoining();
+      new JournalRejoiner(nameNode, journalClients).startRejoining();
     }
     return nameNode;
   }
@@ -161,7 +169,7 @@ public final class HdfsDaemons {
   /** Formats a new file system on the first NameNode, or else copies the other NameNode's image. */
   private void initializePairMember(int index, NameDirectories directories) throws IOException {
     try {
-      if (index == 0 && journalNodes.stream().allMatch(Ports::isListening)) {
+      if (index == 0 && journalClients.stream().allMatch(JournalNodeClient::isVoting)) {
         NameNode.format(new Configuration(configuration));
       }
       if (!directories.isFormatted() && nameNodes.stream().anyMatch(Ports::isListening)) {
@@ -206,12 +214,13 @@ public final class HdfsDaemons {
     Files.createDirectories(directory);
     DefaultMetricsSystem.initialize("DataNode");
     // A DataNode that finds no NameNode sleeps for 5 s before its next attempt.
-    awaitPeers("NameNodes", nameNodes, 1);
+    awaitPeers("NameNodes", nameNodes, Ports::isListening, 1);
     configureAccess("datanode", configuration.get("dfs.datanode.hostname"));
     List<Path> blockDirectories =
         DataNode.getStorageLocations(configuration).stream()
             .map(location -> Path.of(location.getUri()))
             .toList();
+    lockDirectories(blockDirectories, "datanode");
     DiskRollbackGuard.protectDirectories(settings, blockDirectories);
     new MetadataSyncer(blockDirectories).startSyncing();
     DataNode dataNode = DataNode.instantiateDataNode(new String[0], configuration);
@@ -247,18 +256,19 @@ public final class HdfsDaemons {
               + "/"
               + configuration.get("dfs.nameservices"));
     }
-    new MetadataSyncer(List.of(Path.of(configuration.get("dfs.journalnode.edits.dir"))))
-        .startSyncing();
+    Path journalDirectory = Path.of(configuration.get("dfs.journalnode.edits.dir"));
+    lockDirectories(List.of(journalDirectory), "journalnode");
+    new MetadataSyncer(List.of(journalDirectory)).startSyncing();
     configureAccess("journalnode", settings.get(RuntimeSettings.NODE_HOST));
-    JournalNode journalNode = new JournalNode();
-    journalNode.setConf(configuration);
-    journalNode.start();
-    Path segmentDirectory =
-        Path.of(
-            configuration.get("dfs.journalnode.edits.dir"),
-            configuration.get("dfs.nameservices", ""),
-            "current");
-    while (journalNode.isStarted()) {
+    String journalId = configuration.get("dfs.nameservices", HdfsDefaults.NAMESERVICE);
+    JournalServer server = new JournalServer(settings, configuration, journalDirectory, journalId);
+    Set<String> users = new HashSet<>(getNodeUsers());
+    for (String principal : HdfsAuthorization.listPrincipals(settings, configuration)) {
+      users.add(new HadoopKerberosName(principal).getShortName());
+    }
+    server.startVoting(users);
+    Path segmentDirectory = journalDirectory.resolve(journalId).resolve("current");
+    while (!server.isStopped()) {
       StaleSegments.renameSegments(segmentDirectory.toFile());
       Thread.sleep(LIVENESS_INTERVAL_MILLIS);
     }
@@ -280,12 +290,20 @@ public final class HdfsDaemons {
     WebPageFilter.installFilter(settings, configuration);
   }
 
-  private static void awaitPeers(String description, List<HostAndPort> peers, int requiredCount)
+  /** HDFS takes its own locks only after Froe's checks and repairs of these directories. */
+  private static void lockDirectories(List<Path> directories, String role) throws IOException {
+    for (Path storageDirectory : directories) {
+      DirectoryLocks.lockDirectory(storageDirectory, role);
+    }
+  }
+
+  private static <T> void awaitPeers(
+      String description, List<T> peers, Predicate<T> isReady, int requiredCount)
       throws IOException {
     while (!Polling.pollUntil(
         PEER_REPORT_INTERVAL,
-        () -> peers.stream().filter(Ports::isListening).count() >= requiredCount)) {
-      logger.warn("Waiting until {} of the {} {} listen", requiredCount, description, peers);
+        () -> peers.stream().filter(isReady).limit(requiredCount).count() >= requiredCount)) {
+      logger.warn("Waiting until {} of the {} {} are ready", requiredCount, description, peers);
     }
   }
 

@@ -1,11 +1,10 @@
 package io.froe.hdfs;
 
 import com.google.common.base.Splitter;
-import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.hdfs.journalnode.JournalNodeClient;
 import io.froe.runtime.Backoff;
 import io.froe.runtime.process.DaemonThreads;
-import io.froe.runtime.process.Ports;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * from the next edit log segment, which HDFS starts every two minutes; until then the failure of a
  * second JournalNode would end the NameNode.
  */
-record JournalRejoiner(NameNode nameNode, List<HostAndPort> journalNodes) {
+record JournalRejoiner(NameNode nameNode, List<JournalNodeClient> journalNodes) {
   private static final Logger logger = LoggerFactory.getLogger(JournalRejoiner.class);
   private static final Duration MIN_DELAY = Duration.ofMillis(250);
   private static final Duration MAX_DELAY = Duration.ofSeconds(8);
@@ -35,7 +34,7 @@ record JournalRejoiner(NameNode nameNode, List<HostAndPort> journalNodes) {
     while (true) {
       Uninterruptibles.sleepUninterruptibly(
           Backoff.computeMaxDelay(MIN_DELAY, MAX_DELAY, rollCount));
-      // A JournalNode that listens but cannot rejoin must not cause a stream of tiny segments.
+      // A JournalNode that votes but cannot rejoin must not cause a stream of tiny segments.
       rollCount = rollIfNeeded() ? rollCount + 1 : 0;
     }
   }
@@ -58,6 +57,6 @@ record JournalRejoiner(NameNode nameNode, List<HostAndPort> journalNodes) {
     String report = nameNode.getNamesystem().getNameJournalStatus();
     int excludedCount = Splitter.on(EXCLUDED_MARKER).splitToList(report).size() - 1;
     return excludedCount > 0
-        && excludedCount > journalNodes.stream().filter(node -> !Ports.isListening(node)).count();
+        && excludedCount > journalNodes.stream().filter(node -> !node.isVoting()).count();
   }
 }

@@ -1,6 +1,12 @@
 package io.froe.hdfs;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.froe.runtime.process.DirectoryLocks;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -17,6 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 record NameDirectories(List<Path> roots) {
   private static final Logger logger = LoggerFactory.getLogger(NameDirectories.class);
+  private static final String LOCK_FILE_NAME = "in_use.lock";
 
   boolean isFormatted() {
     return roots.stream().anyMatch(root -> Files.exists(root.resolve("current/VERSION")));
@@ -28,27 +35,39 @@ record NameDirectories(List<Path> roots) {
    * it is, and the NameNode reports it.
    */
   void discardDamagedImages(boolean hasJournalNodes) throws IOException {
-    String suffix = ".damaged-" + System.currentTimeMillis();
     for (Path root : roots) {
-      Path current = root.resolve("current");
-      if (!Files.isDirectory(current)) {
+      if (!Files.isDirectory(root.resolve("current"))) {
         continue;
       }
-      List<Path> images = listFiles(current, "fsimage_[0-9]+");
-      int intactIndex = 0;
-      while (intactIndex < images.size() && !isIntact(images.get(intactIndex))) {
-        intactIndex++;
-      }
-      if (intactIndex < images.size()) {
-        for (Path image : images.subList(0, intactIndex)) {
-          logger.warn("{} fails its checksum; using {}", image, images.get(intactIndex));
-          Files.move(image, Path.of(image + suffix));
+      // This is HDFS's own lock, because a format refuses a directory with any other file.
+      try (FileChannel channel = FileChannel.open(root.resolve(LOCK_FILE_NAME), CREATE, WRITE)) {
+        try {
+          DirectoryLocks.acquireLock(channel, root, "namenode");
+        } catch (OverlappingFileLockException e) {
+          logger.debug("A failed initialization has left directory={} locked", root, e);
         }
-      } else if (hasJournalNodes || listFiles(current, "edits_.*").isEmpty()) {
-        logger.warn("{} has no intact image; moving it to {}", current, root + suffix);
-        Files.move(current, Path.of(root + suffix));
-        Files.deleteIfExists(root.resolve("in_use.lock"));
+        discardDamagedImages(root, hasJournalNodes);
       }
+    }
+  }
+
+  private static void discardDamagedImages(Path root, boolean hasJournalNodes) throws IOException {
+    String suffix = ".damaged-" + System.currentTimeMillis();
+    Path current = root.resolve("current");
+    List<Path> images = listFiles(current, "fsimage_[0-9]+");
+    int intactIndex = 0;
+    while (intactIndex < images.size() && !isIntact(images.get(intactIndex))) {
+      intactIndex++;
+    }
+    if (intactIndex < images.size()) {
+      for (Path image : images.subList(0, intactIndex)) {
+        logger.warn("{} fails its checksum; using {}", image, images.get(intactIndex));
+        Files.move(image, Path.of(image + suffix));
+      }
+    } else if (hasJournalNodes || listFiles(current, "edits_.*").isEmpty()) {
+      logger.warn("{} has no intact image; moving it to {}", current, root + suffix);
+      Files.move(current, Path.of(root + suffix));
+      Files.deleteIfExists(root.resolve(LOCK_FILE_NAME));
     }
   }
 

@@ -2,7 +2,7 @@ package io.froe.daemon.verdict;
 
 import com.google.common.net.HostAndPort;
 import io.froe.coordinator.Coordinator;
-import io.froe.hdfs.HdfsDaemonSettings;
+import io.froe.hdfs.journalnode.JournalNodeClient;
 import io.froe.protocol.ClusterProblem.Cause;
 import io.froe.protocol.ClusterVerdict;
 import io.froe.protocol.NodeReport;
@@ -59,7 +59,8 @@ public final class CoordinatorVerdictSource implements VerdictSource {
             MemberProbe.HADOOP_REQUEST);
     journalNodes =
         MemberProbe.startProbes(
-            settings.get(HdfsDaemonSettings.JOURNAL_ENDPOINTS), MemberProbe.HADOOP_REQUEST);
+            JournalNodeClient.createClients(settings, HdfsDefaults.createConfiguration(settings)),
+            JournalNodeClient::isVoting);
     zooKeepers =
         MemberProbe.startProbes(
             settings.get(RuntimeSettings.ZOOKEEPER_ENDPOINTS), MemberProbe.ZOOKEEPER_REQUEST);
@@ -146,7 +147,7 @@ public final class CoordinatorVerdictSource implements VerdictSource {
         Cause.NAMENODE_DOWN, "NameNodes do not answer", MemberProbe.listDownMembers(nameNodes));
     builder.addNodes(
         Cause.JOURNALNODE_DOWN,
-        "JournalNodes do not answer",
+        "JournalNodes do not answer, or have not caught up",
         MemberProbe.listDownMembers(journalNodes));
     builder.addNodes(
         Cause.ZOOKEEPER_DOWN,

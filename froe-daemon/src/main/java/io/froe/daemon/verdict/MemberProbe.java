@@ -6,6 +6,8 @@ import io.froe.runtime.process.DaemonThreads;
 import io.froe.runtime.process.Ports;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** Watches one member of a redundant group, whose failure no call of Froe reveals. Thread-safe. */
 final class MemberProbe {
@@ -19,36 +21,39 @@ final class MemberProbe {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_FAILURE_COUNT = 3;
 
-  private final HostAndPort endpoint;
-  private final String request;
+  private final String name;
+  private final BooleanSupplier check;
   private volatile boolean isDown;
 
-  private MemberProbe(HostAndPort endpoint, String request) {
-    this.endpoint = endpoint;
-    this.request = request;
+  private MemberProbe(String name, BooleanSupplier check) {
+    this.name = name;
+    this.check = check;
   }
 
-  /** Returns no probe for a single endpoint, since Froe's own calls test that. */
   static List<MemberProbe> startProbes(List<HostAndPort> endpoints, String request) {
+    return startProbes(endpoints, endpoint -> Ports.isAnswering(endpoint, request, TIMEOUT));
+  }
+
+  /** Returns no probe for a single member, since Froe's own calls test that. */
+  static <T> List<MemberProbe> startProbes(List<T> members, Predicate<T> isUp) {
     List<MemberProbe> probes =
-        endpoints.size() < 2
+        members.size() < 2
             ? List.of()
-            : endpoints.stream().map(endpoint -> new MemberProbe(endpoint, request)).toList();
+            : members.stream()
+                .map(member -> new MemberProbe(member.toString(), () -> isUp.test(member)))
+                .toList();
     probes.forEach(probe -> DaemonThreads.startThread("froe-member-probe", probe::repeatProbes));
     return probes;
   }
 
   static List<String> listDownMembers(List<MemberProbe> probes) {
-    return probes.stream()
-        .filter(probe -> probe.isDown)
-        .map(probe -> probe.endpoint.toString())
-        .toList();
+    return probes.stream().filter(probe -> probe.isDown).map(probe -> probe.name).toList();
   }
 
   private void repeatProbes() {
     long failureCount = 0;
     while (true) {
-      failureCount = Ports.isAnswering(endpoint, request, TIMEOUT) ? 0 : failureCount + 1;
+      failureCount = check.getAsBoolean() ? 0 : failureCount + 1;
       isDown = failureCount >= MAX_FAILURE_COUNT;
       Uninterruptibles.sleepUninterruptibly(PROBE_INTERVAL);
     }

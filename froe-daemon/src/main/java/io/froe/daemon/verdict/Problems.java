@@ -65,7 +65,8 @@ public final class Problems {
           "Pass other servers or a coordinator with --endpoint. If no node runs, start the "
               + "cluster.";
       case NO_NAMENODE ->
-          "Start the NameNode. A pair also needs most JournalNodes and ZooKeeper servers.";
+          "Start the NameNode. A pair also needs most JournalNodes and ZooKeeper servers,"
+              + " and all JournalNodes after a reboot.";
       case SAFE_MODE ->
           "Start the missing DataNodes. If their disks are gone, see docs/runbook.md.";
       case TOO_FEW_DATANODES -> "Start DataNodes, or add disks.";
@@ -91,7 +92,8 @@ public final class Problems {
       case LAST_REPLICA ->
           "Stop no DataNode, and start the missing ones. `froe admin check` names the files.";
       case NAMENODE_DOWN -> "Start the NameNode again.";
-      case JOURNALNODE_DOWN -> "Start the JournalNode again.";
+      case JOURNALNODE_DOWN ->
+          "Start the JournalNode again. If it runs, its log says what it waits for.";
       case ZOOKEEPER_DOWN -> "Start the ZooKeeper server again.";
       case DATANODE_DOWN ->
           "Start the DataNode again, with its disk or an empty one, or retire it.";

@@ -1,0 +1,75 @@
+package io.froe.hdfs;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Small files off a daemon's disks, which show whether a disk has been rolled back.
+ *
+ * <p>They outlive the process. Their directory is named by the kernel's boot id, so they need no
+ * fsync and no format version. Invariant: a note is current or absent. Thread-safe.
+ */
+public final class VolatileNotes {
+  private static final Logger logger = LoggerFactory.getLogger(VolatileNotes.class);
+  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+
+  private final Path directory;
+  private final AtomicBoolean isFailing = new AtomicBoolean();
+
+  public VolatileNotes(Path parentDirectory, String ownerId) throws IOException {
+    String bootId = Files.readString(BOOT_ID).strip();
+    directory = parentDirectory.resolve("froe-" + ownerId + "-" + bootId);
+    createDirectory();
+  }
+
+  /**
+   * Overwrites the start of a note in one system call, or else removes the note. Throws only if it
+   * can do neither.
+   */
+  public void storeNote(String name, byte[] content) throws IOException {
+    try {
+      try {
+        Files.write(directory.resolve(name), content, CREATE, WRITE);
+      } catch (NoSuchFileException e) {
+        // For example, systemd empties /dev/shm when the last session of a user ends.
+        createDirectory();
+        Files.write(directory.resolve(name), content, CREATE, WRITE);
+      }
+      isFailing.set(false);
+    } catch (IOException e) {
+      if (!isFailing.getAndSet(true)) {
+        logger.warn(
+            "Cannot write to directory={}, so only peers can verify this disk", directory, e);
+      }
+      deleteNote(name);
+    }
+  }
+
+  /** Returns no bytes for an absent note. */
+  public byte[] readNote(String name) throws IOException {
+    try {
+      return Files.readAllBytes(directory.resolve(name));
+    } catch (NoSuchFileException e) {
+      return new byte[0];
+    }
+  }
+
+  public void deleteNote(String name) throws IOException {
+    Files.deleteIfExists(directory.resolve(name));
+  }
+
+  private void createDirectory() throws IOException {
+    Files.createDirectories(directory);
+    // This also fails if another user has created the directory.
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+  }
+}

@@ -1,0 +1,109 @@
+package io.froe.hdfs.journalnode;
+
+import com.google.common.base.Throwables;
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
+import io.froe.hdfs.HdfsDaemonSettings;
+import io.froe.protocol.JournalChunkRequest;
+import io.froe.protocol.JournalSegment;
+import io.froe.protocol.JournalState;
+import io.froe.runtime.Settings;
+import java.io.IOException;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.ipc.ProtobufRpcEngine2;
+import org.apache.hadoop.ipc.RPC;
+import org.apache.hadoop.net.NetUtils;
+import org.apache.hadoop.security.UserGroupInformation;
+import org.apache.hadoop.thirdparty.protobuf.BytesValue;
+import org.apache.hadoop.thirdparty.protobuf.ServiceException;
+import org.apache.hadoop.thirdparty.protobuf.UnsafeByteOperations;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Calls the {@link JournalNodeExtensionProtocol} of one JournalNode. Thread-safe. */
+public final class JournalNodeClient implements JournalSource {
+  private static final Logger logger = LoggerFactory.getLogger(JournalNodeClient.class);
+  private static final int TIMEOUT_MILLIS = 3000;
+  private static final BytesValue EMPTY_REQUEST = BytesValue.getDefaultInstance();
+
+  private interface Call {
+    BytesValue sendCall(JournalNodeExtensionProtocol proxy) throws ServiceException;
+  }
+
+  private final HostAndPort endpoint;
+  private final Configuration configuration;
+
+  private JournalNodeClient(HostAndPort endpoint, Configuration baseConfiguration) {
+    this.endpoint = endpoint;
+    configuration = new Configuration(baseConfiguration);
+    RPC.setProtocolEngine(
+        configuration, JournalNodeExtensionProtocol.class, ProtobufRpcEngine2.class);
+  }
+
+  /** Returns a client for each JournalNode of the cluster. */
+  public static List<JournalNodeClient> createClients(
+      Settings settings, Configuration configuration) {
+    return settings.get(HdfsDaemonSettings.JOURNAL_ENDPOINTS).stream()
+        .map(endpoint -> new JournalNodeClient(endpoint, configuration))
+        .toList();
+  }
+
+  /** Returns false also if the JournalNode does not answer. */
+  public boolean isVoting() {
+    return fetchStatus().getIsVoting();
+  }
+
+  /** Returns 0 if the JournalNode does not answer or does not vote. */
+  public long fetchPromisedEpoch() {
+    return fetchStatus().getPromisedEpoch();
+  }
+
+  @Override
+  public JournalState readState() throws IOException {
+    return JournalState.parseFrom(callNode(proxy -> proxy.readState(null, EMPTY_REQUEST)));
+  }
+
+  @Override
+  public ByteString readChunk(JournalSegment segment, long offset) throws IOException {
+    JournalChunkRequest request =
+        JournalChunkRequest.newBuilder().setSegment(segment).setOffset(offset).build();
+    BytesValue bytes = BytesValue.of(UnsafeByteOperations.unsafeWrap(request.toByteArray()));
+    return com.google.protobuf.BytesValue.parseFrom(callNode(proxy -> proxy.readChunk(null, bytes)))
+        .getValue();
+  }
+
+  @Override
+  public String toString() {
+    return endpoint.toString();
+  }
+
+  private JournalState fetchStatus() {
+    try {
+      return JournalState.parseFrom(callNode(proxy -> proxy.getStatus(null, EMPTY_REQUEST)));
+    } catch (IOException e) {
+      logger.debug("journalNode={} does not answer", endpoint, e);
+      return JournalState.getDefaultInstance();
+    }
+  }
+
+  /** Each call resolves the host name again. Hadoop shares the connection between proxies. */
+  private byte[] callNode(Call call) throws IOException {
+    JournalNodeExtensionProtocol proxy =
+        RPC.getProxy(
+            JournalNodeExtensionProtocol.class,
+            RPC.getProtocolVersion(JournalNodeExtensionProtocol.class),
+            NetUtils.createSocketAddr(endpoint.toString()),
+            UserGroupInformation.getLoginUser(),
+            configuration,
+            NetUtils.getDefaultSocketFactory(configuration),
+            TIMEOUT_MILLIS);
+    try {
+      return call.sendCall(proxy).getValue().toByteArray();
+    } catch (ServiceException e) {
+      throw new IOException(Throwables.getRootCause(e).toString(), e);
+    } finally {
+      RPC.stopProxy(proxy);
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package io.froe.hdfs.journalnode;
+
+import org.apache.hadoop.hdfs.DFSConfigKeys;
+import org.apache.hadoop.ipc.ProtocolInfo;
+import org.apache.hadoop.security.KerberosInfo;
+import org.apache.hadoop.thirdparty.protobuf.BytesValue;
+import org.apache.hadoop.thirdparty.protobuf.RpcController;
+import org.apache.hadoop.thirdparty.protobuf.ServiceException;
+import org.jspecify.annotations.Nullable;
+
+/** The calls of {@code journalnode.proto}, which a JournalNode answers also before it votes. */
+@KerberosInfo(serverPrincipal = DFSConfigKeys.DFS_JOURNALNODE_KERBEROS_PRINCIPAL_KEY)
+@ProtocolInfo(
+    protocolName = "io.froe.hdfs.journalnode.JournalNodeExtensionProtocol",
+    protocolVersion = 1)
+public interface JournalNodeExtensionProtocol {
+  /** Returns the epoch and the vote of {@link #readState}, without a disk access. */
+  BytesValue getStatus(@Nullable RpcController controller, BytesValue request)
+      throws ServiceException;
+
+  /** Returns the {@code JournalState}. The request is empty. */
+  BytesValue readState(@Nullable RpcController controller, BytesValue request)
+      throws ServiceException;
+
+  /** Returns the {@code BytesValue} for a {@code JournalChunkRequest}. */
+  BytesValue readChunk(@Nullable RpcController controller, BytesValue request)
+      throws ServiceException;
+}

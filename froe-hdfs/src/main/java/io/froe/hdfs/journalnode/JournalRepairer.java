@@ -1,0 +1,177 @@
+package io.froe.hdfs.journalnode;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.froe.protocol.JournalSegment;
+import io.froe.protocol.JournalState;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a journal that may be old or empty all that its JournalNode can have acknowledged.
+ *
+ * <p>A committed edit or epoch is on a majority. So one intact disk has it among all members, and
+ * one among any voting members that intersect every majority. Not thread-safe.
+ */
+final class JournalRepairer {
+  private record Replica(JournalSource source, JournalSegment segment) {}
+
+  private final JournalDirectory directory;
+  private final List<? extends JournalSource> members;
+  private final boolean trustsMajority;
+  private final Duration writeTimeout;
+  private final Stopwatch uptime;
+  private @Nullable JournalState initialState;
+
+  /**
+   * Creates a repairer at the start of the process.
+   *
+   * @param members all JournalNodes, including this one
+   * @param trustsMajority whether the answers of any majority suffice, which can lose edits
+   * @param writeTimeout the time for which a NameNode collects the acknowledgments of an edit
+   */
+  JournalRepairer(
+      JournalDirectory directory,
+      List<? extends JournalSource> members,
+      boolean trustsMajority,
+      Duration writeTimeout,
+      Ticker ticker) {
+    this.directory = directory;
+    this.members = members;
+    this.trustsMajority = trustsMajority;
+    this.writeTimeout = writeTimeout;
+    uptime = Stopwatch.createStarted(ticker);
+  }
+
+  /** Returns if the JournalNode may vote. An exception gives the reason for another attempt. */
+  void repairJournal() throws IOException {
+    Map<JournalSource, JournalState> states = fetchStates();
+    String clusterId = chooseClusterId(states.values());
+    if (clusterId.isEmpty()) {
+      return;
+    }
+    states.values().removeIf(state -> !state.getClusterId().equals(clusterId));
+    Map.Entry<JournalSource, JournalState> newest =
+        Collections.max(
+            states.entrySet(), Map.Entry.comparingByValue(JournalStates.RECOVERY_ORDER));
+    checkNoEditInTransit(states.values(), newest.getValue());
+
+    String ownClusterId = directory.readState().getClusterId();
+    if (ownClusterId.isEmpty()) {
+      directory.writeVersionFile(newest.getValue().getVersionFile());
+    } else if (!ownClusterId.equals(clusterId)) {
+      throw new IOException(
+          "directory=%s has clusterId=%s, expected %s: replace it with an empty one"
+              .formatted(directory.getRoot(), ownClusterId, clusterId));
+    }
+    for (JournalState state : states.values()) {
+      directory.raisePromisedEpoch(state.getPromisedEpoch());
+    }
+    copyFinalizedSegments(states);
+    if (JournalStates.isAhead(newest.getValue(), directory.readState())) {
+      directory.copySegment(newest.getKey(), JournalStates.getLastSegment(newest.getValue()));
+    }
+  }
+
+  private Map<JournalSource, JournalState> fetchStates() throws IOException {
+    Map<JournalSource, JournalState> states = new LinkedHashMap<>();
+    List<String> failures = new ArrayList<>();
+    for (JournalSource member : members) {
+      try {
+        states.put(member, member.readState());
+      } catch (IOException e) {
+        failures.add(member + " (" + e.getMessage() + ")");
+      }
+    }
+    int majority = members.size() / 2 + 1;
+    long votingCount = states.values().stream().filter(JournalState::getIsVoting).count();
+    if (failures.isEmpty()
+        || votingCount + majority > members.size()
+        || (trustsMajority && states.size() >= majority)) {
+      return states;
+    }
+    throw new IOException("JournalNodes that may have newer edits do not answer: " + failures);
+  }
+
+  /** Returns the ID of most formatted journals, or an empty one if none is formatted. */
+  private static String chooseClusterId(Collection<JournalState> states) throws IOException {
+    Multiset<String> ids = HashMultiset.create();
+    states.stream().map(JournalState::getClusterId).filter(id -> !id.isEmpty()).forEach(ids::add);
+    return ids.isEmpty()
+        ? ""
+        : ids.stream()
+            .filter(id -> 2 * ids.count(id) > ids.size())
+            .findFirst()
+            .orElseThrow(
+                () -> new IOException("the JournalNodes have different clusterIds=" + ids));
+  }
+
+  /**
+   * An edit that the previous process acknowledged can still reach a peer, and so be committed. A
+   * NameNode has one batch in transit, so any progress since the first attempt includes that edit.
+   */
+  private void checkNoEditInTransit(Collection<JournalState> states, JournalState newest)
+      throws IOException {
+    if (initialState == null) {
+      initialState = newest;
+    }
+    if (states.stream().anyMatch(JournalState::getHasWriter)
+        && !JournalStates.isAhead(newest, initialState)
+        && uptime.elapsed().compareTo(writeTimeout) < 0) {
+      throw new IOException(
+          "waiting for the NameNode's next edit, at most for writeTimeout=" + writeTimeout);
+    }
+  }
+
+  /** Copies in transaction order, so that an interrupted repair leaves no gap. */
+  private void copyFinalizedSegments(Map<JournalSource, JournalState> states) throws IOException {
+    RangeSet<Long> storedIds = TreeRangeSet.create();
+    directory.readState().getSegmentsList().stream()
+        .filter(JournalSegment::getIsFinalized)
+        .forEach(segment -> storedIds.add(getTransactionIds(segment)));
+    ListMultimap<Long, Replica> replicasByFirstId =
+        MultimapBuilder.treeKeys().arrayListValues().build();
+    states.forEach(
+        (source, state) -> {
+          for (JournalSegment segment : state.getSegmentsList()) {
+            if (segment.getIsFinalized() && !storedIds.intersects(getTransactionIds(segment))) {
+              replicasByFirstId.put(segment.getFirstTransactionId(), new Replica(source, segment));
+            }
+          }
+        });
+    for (Collection<Replica> replicas : replicasByFirstId.asMap().values()) {
+      copyAnyReplica(replicas);
+    }
+  }
+
+  private void copyAnyReplica(Collection<Replica> replicas) throws IOException {
+    List<String> failures = new ArrayList<>();
+    for (Replica replica : replicas) {
+      try {
+        directory.copySegment(replica.source(), replica.segment());
+        return;
+      } catch (IOException e) {
+        failures.add(e.toString());
+      }
+    }
+    throw new IOException("cannot copy a segment: " + failures);
+  }
+
+  private static Range<Long> getTransactionIds(JournalSegment segment) {
+    return Range.closed(segment.getFirstTransactionId(), segment.getLastTransactionId());
+  }
+}

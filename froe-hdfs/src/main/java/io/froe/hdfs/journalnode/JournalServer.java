@@ -1,0 +1,153 @@
+package io.froe.hdfs.journalnode;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static org.apache.hadoop.fs.CommonConfigurationKeys.SECURITY_QJOURNAL_SERVICE_PROTOCOL_ACL;
+import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_QJOURNAL_WRITE_TXNS_TIMEOUT_DEFAULT;
+import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_QJOURNAL_WRITE_TXNS_TIMEOUT_KEY;
+
+import com.google.common.base.Ticker;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.protobuf.BytesValue;
+import io.froe.hdfs.ExtensionService;
+import io.froe.hdfs.HdfsDaemonSettings;
+import io.froe.protocol.JournalChunkRequest;
+import io.froe.protocol.JournalState;
+import io.froe.runtime.Settings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.qjournal.server.GatedJournalNode;
+import org.apache.hadoop.hdfs.qjournal.server.Journal;
+import org.apache.hadoop.ipc.RetriableException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a JournalNode, which votes only after its {@link JournalNote} or its {@link JournalRepairer}
+ * has shown that its disk is current. Thread-safe.
+ */
+public final class JournalServer {
+  private static final Logger logger = LoggerFactory.getLogger(JournalServer.class);
+  private static final long RETRY_DELAY_MILLIS = 250;
+  private static final double WARNINGS_PER_SECOND = 0.1;
+
+  private final GatedJournalNode node = new GatedJournalNode();
+  private final String journalId;
+  private final JournalDirectory directory;
+  private final JournalNote note;
+  private final JournalRepairer repairer;
+  private volatile @Nullable Journal journal;
+
+  /** The journal is the child {@code journalId} of {@code parentDirectory}. */
+  public JournalServer(
+      Settings settings, Configuration configuration, Path parentDirectory, String journalId)
+      throws IOException {
+    List<JournalNodeClient> members = JournalNodeClient.createClients(settings, configuration);
+    checkArgument(
+        !members.isEmpty(),
+        "%s is empty, expected the host:port of every JournalNode",
+        HdfsDaemonSettings.JOURNAL_ENDPOINTS.key());
+    this.journalId = journalId;
+    node.setConf(configuration);
+    directory = new JournalDirectory(parentDirectory.resolve(journalId));
+    note =
+        new JournalNote(
+            Path.of(settings.get(HdfsDaemonSettings.SYNCED_LENGTH_DIRECTORY)), directory);
+    repairer =
+        new JournalRepairer(
+            directory,
+            members,
+            settings.get(HdfsDaemonSettings.TRUST_UNVERIFIED_JOURNAL),
+            Duration.ofMillis(
+                configuration.getInt(
+                    DFS_QJOURNAL_WRITE_TXNS_TIMEOUT_KEY, DFS_QJOURNAL_WRITE_TXNS_TIMEOUT_DEFAULT)),
+            Ticker.systemTicker());
+  }
+
+  /**
+   * Starts to listen, and returns when the JournalNode votes.
+   *
+   * @param allowedUsers the short names of the Kerberos principals of Froe's nodes
+   */
+  public void startVoting(Set<String> allowedUsers) throws IOException, InterruptedException {
+    if (note.isDiskCurrent()) {
+      openJournal();
+    }
+    node.start();
+    node.getIpcServer().addSuppressedLoggingExceptions(RetriableException.class);
+    new ExtensionService(
+            allowedUsers,
+            ImmutableMap.of(
+                "getStatus", request -> getStatus(),
+                "readState", request -> readState(),
+                "readChunk", request -> readChunk(JournalChunkRequest.parseFrom(request))))
+        .registerProtocol(
+            node.getConf(),
+            node.getIpcServer(),
+            JournalNodeExtensionProtocol.class,
+            SECURITY_QJOURNAL_SERVICE_PROTOCOL_ACL);
+    if (journal == null) {
+      awaitRepair();
+      openJournal();
+    }
+    node.startSegmentSyncer(journalId);
+  }
+
+  public boolean isStopped() {
+    return node.isStopped();
+  }
+
+  private synchronized void openJournal() throws IOException {
+    journal = node.openJournal(directory.getRoot().toFile(), journalId, note);
+  }
+
+  private void awaitRepair() throws InterruptedException {
+    RateLimiter warnings = RateLimiter.create(WARNINGS_PER_SECOND);
+    // Peers that start at the same time need no warning.
+    warnings.acquire();
+    while (true) {
+      try {
+        repairer.repairJournal();
+        logger.info("directory={} has caught up with the other JournalNodes", directory.getRoot());
+        return;
+      } catch (IOException e) {
+        if (warnings.tryAcquire()) {
+          logger.warn(
+              "This JournalNode does not vote yet, because its disk may be old or empty: {}."
+                  + " See docs/runbook.md",
+              e.toString());
+        }
+        Thread.sleep(RETRY_DELAY_MILLIS);
+      }
+    }
+  }
+
+  private JournalState getStatus() {
+    return JournalState.newBuilder()
+        .setIsVoting(journal != null)
+        .setPromisedEpoch(note.getPromisedEpoch())
+        .build();
+  }
+
+  private synchronized JournalState readState() throws IOException {
+    Journal openJournal = journal;
+    if (openJournal == null) {
+      return directory.readState();
+    }
+    synchronized (openJournal) {
+      return directory.readState().toBuilder()
+          .setIsVoting(true)
+          .setHasWriter(node.hasAcceptedEdits())
+          .build();
+    }
+  }
+
+  private BytesValue readChunk(JournalChunkRequest request) throws IOException {
+    return BytesValue.of(directory.readChunk(request.getSegment(), request.getOffset()));
+  }
+}

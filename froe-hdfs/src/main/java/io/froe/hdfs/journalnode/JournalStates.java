@@ -1,0 +1,29 @@
+package io.froe.hdfs.journalnode;
+
+import io.froe.protocol.JournalSegment;
+import io.froe.protocol.JournalState;
+import java.util.Comparator;
+
+/** Compares copies of the NameNodes' edit log. */
+final class JournalStates {
+  /** The order in which a new active NameNode ranks the copies. It continues from the greatest. */
+  static final Comparator<JournalState> RECOVERY_ORDER =
+      Comparator.comparing(
+          JournalStates::getLastSegment,
+          Comparator.comparingLong(JournalSegment::getFirstTransactionId)
+              .thenComparing(JournalSegment::getIsFinalized)
+              .thenComparingLong(JournalSegment::getEpoch)
+              .thenComparingLong(JournalSegment::getLastTransactionId));
+
+  private JournalStates() {}
+
+  /** Returns the default instance if there is no segment. */
+  static JournalSegment getLastSegment(JournalState state) {
+    int count = state.getSegmentsCount();
+    return count == 0 ? JournalSegment.getDefaultInstance() : state.getSegments(count - 1);
+  }
+
+  static boolean isAhead(JournalState state, JournalState other) {
+    return RECOVERY_ORDER.compare(state, other) > 0;
+  }
+}

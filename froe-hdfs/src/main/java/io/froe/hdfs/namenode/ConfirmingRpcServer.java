@@ -1,0 +1,184 @@
+package io.froe.hdfs.namenode;
+
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.crypto.CryptoProtocolVersion;
+import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.XAttr;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.protocol.AlreadyBeingCreatedException;
+import org.apache.hadoop.hdfs.protocol.DirectoryListing;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+import org.apache.hadoop.hdfs.server.namenode.NameNode;
+import org.apache.hadoop.hdfs.server.namenode.NameNodeRpcServer;
+import org.apache.hadoop.hdfs.server.protocol.DatanodeProtocol;
+import org.apache.hadoop.hdfs.server.protocol.DatanodeRegistration;
+import org.apache.hadoop.hdfs.server.protocol.HeartbeatResponse;
+import org.apache.hadoop.hdfs.server.protocol.SlowDiskReports;
+import org.apache.hadoop.hdfs.server.protocol.SlowPeerReports;
+import org.apache.hadoop.hdfs.server.protocol.StorageReport;
+import org.apache.hadoop.hdfs.server.protocol.VolumeFailureSummary;
+import org.apache.hadoop.io.EnumSetWritable;
+import org.apache.hadoop.util.functional.CallableRaisingIOE;
+import org.apache.hadoop.util.functional.InvocationRaisingIOE;
+
+/**
+ * Sends each response that decides something through a {@link JournalBarrier}, because a NameNode
+ * learns of its replacement only from a failed write. These are deletions of replicas, listings,
+ * the state of open files, and every "not found" or "already exists".
+ *
+ * <p>Two frequent responses need no edit: that a path exists, and the blocks of a closed file.
+ * Thread-safe.
+ */
+final class ConfirmingRpcServer extends NameNodeRpcServer {
+  private final JournalBarrier barrier;
+
+  ConfirmingRpcServer(Configuration configuration, NameNode nameNode) throws IOException {
+    super(configuration, nameNode);
+    barrier = new JournalBarrier(namesystem);
+  }
+
+  /** A single NameNode confirms deletions too, since it orders them before their edit is synced. */
+  @Override
+  public HeartbeatResponse sendHeartbeat(
+      DatanodeRegistration registration,
+      StorageReport[] reports,
+      long cacheCapacity,
+      long cacheUsage,
+      int transferCount,
+      int transceiverCount,
+      int failedVolumeCount,
+      VolumeFailureSummary volumeFailures,
+      boolean requestsReportLease,
+      SlowPeerReports slowPeers,
+      SlowDiskReports slowDisks)
+      throws IOException {
+    HeartbeatResponse response =
+        super.sendHeartbeat(
+            registration,
+            reports,
+            cacheCapacity,
+            cacheUsage,
+            transferCount,
+            transceiverCount,
+            failedVolumeCount,
+            volumeFailures,
+            requestsReportLease,
+            slowPeers,
+            slowDisks);
+    if (Arrays.stream(response.getCommands())
+        .anyMatch(command -> command.getAction() == DatanodeProtocol.DNA_INVALIDATE)) {
+      barrier.confirmResponse();
+    }
+    return response;
+  }
+
+  @Override
+  public DirectoryListing getListing(String path, byte[] lastName, boolean needsLocations)
+      throws IOException {
+    return confirmCall(() -> super.getListing(path, lastName, needsLocations), result -> true);
+  }
+
+  @Override
+  public HdfsFileStatus getFileInfo(String path) throws IOException {
+    return confirmCall(() -> super.getFileInfo(path), Objects::isNull);
+  }
+
+  @Override
+  public LocatedBlocks getBlockLocations(String path, long offset, long length) throws IOException {
+    return confirmCall(
+        () -> super.getBlockLocations(path, offset, length), LocatedBlocks::isUnderConstruction);
+  }
+
+  @Override
+  public boolean isFileClosed(String path) throws IOException {
+    return confirmCall(() -> super.isFileClosed(path), result -> true);
+  }
+
+  @Override
+  public List<XAttr> getXAttrs(String path, List<XAttr> attributes) throws IOException {
+    return confirmCall(() -> super.getXAttrs(path, attributes), result -> true);
+  }
+
+  /** HDFS logs no edit for a missing path, or for a retry. */
+  @Override
+  public boolean delete(String path, boolean isRecursive) throws IOException {
+    return confirmCall(() -> super.delete(path, isRecursive), result -> true);
+  }
+
+  @Override
+  public HdfsFileStatus create(
+      String path,
+      FsPermission permission,
+      String clientName,
+      EnumSetWritable<CreateFlag> flags,
+      boolean createsParent,
+      short replicaCount,
+      long blockSize,
+      CryptoProtocolVersion[] cryptoVersions,
+      String erasureCodingPolicy,
+      String storagePolicy)
+      throws IOException {
+    return confirmCall(
+        () ->
+            super.create(
+                path,
+                permission,
+                clientName,
+                flags,
+                createsParent,
+                replicaCount,
+                blockSize,
+                cryptoVersions,
+                erasureCodingPolicy,
+                storagePolicy),
+        result -> false);
+  }
+
+  @Override
+  public void rename2(String source, String destination, Options.Rename... options)
+      throws IOException {
+    confirmRefusal(() -> super.rename2(source, destination, options));
+  }
+
+  @Override
+  public void setTimes(String path, long modificationTime, long accessTime) throws IOException {
+    confirmRefusal(() -> super.setTimes(path, modificationTime, accessTime));
+  }
+
+  /** Runs a write that logs its own edit if it succeeds. */
+  private void confirmRefusal(InvocationRaisingIOE write) throws IOException {
+    confirmCall(
+        () -> {
+          write.apply();
+          return true;
+        },
+        result -> false);
+  }
+
+  private <T> T confirmCall(CallableRaisingIOE<T> call, Predicate<T> needsConfirmation)
+      throws IOException {
+    if (!namesystem.isHaEnabled()) {
+      return call.apply();
+    }
+    T result;
+    try {
+      result = call.apply();
+    } catch (FileNotFoundException | FileAlreadyExistsException | AlreadyBeingCreatedException e) {
+      barrier.confirmResponse();
+      throw e;
+    }
+    if (needsConfirmation.test(result)) {
+      barrier.confirmResponse();
+    }
+    return result;
+  }
+}

@@ -1,0 +1,2 @@
+/** Froe's extensions of the NameNode. */
+package io.froe.hdfs.namenode;

@@ -1,0 +1,175 @@
+package io.froe.hdfs.journalnode;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.google.common.base.Ticker;
+import io.froe.protocol.JournalState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.hadoop.hdfs.server.namenode.NNStorage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JournalRepairerTest {
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(20);
+
+  @TempDir private Path root;
+  private final List<JournalFiles> members = new ArrayList<>();
+  private JournalFiles local;
+  private JournalFiles currentPeer;
+  private JournalFiles stalePeer;
+  private long nowNanos;
+
+  @BeforeEach
+  void createMembers() throws IOException {
+    local = addMember();
+    stalePeer = addMember();
+    stalePeer.formatJournal("cluster", 1);
+    stalePeer.writeFinalizedSegment(1, 10);
+    stalePeer.writeOpenSegment(11, 12);
+    currentPeer = addMember();
+    currentPeer.formatJournal("cluster", 3);
+    currentPeer.writeFinalizedSegment(1, 10);
+    currentPeer.writeFinalizedSegment(11, 20);
+    currentPeer.writeOpenSegment(21, 25);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForEveryPeerAndCopiesTheNewestJournal(boolean isEmpty) throws IOException {
+    if (!isEmpty) {
+      local.formatJournal("cluster", 1);
+      local.writeOpenSegment(1, 5);
+    }
+    JournalRepairer repairer = createRepairer(/* trustsMajority= */ false);
+    stalePeer.isVoting = true;
+    currentPeer.isRunning = false;
+    assertRefused(repairer, "do not answer");
+
+    currentPeer.isRunning = true;
+    repairer.repairJournal();
+
+    assertSameState(currentPeer);
+    assertThat(local.getFile(NNStorage.getInProgressEditsFileName(1))).doesNotExist();
+  }
+
+  @Test
+  void replacesALongerOpenSegmentOfAnEarlierEpoch() throws IOException {
+    local.formatJournal("cluster", 2);
+    local.writeOpenSegment(21, 40);
+
+    createRepairer(/* trustsMajority= */ false).repairJournal();
+
+    assertSameState(currentPeer);
+  }
+
+  @Test
+  void keepsItsOwnNewerSegment() throws IOException {
+    local.formatJournal("cluster", 3);
+    local.writeOpenSegment(21, 26);
+
+    createRepairer(/* trustsMajority= */ false).repairJournal();
+
+    currentPeer.writeOpenSegment(21, 26);
+    assertSameState(currentPeer);
+  }
+
+  @Test
+  void copiesADamagedSegmentFromAnotherPeer() throws IOException {
+    Files.write(stalePeer.getFile(NNStorage.getFinalizedEditsFileName(1, 10)), new byte[1]);
+
+    createRepairer(/* trustsMajority= */ false).repairJournal();
+
+    assertSameState(currentPeer);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForAnEditInTransit(boolean arrives) throws IOException {
+    currentPeer.hasWriter = true;
+    JournalRepairer repairer = createRepairer(/* trustsMajority= */ false);
+    assertRefused(repairer, "next edit");
+
+    if (arrives) {
+      currentPeer.writeOpenSegment(21, 26);
+    } else {
+      nowNanos += WRITE_TIMEOUT.toNanos();
+    }
+    repairer.repairJournal();
+
+    assertSameState(currentPeer);
+  }
+
+  @Test
+  void needsThreeVotingPeersOfFourWhileOneIsDown() throws IOException {
+    JournalFiles thirdPeer = addMember();
+    thirdPeer.formatJournal("cluster", 1);
+    addMember().isRunning = false;
+    stalePeer.isVoting = true;
+    currentPeer.isVoting = true;
+    JournalRepairer repairer = createRepairer(/* trustsMajority= */ false);
+    assertRefused(repairer, "do not answer");
+
+    thirdPeer.isVoting = true;
+    repairer.repairJournal();
+
+    assertSameState(currentPeer);
+  }
+
+  @Test
+  void acceptsAMajorityThatTheOperatorTrusts() throws IOException {
+    JournalRepairer repairer = createRepairer(/* trustsMajority= */ true);
+    stalePeer.isRunning = false;
+    currentPeer.isRunning = false;
+    assertRefused(repairer, "do not answer");
+
+    currentPeer.isRunning = true;
+    repairer.repairJournal();
+
+    assertSameState(currentPeer);
+  }
+
+  @Test
+  void refusesTheDiskOfAnotherCluster() throws IOException {
+    local.formatJournal("other", 9);
+    local.writeOpenSegment(100, 101);
+
+    assertRefused(createRepairer(/* trustsMajority= */ true), "clusterId=other, expected cluster");
+  }
+
+  private JournalFiles addMember() {
+    JournalFiles member = new JournalFiles(root.resolve("journal-" + members.size()));
+    members.add(member);
+    return member;
+  }
+
+  private JournalRepairer createRepairer(boolean trustsMajority) {
+    Ticker ticker =
+        new Ticker() {
+          @Override
+          public long read() {
+            return nowNanos;
+          }
+        };
+    return new JournalRepairer(local.directory, members, trustsMajority, WRITE_TIMEOUT, ticker);
+  }
+
+  private void assertRefused(JournalRepairer repairer, String reason) throws IOException {
+    JournalState initialState = local.directory.readState();
+    assertThatIOException().isThrownBy(repairer::repairJournal).withMessageContaining(reason);
+    assertThat(local.directory.readState()).isEqualTo(initialState);
+  }
+
+  private void assertSameState(JournalFiles expected) throws IOException {
+    assertThat(local.directory.readState().getSegmentsList()).hasSize(3);
+    assertThat(local.directory.readState()).isEqualTo(expected.directory.readState());
+  }
+}
