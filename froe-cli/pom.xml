@@ -27,5 +27,10 @@
       <artifactId>commons-csv</artifactId>
       <version>1.10.0</version>
     </dependency>
+    <dependency>
+      <groupId>io.froe</groupId>
+      <artifactId>froe-simulation</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

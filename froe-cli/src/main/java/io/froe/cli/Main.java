@@ -1,5 +1,6 @@
 package io.froe.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +10,7 @@ import io.froe.cli.backup.CatalogCommand;
 import io.froe.cli.cluster.ClusterCommand;
 import io.froe.cli.command.ByteText;
 import io.froe.cli.command.ExitCodes;
+import io.froe.cli.command.StandardOutput;
 import io.froe.cli.daemon.DaemonCommand;
 import io.froe.cli.daemon.SettingsCommand;
 import io.froe.cli.data.CountCommand;
@@ -25,6 +27,7 @@ import io.froe.daemon.config.Role;
 import io.froe.runtime.Setting;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -65,7 +68,29 @@ public final class Main {
 
   /** Runs one command in this process, and returns its exit code. */
   public static int runCommand(String... arguments) {
-    return buildCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments);
+    try {
+      for (String argument : arguments) {
+        checkArgument(
+            argument.indexOf('\uFFFD') < 0,
+            "the argument '%s' is not valid text in the locale's character set; use a UTF-8 locale, or write bytes as \\xNN",
+            argument);
+      }
+      int exitCode = buildCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments);
+      if (exitCode == ExitCodes.SUCCESS) {
+        StandardOutput.checkWritten();
+      }
+      return exitCode;
+    } catch (IllegalArgumentException | IOException e) {
+      return reportFailure(e);
+    }
+  }
+
+  private static int reportFailure(Exception failure) {
+    int exitCode = ExitCodes.classifyFailure(failure);
+    if (exitCode != ExitCodes.CLOSED_PIPE) {
+      System.err.println("froe: " + ExitCodes.describeFailure(failure));
+    }
+    return exitCode;
   }
 
   /** Builds only the subcommand {@code name} if there is one: reflection dominates the start-up. */
@@ -88,18 +113,12 @@ public final class Main {
     return root.registerConverter(Duration.class, createConverter(Setting::parseDuration))
         .registerConverter(ByteString.class, createConverter(ByteText::parseBytes))
         .setExpandAtFiles(false)
+        .setPosixClusteredShortOptionsAllowed(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
         .setUsageHelpLongOptionsMaxWidth(28)
         .setParameterExceptionHandler((failure, unused) -> reportUsageError(failure))
-        .setExecutionExceptionHandler(
-            (failure, command, unused) -> {
-              int exitCode = ExitCodes.classifyFailure(failure);
-              if (exitCode != ExitCodes.CLOSED_PIPE) {
-                System.err.println("froe: " + ExitCodes.describeFailure(failure));
-              }
-              return exitCode;
-            });
+        .setExecutionExceptionHandler((failure, command, unused) -> reportFailure(failure));
   }
 
   private static Map<String, Supplier<?>> listFactories() {

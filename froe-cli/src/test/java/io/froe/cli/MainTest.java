@@ -3,11 +3,15 @@ package io.froe.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.cli.command.ExitCodes;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.stream.Stream;
 import javax.xml.xpath.XPathFactory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xml.sax.InputSource;
 import picocli.CommandLine;
 
@@ -46,6 +50,27 @@ class MainTest {
 
     assertThat(exitCode).isZero();
     assertThat(output).hasToString("froe " + expectedVersion + "\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"table create t --family m --max-age 6M", "set t \uFFFD m:v=1", "delete t -hx3"})
+  void refusesAnArgumentThatWouldBeMisread(String commandLine) {
+    assertThat(Main.runCommand((commandLine + " --endpoint=127.0.0.1:0").split(" ", -1)))
+        .isEqualTo(ExitCodes.INVALID_INPUT);
+  }
+
+  @Test
+  void failsIfStandardOutputCannotBeWritten() {
+    PrintStream original = System.out;
+    PrintStream closed = new PrintStream(OutputStream.nullOutputStream());
+    closed.close();
+    System.setOut(closed);
+    try {
+      assertThat(Main.runCommand("settings")).isIn(ExitCodes.FAILURE, ExitCodes.CLOSED_PIPE);
+    } finally {
+      System.setOut(original);
+    }
   }
 
   private static Stream<CommandLine> listCommands(CommandLine command) {

@@ -114,6 +114,9 @@ public record Setting<T>(
   }
 
   public static Duration parseDuration(String text) {
+    checkArgument(
+        !text.strip().endsWith("M"),
+        "the unit M may mean months or minutes: write d for days, or m for minutes");
     return text.strip().equals("0")
         ? Duration.ZERO
         : Duration.ofNanos(parseQuantity(text.strip(), NANOS_BY_UNIT));

@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionService;
@@ -38,6 +39,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Copies a backup between a cluster's file store and a {@link BackupDirectory}. Blocks. */
 final class BackupCopier {
@@ -66,10 +68,10 @@ final class BackupCopier {
   void exportBackup(BackupManifest backup, String backupId, boolean verifiesCopies)
       throws IOException {
     String manifestName = getManifestName(backupId);
-    if (directory.findChecksum(manifestName) != null) {
+    BackupManifest previous = findIntactManifest(backupId, verifiesCopies);
+    if (previous != null) {
       checkArgument(
-          readManifest(backupId).getBackup().getStartMicros()
-              == backup.getBackup().getStartMicros(),
+          previous.getBackup().getStartMicros() == backup.getBackup().getStartMicros(),
           "%s belongs to another backup of that name",
           directory.describeFile(manifestName));
     }
@@ -87,8 +89,24 @@ final class BackupCopier {
             .addAllFiles(files)
             .build()
             .toByteArray();
-    if (directory.findChecksum(manifestName) == null) {
+    if (previous == null
+        || (verifiesCopies && !Set.copyOf(previous.getFilesList()).equals(Set.copyOf(files)))) {
       directory.writeFile(manifestName, target -> target.acceptChunk(bytes, 0, bytes.length));
+    }
+  }
+
+  /** With {@code isRepair}, a manifest that cannot be read is renamed and counts as missing. */
+  private @Nullable BackupManifest findIntactManifest(String backupId, boolean isRepair)
+      throws IOException {
+    String name = getManifestName(backupId);
+    try {
+      return directory.findChecksum(name) == null ? null : readManifest(backupId);
+    } catch (IOException e) {
+      if (!isRepair) {
+        throw new IOException(Failures.describeFailure(e) + "; --verify replaces the manifest", e);
+      }
+      directory.renameDamagedFile(name);
+      return null;
     }
   }
 
@@ -172,11 +190,8 @@ final class BackupCopier {
             + "-"
             + computeDigest(file.toBuilder().clearStartKey().clearEndKey().build())
             + ".sst";
-    String checksum = directory.findChecksum(name);
-    if (checksum == null
-        || !directory.hasLength(name, file.getLength())
-        || (verifiesCopy
-            && !checksum.equals(directory.readFile(name, (bytes, offset, length) -> {})))) {
+    String checksum = findChecksumOfCopy(name, file.getLength(), verifiesCopy);
+    if (checksum == null) {
       try (ReadableFile source =
           fileStore.openFile(StorePaths.getDataFile(id.getIncarnation(), id.getNumber()))) {
         if (source.getLength() != file.getLength()) {
@@ -194,6 +209,23 @@ final class BackupCopier {
       copiedFileCount.incrementAndGet();
     }
     return CopiedFile.newBuilder().setId(id).setName(name).setSha256(checksum).build();
+  }
+
+  /** Returns null if the copy is missing or damaged. HDFS reports damage as an exception. */
+  private @Nullable String findChecksumOfCopy(String name, long length, boolean verifiesCopy) {
+    try {
+      String checksum = directory.findChecksum(name);
+      return checksum != null
+              && directory.hasLength(name, length)
+              && (!verifiesCopy
+                  || checksum.equals(directory.readFile(name, (bytes, offset, count) -> {})))
+          ? checksum
+          : null;
+    } catch (IOException e) {
+      System.err.println(
+          "Replacing " + directory.describeFile(name) + ": " + Failures.describeFailure(e));
+      return null;
+    }
   }
 
   /** Returns false if the file is already there. */

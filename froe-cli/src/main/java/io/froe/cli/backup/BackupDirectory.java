@@ -14,12 +14,16 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import org.apache.commons.io.function.IOFunction;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FSError;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.StreamCapabilities;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,8 +73,11 @@ final class BackupDirectory implements AutoCloseable {
 
   /** Returns the recorded checksum of a complete file, or null. */
   @Nullable String findChecksum(String name) throws IOException {
-    try (InputStream input = fileSystem.open(new Path(root, name + CHECKSUM_SUFFIX))) {
-      String checksum = new String(input.readNBytes(CHECKSUM_LENGTH), UTF_8);
+    try {
+      String checksum =
+          readInput(
+              name + CHECKSUM_SUFFIX,
+              input -> new String(input.readNBytes(CHECKSUM_LENGTH), UTF_8));
       return checksum.length() == CHECKSUM_LENGTH ? checksum : null;
     } catch (FileNotFoundException e) {
       return null;
@@ -87,15 +94,25 @@ final class BackupDirectory implements AutoCloseable {
 
   /** Returns the checksum of what {@code consumer} received. */
   String readFile(String name, ChunkConsumer consumer) throws IOException {
+    return readInput(
+        name,
+        input ->
+            copyChunks(
+                target -> {
+                  byte[] buffer = new byte[BUFFER_BYTES];
+                  for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
+                    target.acceptChunk(buffer, 0, length);
+                  }
+                },
+                consumer));
+  }
+
+  /** Hadoop's local file system reports a disk's read error as an {@link Error}. */
+  private String readInput(String name, IOFunction<InputStream, String> reader) throws IOException {
     try (InputStream input = fileSystem.open(new Path(root, name))) {
-      return copyChunks(
-          target -> {
-            byte[] buffer = new byte[BUFFER_BYTES];
-            for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
-              target.acceptChunk(buffer, 0, length);
-            }
-          },
-          consumer);
+      return reader.apply(input);
+    } catch (FSError e) {
+      throw new IOException("cannot read " + describeFile(name) + ": " + e.getMessage(), e);
     }
   }
 
@@ -107,6 +124,14 @@ final class BackupDirectory implements AutoCloseable {
     byte[] line = (checksum + "  " + path.getName() + "\n").getBytes(UTF_8);
     replaceFile(path.suffix(CHECKSUM_SUFFIX), target -> target.acceptChunk(line, 0, line.length));
     return checksum;
+  }
+
+  /** Keeps an unreadable file under another name, because the error may be transient. */
+  void renameDamagedFile(String name) throws IOException {
+    Path path = new Path(root, name);
+    if (fileSystem.exists(path)) {
+      renameFile(path, path.suffix(".damaged-" + UUID.randomUUID()));
+    }
   }
 
   String describeFile(String name) {
@@ -131,13 +156,20 @@ final class BackupDirectory implements AutoCloseable {
         }
       }
       fileSystem.delete(path, /* recursive= */ false);
-      if (!fileSystem.rename(temporaryPath, path)) {
-        throw new IOException("cannot rename file=" + temporaryPath + " to " + path);
-      }
+      renameFile(temporaryPath, path);
       return checksum;
     } catch (IOException e) {
       fileSystem.deleteOnExit(temporaryPath);
       throw e;
+    }
+  }
+
+  private void renameFile(Path source, Path target) throws IOException {
+    if (!fileSystem.rename(source, target)) {
+      throw new IOException("cannot rename file=" + source + " to " + target);
+    }
+    if (fileSystem instanceof LocalFileSystem local) {
+      IOUtils.fsync(local.pathToFile(target.getParent()));
     }
   }
 

@@ -6,10 +6,12 @@ import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Option;
 
 /** The {@code --json} option, and the printing that it selects. */
 public final class OutputOptions {
+  private static final Pattern UNESCAPED_CONTROL = Pattern.compile("[\\x7f-\\x9f]");
   private static final Gson GSON =
       new GsonBuilder().serializeNulls().disableHtmlEscaping().create();
 
@@ -22,7 +24,14 @@ public final class OutputOptions {
 
   /** Returns the report as JSON on one line. */
   public static String formatJson(Report report) {
-    return GSON.toJson(report.getJsonFields());
+    return escapeJsonControls(GSON.toJson(report.getJsonFields()));
+  }
+
+  /** Escapes the control characters that JSON allows in strings, and that terminals execute. */
+  public static String escapeJsonControls(String json) {
+    return UNESCAPED_CONTROL
+        .matcher(json)
+        .replaceAll(match -> "\\\\u%04x".formatted((int) match.group().charAt(0)));
   }
 
   /** Prints one JSON object, or one line for each field. */

@@ -22,8 +22,6 @@ public final class StandardOutput extends OutputStream {
     }
   }
 
-  private StandardOutput() {}
-
   /** Returns a writer whose {@code close} only flushes. */
   public static Writer openWriter() {
     return new BufferedWriter(new OutputStreamWriter(new StandardOutput(), UTF_8));
@@ -37,6 +35,11 @@ public final class StandardOutput extends OutputStream {
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
     System.out.write(bytes, offset, length);
+    checkWritten();
+  }
+
+  /** Throws if any write to {@code System.out} has failed. */
+  public static void checkWritten() throws IOException {
     if (System.out.checkError()) {
       throw isPipe()
           ? new ClosedPipeException()

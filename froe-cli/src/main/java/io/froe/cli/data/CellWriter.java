@@ -4,12 +4,18 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.bigtable.admin.v2.Table.TimestampGranularity;
 import com.google.bigtable.v2.Mutation;
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
+import io.froe.client.status.FroeException;
 import io.froe.protocol.FamilyDescriptor;
 import io.froe.protocol.TableDescriptor;
 import io.froe.storage.edit.ApiLimits;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
 
@@ -81,6 +87,36 @@ public final class CellWriter {
     add.getTimestampBuilder().setRawTimestampMicros(timestamp);
     add.getInputBuilder().setIntValue(value.asReadOnlyByteBuffer().getLong());
     return List.of(delete.build(), write.build());
+  }
+
+  /**
+   * Returns the value for text that a person or a logger wrote. In an aggregate family, printable
+   * text is a decimal number: a stored integer of realistic size starts with a control character.
+   */
+  public ByteString parseValue(String familyName, ByteString text) {
+    FamilyDescriptor family = familiesByName.get(familyName);
+    if (family == null
+        || !family.getValueType().hasAggregateType()
+        || CharMatcher.javaIsoControl().indexIn(text.toStringUtf8()) == 0) {
+      return text;
+    }
+    Long number = Longs.tryParse(text.toStringUtf8().strip());
+    checkArgument(
+        number != null,
+        "a value of the aggregate family '%s' is '%s', expected a 64-bit decimal integer",
+        familyName,
+        Ascii.truncate(text.toStringUtf8(), 40, "..."));
+    return ByteString.copyFrom(Longs.toByteArray(number));
+  }
+
+  /** Throws the error for an argument that names a missing family. */
+  static void checkFamilyArgument(Set<String> familyNames, String name) {
+    if (!familyNames.contains(name)) {
+      throw new UncheckedIOException(
+          new FroeException(
+              Code.NOT_FOUND,
+              "the table has no family '%s', only %s".formatted(name, familyNames)));
+    }
   }
 
   public static void checkSize(String name, ByteString bytes, int limit) {

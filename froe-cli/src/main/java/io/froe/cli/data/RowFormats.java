@@ -8,6 +8,7 @@ import com.google.common.io.CharStreams;
 import com.google.gson.stream.JsonWriter;
 import com.google.protobuf.ByteString;
 import io.froe.cli.command.ByteText;
+import io.froe.cli.command.OutputOptions;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -35,7 +36,23 @@ public final class RowFormats {
       }
     }
     json.endArray().endObject();
-    return text.toString();
+    return OutputOptions.escapeJsonControls(text.toString());
+  }
+
+  /** Replaces the key, the qualifiers and the values by their {@link ByteText}. */
+  public static Row escapeRow(Row row) {
+    Row.Builder escaped = row.toBuilder().setKey(escapeBytes(row.getKey()));
+    for (Family.Builder family : escaped.getFamiliesBuilderList()) {
+      for (Column.Builder column : family.getColumnsBuilderList()) {
+        column.setQualifier(escapeBytes(column.getQualifier()));
+        column.getCellsBuilderList().forEach(cell -> cell.setValue(escapeBytes(cell.getValue())));
+      }
+    }
+    return escaped.build();
+  }
+
+  private static ByteString escapeBytes(ByteString bytes) {
+    return ByteString.copyFromUtf8(ByteText.formatBytes(bytes));
   }
 
   /** Returns a line with the key, and an indented line for each cell. */

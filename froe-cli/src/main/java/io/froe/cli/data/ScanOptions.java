@@ -75,11 +75,7 @@ public final class ScanOptions {
     for (String column : columns.stream().distinct().toList()) {
       List<String> parts = List.of(column.split(":", 2));
       String family = parts.get(0);
-      checkArgument(
-          familyNames.contains(family),
-          "the table has no family '%s', only %s",
-          family,
-          familyNames);
+      CellWriter.checkFamilyArgument(familyNames, family);
       if (parts.size() == 1) {
         alternatives.addFiltersBuilder().getColumnRangeFilterBuilder().setFamilyName(family);
       } else if (!columns.contains(family)) {

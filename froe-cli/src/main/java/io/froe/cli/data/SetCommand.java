@@ -54,12 +54,16 @@ public final class SetCommand implements Callable<Integer> {
         Matcher matcher = CELL.matcher(cell);
         checkArgument(
             matcher.matches(), "invalid cell '%s': expected FAMILY:QUALIFIER=VALUE", cell);
+        CellWriter.checkFamilyArgument(writer.getFamilyNames(), matcher.group(1));
+        ByteString value = ByteText.parseBytes(matcher.group(3));
         request.addAllMutations(
             writer.buildMutations(
                 matcher.group(1),
                 ByteText.parseBytes(matcher.group(2)),
                 Objects.requireNonNullElse(timestamp, writer.getDefaultTimestamp()),
-                ByteText.parseBytes(matcher.group(3))));
+                matcher.group(3).contains("\\")
+                    ? value
+                    : writer.parseValue(matcher.group(1), value)));
       }
       connection.callClient(client -> client.mutateRow(request.build()));
     }

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -93,7 +94,10 @@ public final class DeployCommand implements Callable<Integer> {
     try {
       nodes =
           Placement.placeNodes(
-              Host.parseHosts(Files.readAllLines(hostsFile)), basePort, dataDirectory);
+              Host.parseHosts(Files.readAllLines(hostsFile)),
+              basePort,
+              dataDirectory,
+              this::hasConfigFile);
       checkComplete(nodes);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(hostsFile + ": " + e.getMessage(), e);
@@ -174,6 +178,12 @@ public final class DeployCommand implements Callable<Integer> {
               + " list, and delete the files of nodes that you have retired",
           staleFiles);
     }
+  }
+
+  private boolean hasConfigFile(Host host, Role role) {
+    String[] names = outputDirectory.resolve(host.name()).toFile().list();
+    return names != null
+        && Arrays.stream(names).anyMatch(name -> name.matches(role + "-[0-9]+\\.properties"));
   }
 
   private Path getConfigFile(Node node) {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiPredicate;
 
 /** Decides which nodes run on which host, and on which ports. */
 final class Placement {
@@ -18,12 +19,15 @@ final class Placement {
   /**
    * Returns the nodes, numbered in the order of {@code hosts}. If no host names a role, each gets a
    * server and a DataNode, and the other roles go to the first hosts of different racks.
+   *
+   * @param hadRole whether an earlier layout gave a host a role; its control hosts stay
    */
-  static List<Node> placeNodes(List<Host> hosts, int basePort, Path dataDirectory) {
+  static List<Node> placeNodes(
+      List<Host> hosts, int basePort, Path dataDirectory, BiPredicate<Host, Role> hadRole) {
     boolean isAutomatic = hosts.stream().allMatch(host -> host.roles().isEmpty());
     List<Node> nodes = new ArrayList<>();
     Multiset<Role> roleCounts = HashMultiset.create();
-    for (Host host : isAutomatic ? assignRoles(hosts) : hosts) {
+    for (Host host : isAutomatic ? assignRoles(hosts, hadRole) : hosts) {
       checkArgument(!host.roles().isEmpty(), "host %s names no role, but others do", host.name());
       int port = basePort;
       for (Role role : host.roles().stream().sorted().toList()) {
@@ -37,7 +41,7 @@ final class Placement {
     return nodes;
   }
 
-  private static List<Host> assignRoles(List<Host> hosts) {
+  private static List<Host> assignRoles(List<Host> hosts, BiPredicate<Host, Role> hadRole) {
     checkArgument(hosts.size() >= 3, "found %s hosts, expected at least 3", hosts.size());
     List<Host> assigned = new ArrayList<>();
     for (Host host : hosts) {
@@ -45,7 +49,11 @@ final class Placement {
           new Host(host.name(), host.rack(), new ArrayList<>(List.of(Role.SERVER, Role.DATANODE))));
     }
     List<Host> spread = new ArrayList<>(assigned);
-    spread.sort(Comparator.comparingLong(host -> countEarlierRackMembers(assigned, host)));
+    spread.sort(
+        Comparator.<Host, Boolean>comparing(host -> !hadRole.test(host, Role.ZOOKEEPER))
+            .thenComparing(host -> hadRole.test(host, Role.COORDINATOR))
+            .thenComparing(host -> !hadRole.test(host, Role.NAMENODE))
+            .thenComparingLong(host -> countEarlierRackMembers(assigned, host)));
     spread.get(0).roles().addAll(List.of(Role.ZOOKEEPER, Role.JOURNALNODE, Role.NAMENODE));
     spread
         .get(1)

@@ -1,11 +1,13 @@
 package io.froe.cli.log;
 
 import com.google.common.base.Ascii;
+import com.google.rpc.Code;
 import io.froe.cli.command.ByteText;
 import io.froe.cli.command.OutputOptions;
 import io.froe.cli.command.Report;
 import io.froe.cli.command.SettingsOptions;
 import io.froe.cli.command.StandardOutput;
+import io.froe.client.status.FroeException;
 import io.froe.protocol.LogExtent;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
@@ -17,7 +19,6 @@ import io.froe.storage.edit.EditReader;
 import io.froe.storage.filestore.HdfsFileStore;
 import io.froe.storage.wal.LogFileNames;
 import io.froe.storage.wal.read.LogReader;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.ArrayList;
@@ -96,7 +97,7 @@ public final class LogCommand {
             .toList();
       }
     }
-    throw new FileNotFoundException("incarnation " + log + " has no log in the file store");
+    throw new FroeException(Code.NOT_FOUND, "incarnation " + log + " has no log in the file store");
   }
 
   private String formatText() {

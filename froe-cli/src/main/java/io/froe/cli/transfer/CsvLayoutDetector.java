@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.froe.cli.transfer.CsvSample.Entry;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -17,10 +16,6 @@ import org.apache.commons.csv.CSVFormat;
  */
 final class CsvLayoutDetector {
   private static final int MAX_RECORD_COUNT = 100;
-  private static final Comparator<CsvTable> BY_FIT =
-      Comparator.comparingLong(CsvTable::countMatchingRows)
-          .thenComparing(table -> !table.hasValueInHeader())
-          .thenComparingInt(CsvTable::getFieldCount);
 
   private final CsvSample sample;
   private final CsvOptions options;
@@ -63,11 +58,9 @@ final class CsvLayoutDetector {
         !tables.isEmpty(),
         "found no header line with a row key column and another column; see --delimiter and"
             + " --header-line");
-    tables.sort(BY_FIT.reversed());
-    checkArgument(
-        tables.size() == 1 || BY_FIT.compare(tables.get(0), tables.get(1)) != 0,
-        "several delimiters fit the file; name one with --delimiter");
-    return createLayout(applyFamilyLine(tables.get(0)), /* isExport= */ false);
+    return createLayout(
+        applyFamilyLine(DelimiterChoice.selectTable(tables, this::namesKey)),
+        /* isExport= */ false);
   }
 
   private CsvLayout createLayout(CsvTable table, boolean isExport) {
@@ -127,11 +120,14 @@ final class CsvLayoutDetector {
       return Optional.empty();
     }
     StringBuilder expected = new StringBuilder();
-    for (Entry entry : entries) {
+    // A truncation can change the quoting of the last record, and removes its terminator.
+    boolean isTruncated =
+        sample.lacksFinalTerminator()
+            && !sample.hasLine(entries.get(entries.size() - 1).nextLineNumber());
+    for (Entry entry : entries.subList(0, entries.size() - (isTruncated ? 1 : 0))) {
       format.printRecord(expected, entry.fields().toArray());
     }
-    // A truncated export lacks its last terminator.
-    return sample.startsWith(expected.substring(0, expected.length() - "\r\n".length()))
+    return sample.startsWith(expected.toString())
         ? Optional.of(CsvTable.createTable(format, entries))
         : Optional.empty();
   }

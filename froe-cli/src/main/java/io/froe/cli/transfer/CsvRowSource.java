@@ -40,6 +40,8 @@ final class CsvRowSource implements RowSource {
   private final boolean allowsPaddedKey;
   private final Map<Integer, ColumnNames.Column> columnsByIndex = new HashMap<>();
   private long lineNumber;
+  private ByteString previousKey = ByteString.EMPTY;
+  private boolean hasAscendingKeys = true;
 
   CsvRowSource(
       TextInput input, CsvLayout layout, RowMapping mapping, @Nullable SpaceHandling spaces)
@@ -92,7 +94,12 @@ final class CsvRowSource implements RowSource {
         if (!Iterables.all(
             Arrays.asList(record.values()),
             layout.isExport() ? String::isEmpty : String::isBlank)) {
-          return parseRecord(record);
+          MutateRowsRequest.Entry row = parseRecord(record);
+          hasAscendingKeys &=
+              ByteString.unsignedLexicographicalComparator().compare(previousKey, row.getRowKey())
+                  < 0;
+          previousKey = row.getRowKey();
+          return row;
         }
       }
     } catch (UncheckedIOException e) {
@@ -108,7 +115,7 @@ final class CsvRowSource implements RowSource {
   @Override
   public Optional<String> findTruncation() {
     boolean endsInHeader = lineNumber == layout.dataLineNumber() && header.get(0).equals("key");
-    return (layout.isExport() || endsInHeader) && !input.endsWithLineFeed()
+    return ((layout.isExport() && hasAscendingKeys) || endsInHeader) && !input.endsWithLineFeed()
         ? Optional.of("its last line has no terminator")
         : Optional.empty();
   }

@@ -66,6 +66,10 @@ final class CsvSample {
     return text.substring(getOffset(lineNumber), getOffset(lineNumber + 1));
   }
 
+  boolean lacksFinalTerminator() {
+    return reachesEndOfFile && !text.isEmpty() && text.charAt(text.length() - 1) != '\n';
+  }
+
   boolean startsWith(String prefix) {
     return text.lastIndexOf(prefix, 0) == 0;
   }

@@ -29,7 +29,15 @@ record CsvTable(CSVFormat format, Entry header, List<Entry> rows) {
   }
 
   long countMatchingRows() {
-    return rows.stream().filter(row -> row.fields().size() == getFieldCount()).count();
+    return rows.stream().filter(this::matchesRow).count();
+  }
+
+  /** Ignores delimiters at the end of the header or the row. */
+  boolean matchesRow(Entry row) {
+    return Stream.concat(
+            row.fields().stream().skip(getFieldCount()),
+            header.fields().stream().skip(row.fields().size()))
+        .allMatch(String::isBlank);
   }
 
   /** Returns whether the first column has values and no name, as in the layout of cbt. */
@@ -80,7 +88,7 @@ record CsvTable(CSVFormat format, Entry header, List<Entry> rows) {
       return firstRow.lineNumber();
     }
     checkArgument(
-        isHeaderCertain && !hasUnits && !FieldPatterns.isTime(firstRow.getField(keyIndex)),
+        isHeaderCertain && !hasUnits && !resemblesUnits(preamble.get(recordCount - 1), firstRow),
         "line %s may be units, a header or a row: a column has text above line %s, and only"
             + " numbers or times from there. Pass --data-line %s to skip the text, --data-line %s"
             + " to import it, or --header-line N",
@@ -111,10 +119,30 @@ record CsvTable(CSVFormat format, Entry header, List<Entry> rows) {
     return isPreamble ? count : 0;
   }
 
-  private static boolean isAnnotation(Entry entry, int keyIndex) {
+  /** Returns whether {@code entry} has text above a time, or different texts above numbers. */
+  private static boolean resemblesUnits(Entry entry, Entry nextRow) {
+    List<Integer> textIndexes =
+        IntStream.range(0, nextRow.fields().size())
+            .filter(index -> FieldPatterns.isText(entry.getField(index)))
+            .boxed()
+            .toList();
+    return textIndexes.stream().map(nextRow::getField).anyMatch(FieldPatterns::isTime)
+        || textIndexes.stream()
+                .filter(index -> FieldPatterns.isNumberOrTime(nextRow.getField(index)))
+                .map(entry::getField)
+                .distinct()
+                .count()
+            > 1;
+  }
+
+  /** Any text in a column named "key" may be a row key. */
+  private boolean isAnnotation(Entry entry, int keyIndex) {
     String key = entry.getField(keyIndex);
     return entry.fields().stream().noneMatch(FieldPatterns::isNumberOrTime)
-        && (key.isEmpty() || (FieldPatterns.isUnitsLabel(key) && hasUnit(entry, keyIndex)));
+        && (key.isEmpty()
+            || (!header.getField(keyIndex).equalsIgnoreCase("key")
+                && FieldPatterns.isUnitsLabel(key)
+                && hasUnit(entry, keyIndex)));
   }
 
   private static boolean hasUnit(Entry entry, int keyIndex) {

@@ -10,7 +10,8 @@ import java.util.regex.Pattern;
  */
 final class CsvText {
   private static final Pattern FORMULA = Pattern.compile("'*+[=+\\-@\t\r].*", Pattern.DOTALL);
-  private static final Pattern NUMBER = Pattern.compile("[+-][0-9]*+\\.?[0-9]*+([eE][+-]?[0-9]+)?");
+  private static final Pattern NUMBER =
+      Pattern.compile("[+-][0-9]*+\\.?[0-9]*+((?<=[0-9]\\.?)[eE][+-]?[0-9]+)?");
 
   private CsvText() {}
 

@@ -1,13 +1,12 @@
 package io.froe.cli.transfer;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.Row;
 import com.google.bigtable.v2.RowFilter;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import io.froe.cli.command.ExitCodes;
-import io.froe.cli.command.StandardOutput;
+import io.froe.cli.data.RowFormats;
 import io.froe.cli.data.ScanOptions;
 import io.froe.cli.data.TableConnection;
 import io.froe.cli.data.TableOptions;
@@ -15,11 +14,10 @@ import io.froe.client.routing.TableRoutes;
 import io.froe.protocol.RangeRoute;
 import java.io.IOException;
 import java.io.Writer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,44 +53,41 @@ public final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (TableConnection connection = table.openTable()) {
-      Path file = Path.of(fileName);
-      long rowCount;
-      if (fileName.equals("-")) {
-        rowCount = exportRows(connection, StandardOutput.openWriter());
-      } else if (Files.exists(file) && !Files.isRegularFile(file)) {
-        rowCount = exportRows(connection, Files.newBufferedWriter(file));
-      } else {
-        Path destination = Files.exists(file) ? file.toRealPath() : file;
-        Path partialFile = Path.of(destination + ".partial");
-        partialFile.toFile().deleteOnExit();
-        rowCount = exportRows(connection, Files.newBufferedWriter(partialFile));
-        Files.move(partialFile, destination, ATOMIC_MOVE);
-      }
+      long rowCount = ExportFile.writeFile(fileName, writer -> exportRows(connection, writer));
       System.err.println("Exported " + rowCount + " rows.");
     }
     return ExitCodes.SUCCESS;
   }
 
   private long exportRows(TableConnection connection, Writer writer) throws IOException {
-    try (writer) {
-      if (FileFormat.selectFormat(format, fileName) == FileFormat.CSV) {
-        return exportCsv(connection, writer);
-      }
-      JsonExportWriter json = new JsonExportWriter(writer);
-      long rowCount = scanWithProgress(connection, "Exporting", json::writeRow);
-      json.finishExport();
-      return rowCount;
+
+    if (FileFormat.selectFormat(format, fileName) == FileFormat.CSV) {
+      return exportCsv(connection, writer);
     }
+    JsonExportWriter json = new JsonExportWriter(writer);
+    long rowCount = scanWithProgress(connection, "Exporting", json::writeRow);
+    json.finishExport();
+    return rowCount;
   }
 
   /** Scans twice, because the header has to name every column. */
   private long exportCsv(TableConnection connection, Writer writer) throws IOException {
+    UnaryOperator<Row> escaper =
+        ExportFile.isStandardOutput(fileName) && Boolean.getBoolean("froe.stdout-is-terminal")
+            ? RowFormats::escapeRow
+            : UnaryOperator.identity();
     CsvColumns columns = new CsvColumns();
     scanWithProgress(
-        connection, "Listing columns", columns::addColumns, NEWEST_CELLS, ScanOptions.STRIP_VALUES);
+        connection,
+        "Listing columns",
+        row -> columns.addColumns(escaper.apply(row)),
+        NEWEST_CELLS,
+        ScanOptions.STRIP_VALUES);
     char delimiter = Ascii.toLowerCase(fileName).endsWith(".tsv") ? '\t' : ',';
     CsvExportWriter csv = new CsvExportWriter(writer, columns, delimiter);
-    long rowCount = scanWithProgress(connection, "Exporting", csv::writeRow, NEWEST_CELLS);
+    long rowCount =
+        scanWithProgress(
+            connection, "Exporting", row -> csv.writeRow(escaper.apply(row)), NEWEST_CELLS);
     csv.finishExport();
     return rowCount;
   }

@@ -7,8 +7,11 @@ final class FieldPatterns {
   private static final int MAX_FIELD_LENGTH = 64;
   private static final Pattern NUMBER =
       Pattern.compile("[-+−]?\\p{Sc}?[.,]?\\d[\\d.,'\\h]*+([eE][-+]?\\d+)?[%\\p{Sc}]?");
+  private static final String MONTH = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\\.?";
   private static final Pattern TIME =
-      Pattern.compile("\\d{1,4}[-/.]\\w{1,3}[-/.]\\d{1,4}([T ].*)?|\\d{1,2}:\\d\\d(:\\d\\d.*)?");
+      Pattern.compile(
+          "\\d{1,4}[-/.]\\w{1,3}[-/.]\\d{1,4}([T ].*)?|\\d{1,2}:\\d\\d(:\\d\\d.*| ?[AaPp][Mm])?"
+              + "|(?i:([a-z]+,? )?(\\d{1,2}\\.? %1$s|%1$s +\\d{1,2}),? \\d.*)".formatted(MONTH));
   private static final Pattern MISSING_VALUE = Pattern.compile("(?i)-*|#?n/?a|nan|null|none");
   private static final String SYMBOL =
       "([nuµμmcdhkMG]?(m|g|s|l|L|A|V|W|Wh|Ah|VA|Pa|bar|Hz|J|N|S|B|mol|Ω|[Oo]hms?)|[CFK]|%(RH)?"

@@ -30,27 +30,45 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (TableConnection connection = table.openTable()) {
-      Path file = isRegularFile() ? Path.of(fileName) : copyToTemporaryFile();
-      InputFile inputFile = new InputFile(file, fileName, input, connection.getTable());
+    try (TableConnection connection = table.openTable();
+        InputFile inputFile =
+            new InputFile(
+                isRegularFile() ? Path.of(fileName) : copyToTemporaryFile(),
+                fileName,
+                input,
+                connection.getTable())) {
       InputFile.CheckResult result;
       try {
         result = inputFile.checkRows();
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException(e.getMessage() + "\nNothing was imported.", e);
       }
-      if (result.collectedCellCount() > 0) {
+      writeRows(inputFile, connection);
+      long collectedCellCount =
+          result.needsReadBack()
+              ? HiddenCellCounter.countHiddenCells(inputFile, connection::scanRows)
+              : result.collectedCellCount();
+      if (collectedCellCount > 0) {
         System.err.printf(
             "froe: warning: %s cells exceed the max-age or max-versions of their family, and will"
                 + " not be readable; see `froe family update`%n",
-            result.collectedCellCount());
+            collectedCellCount);
       }
-      ImportWriter writer = new ImportWriter(connection);
-      inputFile.readRows("Importing", writer::addRow);
-      writer.finishWrites();
-      output.printReport(result.summary());
+      output.printReport(result.summary().addField("collected_cell_count", collectedCellCount));
     }
     return ExitCodes.SUCCESS;
+  }
+
+  private static void writeRows(InputFile inputFile, TableConnection connection)
+      throws IOException {
+    ImportWriter writer = new ImportWriter(connection);
+    try {
+      inputFile.readRows("Importing", writer::addRow);
+    } catch (IllegalArgumentException e) {
+      writer.finishWrites();
+      throw new IOException(e.getMessage() + "\nOnly the rows before that point are imported.", e);
+    }
+    writer.finishWrites();
   }
 
   private boolean isRegularFile() {

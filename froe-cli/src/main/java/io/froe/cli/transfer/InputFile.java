@@ -9,13 +9,12 @@ import io.froe.cli.data.CellWriter;
 import io.froe.cli.transfer.InputOptions.DuplicateHandling;
 import io.froe.protocol.TableDescriptor;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The file of an import. Every pass over it yields the same mutations. */
-final class InputFile {
+final class InputFile implements AutoCloseable {
   private static final int MAX_REPORTED_ERRORS = 20;
 
   /** Receives the valid rows that have cells. */
@@ -26,19 +25,22 @@ final class InputFile {
   /**
    * What an import of the file stores.
    *
-   * @param collectedCellCount the cells that the table's GC rules remove at once
+   * @param collectedCellCount the cells that the table's GC rules remove at once, if it has no
+   *     other versions and no cell repeats
+   * @param needsReadBack whether other versions or repeated cells can change that count
    */
-  record CheckResult(Report summary, long collectedCellCount) {}
+  record CheckResult(Report summary, long collectedCellCount, boolean needsReadBack) {}
 
-  private final Path file;
+  private final StableFile file;
   private final String fileName;
   private final InputOptions options;
   private final TableDescriptor table;
   private final RowMapping mapping;
+  private boolean isChecked;
 
   /** {@code fileName} is the name that the user gave. */
-  InputFile(Path file, String fileName, InputOptions options, TableDescriptor table) {
-    this.file = file;
+  InputFile(Path file, String fileName, InputOptions options, TableDescriptor table)
+      throws IOException {
     this.fileName = fileName;
     this.options = options;
     this.table = table;
@@ -50,6 +52,12 @@ final class InputFile {
             new TimestampParser(options.timestamps, cellWriter.getTimestampStep()),
             new ColumnNames(cellWriter.getFamilyNames(), options.family),
             cellWriter);
+    this.file = new StableFile(file);
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
   }
 
   /**
@@ -78,10 +86,13 @@ final class InputFile {
                 InputCell.listCells(row).forEach(cell -> duplicates.checkCell(cell, lineNumber)));
       }
       long collectedCellCount = retention.countCollectedCells();
-      summary
-          .addField("duplicate_cell_count", duplicates.getDuplicateCount())
-          .addField("collected_cell_count", collectedCellCount);
-      return new CheckResult(summary, collectedCellCount);
+      summary.addField("duplicate_cell_count", duplicates.getDuplicateCount());
+      isChecked = true;
+      return new CheckResult(
+          summary,
+          collectedCellCount,
+          retention.hasVersionLimits()
+              || (collectedCellCount > 0 && duplicates.getDuplicateCount() > 0));
     }
   }
 
@@ -92,7 +103,7 @@ final class InputFile {
    */
   @CanIgnoreReturnValue
   Report readRows(String progressLabel, RowConsumer consumer) throws IOException {
-    double fileLength = (double) Files.size(file);
+    double fileLength = (double) file.getLength();
     List<String> errors = new ArrayList<>();
     Report summary = new Report();
     long rowCount = 0;
@@ -115,6 +126,9 @@ final class InputFile {
           consumer.acceptRow(row, source.getLineNumber());
           progress.showProgress(++rowCount, () -> input.getPosition() / fileLength);
         }
+      }
+      if (errors.isEmpty() && !isChecked && !input.endsWithLineFeed() && file.hasGrown()) {
+        errors.add(fileName + ": its last line is still being written");
       }
       if (errors.isEmpty() && !options.allowsPartialExport) {
         source.findTruncation().map(this::describeTruncation).ifPresent(errors::add);

@@ -11,6 +11,7 @@ import com.google.common.primitives.Longs;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonIOException;
 import com.google.gson.JsonParser;
+import com.google.gson.JsonPrimitive;
 import com.google.gson.JsonSyntaxException;
 import com.google.gson.Strictness;
 import com.google.gson.stream.JsonReader;
@@ -213,15 +214,19 @@ final class JsonRowSource implements RowSource {
     checkArgument(
         timestamp != null || mapping.timestamps().getColumns().isEmpty(),
         "a cell has no \"timestamp_micros\", and --timestamp-column does not apply to \"cells\"");
+    String family = getBytes(fields, "family").toStringUtf8();
+    ByteString value = getBytes(fields, "value");
+    boolean isNumber =
+        fields.get("value") instanceof JsonPrimitive primitive && primitive.isNumber();
     return mapping
         .cellWriter()
         .buildMutations(
-            getBytes(fields, "family").toStringUtf8(),
+            family,
             getBytes(fields, "qualifier"),
             timestamp == null
                 ? mapping.cellWriter().getDefaultTimestamp()
                 : mapping.timestamps().truncateTimestamp(timestamp),
-            getBytes(fields, "value"));
+            isNumber ? mapping.cellWriter().parseValue(family, value) : value);
   }
 
   private static void readField(JsonReader reader, String name, Map<String, JsonElement> fields)

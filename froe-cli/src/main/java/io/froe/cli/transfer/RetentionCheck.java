@@ -37,6 +37,11 @@ final class RetentionCheck implements AutoCloseable {
     }
   }
 
+  /** Returns whether other versions can hide a cell that has its own timestamp. */
+  boolean hasVersionLimits() {
+    return !columnsByVersionLimit.isEmpty();
+  }
+
   /** Ignores the versions that the table already has. */
   long countCollectedCells() throws IOException {
     AtomicLong total = new AtomicLong(expiredCount);

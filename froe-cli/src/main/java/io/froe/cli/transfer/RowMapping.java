@@ -15,6 +15,9 @@ record RowMapping(
 
   List<Mutation> buildMutations(ColumnNames.Column column, long timestamp, String value) {
     return cellWriter.buildMutations(
-        column.family(), column.qualifier(), timestamp, TextInput.encodeText(value));
+        column.family(),
+        column.qualifier(),
+        timestamp,
+        cellWriter.parseValue(column.family(), TextInput.encodeText(value)));
   }
 }

@@ -9,8 +9,6 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 
@@ -29,8 +27,8 @@ final class TextInput extends FilterReader {
     this.bytes = bytes;
   }
 
-  static TextInput openFile(Path file, Charset charset) throws IOException {
-    CountingInputStream bytes = new CountingInputStream(Files.newInputStream(file));
+  static TextInput openFile(StableFile file, Charset charset) throws IOException {
+    CountingInputStream bytes = new CountingInputStream(file.openStream());
     BOMInputStream input =
         BOMInputStream.builder()
             .setInputStream(bytes)

@@ -13,6 +13,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
@@ -25,6 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,9 @@ final class TimestampParser {
           "[EEE, ]d [MMMM][MMM] uuuu",
           "[MMMM][MMM] d[,] uuuu");
   private static final Pattern NUMBER = Pattern.compile("\\d{1,20}([.,]\\d{1,9})?");
+  private static final Pattern UTC_NAME = Pattern.compile("(?i)(?<![a-z/])(UTC?|GMT)(?![-+a-z])");
+  private static final Pattern ZONE_WITH_OFFSET = Pattern.compile("Z|(UTC?|GMT)?[+-].*");
+  private static final Pattern HYPHENATED_SUFFIX = Pattern.compile(".*-[0-9:]+");
   private static final BigDecimal NANOS_PER_SECOND = BigDecimal.valueOf(1_000_000_000);
 
   private final TimestampOptions options;
@@ -155,7 +160,23 @@ final class TimestampParser {
     LocalDateTime localTime =
         LocalDate.from(fields).atTime(hasTime ? LocalTime.from(fields) : LocalTime.MIDNIGHT);
     ZoneId zone = fields.query(TemporalQueries.offset());
-    zone = zone == null ? fields.query(TemporalQueries.zoneId()) : zone;
+    if (zone != null
+        && !hasTime
+        && options.format.isEmpty()
+        && HYPHENATED_SUFFIX.matcher(text).matches()) {
+      throw new DateTimeException("the suffix may be a time or an offset");
+    }
+    ZoneId namedZone = fields.query(TemporalQueries.zoneId());
+    if (zone == null && namedZone != null) {
+      String id = namedZone.getId();
+      if (ZONE_WITH_OFFSET.matcher(id).matches() || (id.contains("/") && containsName(text, id))) {
+        zone = namedZone;
+      } else if (UTC_NAME.matcher(text).find()) {
+        zone = ZoneOffset.UTC;
+      } else {
+        return resolveZoneName(text, localTime);
+      }
+    }
     zone = zone == null ? options.zone : zone;
     checkArgument(
         zone != null,
@@ -170,6 +191,38 @@ final class TimestampParser {
         offsets.size(),
         zone);
     return localTime.toInstant(offsets.get(0));
+  }
+
+  /** Regions share names such as BST, and Java's parser drops whether one means daylight time. */
+  private Instant resolveZoneName(String text, LocalDateTime localTime) {
+    ZoneId zone = options.zone;
+    checkArgument(
+        zone != null,
+        "the timestamp '%s' has a zone name that regions may share; pass its region with --time-zone, such as Europe/London",
+        text);
+    return zone.getRules().getValidOffsets(localTime).stream()
+        .map(offset -> ZonedDateTime.ofStrict(localTime, offset, zone))
+        .filter(
+            time ->
+                Stream.of("z", "zzzz")
+                    .anyMatch(
+                        pattern ->
+                            containsName(
+                                text,
+                                time.format(DateTimeFormatter.ofPattern(pattern, Locale.ENGLISH)))))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "the timestamp '%s' has another zone name than %s at that time; quote the name in --timestamp-format, and pass a fixed --time-zone such as +01:00"
+                        .formatted(text, zone)))
+        .toInstant();
+  }
+
+  private static boolean containsName(String text, String name) {
+    return Pattern.compile("(?i)(?<![a-z])" + Pattern.quote(name) + "(?![a-z])")
+        .matcher(text)
+        .find();
   }
 
   private static DateTimeFormatter createDefaultFormatter(String datePattern) {

@@ -105,6 +105,17 @@ class DeployCommandTest {
         .withMessageContaining("renames or removes");
   }
 
+  @Test
+  void keepsTheControlRolesWhenAHostInANewRackIsAppended() throws IOException {
+    String hosts = "a1 a\na2 a\nb1 b\nb2 b\n";
+    runDeploy(hosts, "--insecure");
+
+    runDeploy(hosts + "c1 c", "--insecure");
+
+    assertThat(directory.resolve("site/c1").toFile().list())
+        .containsExactlyInAnyOrder("froe-nodes", "server-4.properties", "datanode-4.properties");
+  }
+
   private void runDeploy(String hosts, String... options) throws IOException {
     List<String> arguments = new ArrayList<>(List.of(options));
     arguments.add("--hosts=" + Files.writeString(directory.resolve("hosts"), hosts));

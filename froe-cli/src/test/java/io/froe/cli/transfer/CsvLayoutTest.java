@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -116,5 +117,54 @@ class CsvLayoutTest extends ImportFixture {
     assertThat(readCsv("# comment\n".repeat(300) + "device;a;b\n" + rows))
         .hasSize(4000)
         .startsWith("d0 m:a=1,5", "d0 m:b=2,5");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      textBlock =
+"""
+key,m:v/          ! d%d,t=20.5;h=4%<d;p=90%<d ! t=20.5;h=40;p=900
+device,v/         ! d%d,a|b%<d|c%<d       ! a|b0|c0
+device;v/         ! d%d;Elm, no %<d, z%<d ! Elm, no 0, z0
+device;v;w//      ! d%d;1,5;2,5           ! 1,5
+device;v/         ! d%d;3,1037;           ! 3,1037
+Site A, 2025/id;v/ ! d%d;3,1              ! 3,1
+""")
+  void selectsTheSameDelimiterForAnyRowCount(String header, String row, String expectedValue)
+      throws IOException {
+    for (int rowCount : List.of(1, 2, 50, 99, 100, 200, 1500)) {
+      String rows =
+          IntStream.range(0, rowCount)
+              .mapToObj(index -> row.formatted(index) + "\n")
+              .collect(Collectors.joining());
+
+      assertThat(readCsv(header.replace('/', '\n') + rows))
+          .as("rowCount=%s", rowCount)
+          .startsWith("d0 m:v=" + expectedValue);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      textBlock =
+"""
+Time, s;Temperature, C/0,5;20,3/1,5;20,4/                  ! --delimiter
+a,1 Mar 2025 14:05,open/b,1 Mar 2025 14:06,closed/         ! --columns
+a;Sat, 1 Mar 2025 14:05 GMT;x/b;March 2, 2025 2:05 PM;y/   ! --columns
+key,m:value/unit,C/min,5/max,30/                           ! --data-line
+key,time,flow/id,local time,cfs/a,2025-03-01,7/            ! --data-line
+key,flow,turbidity/id,cfs,NTU/a,6,7/                       ! --data-line
+""")
+  void refusesAFileWithTwoReadings(String content, String expectedOption) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readCsv(content.replace('/', '\n')))
+        .withMessageContaining(expectedOption);
+  }
+
+  @Test
+  void readsAWindowsFileWithoutAFinalTerminatorThatCannotBeAnExport() throws IOException {
+    assertThat(readCsv("key,m:a\r\nd8,40\r\nd7,41")).containsExactly("d8 m:a=40", "d7 m:a=41");
   }
 }

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExportRoundTripTest extends ImportFixture {
   private static final List<String> TOKENS =
@@ -97,6 +98,38 @@ class ExportRoundTripTest extends ImportFixture {
                     + unversioned
                     + exportRows("rows.jsonl", ROWS.subList(1, 3))))
         .containsExactly("d1 m:a=10", "d0 m:a=0", "d2 m:a=20", "d3 m:a=30");
+  }
+
+  @Test
+  void refusesCsvExportTruncatedAtASpaceOrAQuote() throws IOException {
+    String export =
+        exportRows(
+            "rows.csv",
+            List.of(
+                createRow("d1", "a", "2025-03-01 14:05"), createRow("d2", "a", "pipe 5\" wide")));
+    for (String lastText : List.of("2025-03-01 ", "pipe 5\"")) {
+      String prefix = export.substring(0, export.indexOf(lastText)) + lastText;
+      assertThatIllegalArgumentException().as(prefix).isThrownBy(() -> readCsv(prefix));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-csv-export-lacks-row-count.md",
+      withExceptions = AssertionError.class)
+  void refusesCsvExportWithoutItsLastLine() throws IOException {
+    String export = exportRows("rows.csv", ROWS);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readCsv(export.substring(0, export.indexOf("d3"))));
+  }
+
+  @Test
+  void exportsNoCellReferenceAndNoControlCharacter() throws IOException {
+    assertThat(exportRows("rows.csv", List.of(createRow("-1e3", "a", "-E3"))))
+        .endsWith("\n-1e3,'-E3\r\n");
+    String json = exportRows("rows.jsonl", List.of(createRow("d", "a", "\u009b31m")));
+    assertThat(json).doesNotContain("\u009b");
+    assertThat(readJson(json)).containsExactly("d m:a=\\xc2\\x9b31m");
   }
 
   private String drawText(int minTokenCount) {

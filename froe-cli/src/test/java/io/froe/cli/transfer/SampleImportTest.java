@@ -147,6 +147,46 @@ class SampleImportTest extends ImportFixture {
         .withMessageContainingAll("line 2", expectedMessage);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "2025-07-01 12:00 BST, Europe/London, 2025-07-01T11:00:00Z",
+    "2025-07-01 12:00 IST, Asia/Kolkata, 2025-07-01T06:30:00Z",
+    "2025-11-02 01:30 EDT, America/New_York, 2025-11-02T05:30:00Z",
+    "2025-11-02 01:30 EST, America/New_York, 2025-11-02T06:30:00Z",
+    "2025-07-01 12:00 GMT, Europe/London, 2025-07-01T12:00:00Z"
+  })
+  void resolvesAZoneNameInTheGivenRegion(String text, String zone, Instant expectedTime)
+      throws IOException {
+    assertThat(readTimestamp(text, "--timestamp-format=yyyy-MM-dd HH:mm z;--time-zone=" + zone))
+        .isEqualTo(expectedTime.toEpochMilli() * 1000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2025-07-01 12:00 CET, --time-zone,",
+    "2025-07-01 12:00 CET, another zone name, --time-zone=Europe/Zurich",
+    "2025-07-01 12:00 PST, --time-zone, --timestamp-format=yyyy-MM-dd HH:mm z",
+    "2025-03-01-0930, --timestamp-format, --time-zone=Asia/Tokyo",
+    "2025-03-01-0000, --timestamp-format,"
+  })
+  void refusesAnUncertainZone(String text, String expectedMessage, String options) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readTimestamp(text, options))
+        .withMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void readsTextForAnAggregateFamilyAsADecimalNumber() throws IOException {
+    family.getValueTypeBuilder().getAggregateTypeBuilder().getSumBuilder();
+
+    assertThat(importCells("rows.csv", "key,total\nd,12345678\ne,-5\n".getBytes(UTF_8)))
+        .map(cell -> cell.value().asReadOnlyByteBuffer().getLong())
+        .containsExactly(12_345_678L, -5L);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readCsv("key,total\nd,12345.67\n"))
+        .withMessageContaining("decimal integer");
+  }
+
   private long readTimestamp(String text, String options) throws IOException {
     byte[] content = ("key;time;v\nd;" + text + ";1\n").getBytes(UTF_8);
     String[] arguments = options == null ? new String[0] : options.split(";");

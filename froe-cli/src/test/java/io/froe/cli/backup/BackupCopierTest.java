@@ -1,0 +1,90 @@
+package io.froe.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.froe.protocol.BackupManifest;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileEntry;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.StorePaths;
+import io.froe.runtime.filestore.WritableFile;
+import io.froe.simulation.SimulatedHdfs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class BackupCopierTest {
+  private final FileStore store = SimulatedHdfs.createInMemoryStore();
+  private final BackupManifest.Builder backup = BackupManifest.newBuilder();
+  @TempDir private Path root;
+  private BackupDirectory directory;
+  private BackupCopier copier;
+
+  @BeforeEach
+  void exportFirstBackup() throws IOException {
+    store.createDirectories(StorePaths.getDataDirectory(1));
+    WritableFile file = store.createDataFile(StorePaths.getDataFile(1, 1));
+    file.write(new byte[100], 0, 100);
+    file.close();
+    backup
+        .addRangesBuilder()
+        .addFilesBuilder()
+        .setLength(100)
+        .getIdBuilder()
+        .setIncarnation(1)
+        .setNumber(1);
+    directory = new BackupDirectory(root.toString(), Settings.DEFAULTS);
+    copier = new BackupCopier(store, directory, 1);
+    copier.exportBackup(backup.build(), "monday", /* verifiesCopies= */ false);
+  }
+
+  @AfterEach
+  void closeDirectory() throws IOException {
+    directory.close();
+  }
+
+  @Test
+  void repairsAManifestThatHasADamagedChecksum() throws IOException {
+    Files.writeString(findFile(".sst.sha256"), "0".repeat(64));
+    copier.exportBackup(backup.build(), "tuesday", /* verifiesCopies= */ false);
+
+    verifyRepair("tuesday");
+  }
+
+  @Test
+  void replacesADamagedManifest() throws IOException {
+    Files.writeString(findFile(".manifest"), "damage");
+
+    verifyRepair("monday");
+  }
+
+  @Test
+  void replacesAFileWhoseReadFails() throws IOException {
+    Path checksumFile = findFile(".sst.sha256");
+    Files.delete(checksumFile);
+    // A read of its first page fails with EIO.
+    Files.createSymbolicLink(checksumFile, Path.of("/proc/self/mem"));
+
+    verifyRepair("monday");
+  }
+
+  private void verifyRepair(String backupId) throws IOException {
+    copier.exportBackup(backup.build(), backupId, /* verifiesCopies= */ true);
+
+    String uploadId = copier.uploadBackup(copier.readManifest(backupId));
+    assertThat(store.listDirectory(StorePaths.IMPORT_ROOT + "/" + uploadId))
+        .map(FileEntry::name)
+        .containsExactly("1.sst", "manifest");
+  }
+
+  private Path findFile(String suffix) throws IOException {
+    try (Stream<Path> files = Files.walk(root)) {
+      return files.filter(file -> file.toString().endsWith(suffix)).findFirst().orElseThrow();
+    }
+  }
+}
