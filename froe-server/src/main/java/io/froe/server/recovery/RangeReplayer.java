@@ -83,7 +83,9 @@ public final class RangeReplayer implements Replayer {
     Settings settings = context.getSettings();
     int threadCount =
         Math.min(settings.get(SplitSettings.REPLAY_THREADS), environment.getProcessorCount());
-    memory = new ReplayMemory(environment, settings, context.getMemoryPool());
+    memory =
+        new ReplayMemory(
+            environment, settings, context.getMemoryPool(), context.getClock()::getMicros);
     memory.yieldToDemand(context.getMemoryPool());
     warmExecutor = environment.createExecutor("replay-warm", threadCount);
     standbyLoader = new StandbyLoader(context, standbyStore, memory, warmExecutor);

@@ -80,6 +80,13 @@ public final class EntryEncoder {
     return start;
   }
 
+  /** Appends {@code entry}, whose value must not be deferred, with its own row and sequence. */
+  public void addCopy(Entry entry) {
+    reserve(entry.getLength());
+    System.arraycopy(entry.getBuffer(), entry.getOffset(), buffer, length, entry.getLength());
+    length += entry.getLength();
+  }
+
   @CanIgnoreReturnValue
   public int addDeleteRow() {
     return addEntry(EntryType.DELETE_ROW, 0, EMPTY, 0, 0, 0, EMPTY, 0, 0);

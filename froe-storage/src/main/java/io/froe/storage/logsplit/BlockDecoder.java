@@ -8,6 +8,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.EntryEncoder;
+import io.froe.storage.cell.Sequence;
 import io.froe.storage.edit.EditPacker;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.edit.UnpackingSource;
@@ -204,8 +205,10 @@ public final class BlockDecoder {
     return counters;
   }
 
-  EntryEncoder getEntries() {
-    return entries;
+  /** Needs at least one decoded record. */
+  EntryBatch getBatch() {
+    return new EntryBatch(
+        entries, entryCount, Sequence.afterEdit(epoch, counters.span().upperEndpoint() - 1));
   }
 
   int getEntryCount() {

@@ -34,7 +34,7 @@ public final class IntervalSorter {
       counters.addAll(decoder.getCounters());
       tokens.mergeFrom(decoder.getTokens());
       maxServerTimestamp = Math.max(maxServerTimestamp, decoder.getMaxServerTimestamp());
-      segment.addEntries(decoder);
+      segment.addEntries(decoder.getBatch());
     }
     return true;
   }

@@ -1,11 +1,14 @@
 package io.froe.storage.logsplit;
 
 import io.froe.runtime.Environment;
+import io.froe.runtime.RetentionClock;
 import io.froe.runtime.Settings;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryPool;
 import io.froe.runtime.memory.MemoryUse;
+import io.froe.storage.range.context.RangeSettings;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 
 /**
  * The memory of all replays on one server, until their ranges take it over.
@@ -28,13 +32,22 @@ public final class ReplayMemory {
   private final Environment environment;
   private final MemoryBudget budget;
   private final Duration retryDelay;
+  private final MemoryBudget tokenBudget;
+  private final Duration tokenWindow;
+  private final RetentionClock tokenClock;
+  private final LongSupplier clockMicros;
 
   private final long maxSegmentBytes;
 
   private final Set<RunAssembler> assemblers = new LinkedHashSet<>();
 
-  public ReplayMemory(Environment environment, Settings settings, MemoryPool memory) {
+  public ReplayMemory(
+      Environment environment, Settings settings, MemoryPool memory, LongSupplier clockMicros) {
     this.environment = environment;
+    this.clockMicros = clockMicros;
+    tokenClock = new RetentionClock(environment, environment.getWallMicros());
+    tokenWindow = settings.get(RangeSettings.TOKEN_WINDOW);
+    tokenBudget = memory.getBudget(MemoryUse.TOKENS);
     budget = memory.getBudget(MemoryUse.REPLAYS);
     retryDelay = settings.get(SplitSettings.RETRY_DELAY);
 
@@ -111,6 +124,18 @@ public final class ReplayMemory {
 
   void addUsedBytes(long byteCount) {
     budget.addUsedBytes(byteCount);
+  }
+
+  /** Tokens cannot be spilled, so they count in the budget that their range will use. */
+  void addTokenBytes(long byteCount) {
+    tokenBudget.addUsedBytes(byteCount);
+  }
+
+  /** Returns the creation time before which tokens have left the window. */
+  long getTokenCutoffSeconds() {
+    long nowMicros =
+        Math.min(tokenClock.followTime(environment.getWallMicros()), clockMicros.getAsLong());
+    return Duration.of(nowMicros, ChronoUnit.MICROS).minus(tokenWindow).toSeconds();
   }
 
   synchronized void addAssembler(RunAssembler assembler) {

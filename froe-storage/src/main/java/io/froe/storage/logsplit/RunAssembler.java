@@ -6,7 +6,12 @@ import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.SequenceNumber;
 import io.froe.runtime.Environment;
+import io.froe.storage.cell.CellCursor;
 import io.froe.storage.cell.CellSource;
+import io.froe.storage.cell.Entry;
+import io.froe.storage.cell.EntryEncoder;
+import io.froe.storage.cell.ReadMode;
+import io.froe.storage.cell.SeekKeys;
 import io.froe.storage.cell.Sequence;
 import io.froe.storage.logsplit.SpillWriter.Spill;
 import io.froe.storage.range.state.RecoveredRun;
@@ -38,12 +43,13 @@ public final class RunAssembler {
   /** Bounds the time and the temporary memory, 32 bytes per entry, of one sort. */
   private static final int MAX_SEGMENT_ENTRIES = 1 << 20;
 
+  private static final int COPY_BATCH_BYTES = 64 << 10;
+
   private final Environment environment;
   private final RangeDescriptor range;
   private final ReplayMemory memory;
   private final SpillWriter spillWriter;
   private final ReplayedCounters counters;
-  private final TokenTable tokens = new TokenTable();
   private final List<Segment> segments = new ArrayList<>();
   private final List<Spill> spills = new ArrayList<>();
   private final List<CellSource> sortedSources = new ArrayList<>();
@@ -58,6 +64,7 @@ public final class RunAssembler {
 
   private volatile boolean hasFilledSegment;
 
+  private TokenTable tokens = new TokenTable();
   private int detachedSegmentCount;
   private long accountedBytes;
   private long sourceBytes;
@@ -66,6 +73,11 @@ public final class RunAssembler {
   private boolean isDiscarded;
   private @Nullable IOException failure;
   private volatile String spillError = "";
+
+  /** Runs under the assembler's lock, and returns null if no edit is new. */
+  private interface BatchSupplier {
+    @Nullable EntryBatch takeBatch() throws IOException;
+  }
 
   private RunAssembler(
       Environment environment, RangeDescriptor range, ReplayMemory memory, SpillWriter writer) {
@@ -98,13 +110,51 @@ public final class RunAssembler {
 
   /** Adds the edits of the decoder's block that the range does not have yet. */
   public void addBlock(BlockDecoder decoder) throws IOException {
+    addBatch(
+        () -> {
+          if (!decoder.retainNewRecords(counters.getCounters(decoder.getEpoch()))) {
+            return null;
+          }
+          addSummary(decoder.getTokens(), decoder.getMaxServerTimestamp());
+          return decoder.getBatch();
+        });
+  }
+
+  /**
+   * Copies the entries of {@code source} that are not flushed, within the memory budget. They are
+   * those of an interval that {@link #addInterval} has recorded. Blocks.
+   */
+  public void copyUnflushedEntries(long epoch, long lastCounter, CellSource source)
+      throws IOException {
+    long flushedCounter = getFlushedCounter(epoch);
+    EntryEncoder entries = new EntryEncoder(0);
+    try (CellCursor cursor = source.openCursor(ReadMode.SEQUENTIAL)) {
+      Entry entry = cursor.seek(SeekKeys.beforeAll());
+      while (entry != null) {
+        entries.clear();
+        int entryCount = 0;
+        for (; entry != null && entries.getLength() < COPY_BATCH_BYTES; entry = cursor.next()) {
+          if (entry.getCounter() > flushedCounter) {
+            entries.addCopy(entry);
+            entryCount++;
+          }
+        }
+        EntryBatch batch =
+            new EntryBatch(entries, entryCount, Sequence.afterEdit(epoch, lastCounter));
+        addBatch(() -> batch);
+        memory.enforceBudget();
+      }
+    }
+  }
+
+  private void addBatch(BatchSupplier supplier) throws IOException {
     Segment fullSegment;
     if (hasFilledSegment) {
-      fullSegment = fillSegment(decoder);
+      fullSegment = fillSegment(supplier);
     } else {
       // One thread at a time, so that a small range has one segment for its reads to search.
       synchronized (firstSegmentLock) {
-        fullSegment = fillSegment(decoder);
+        fullSegment = fillSegment(supplier);
       }
     }
     if (fullSegment != null) {
@@ -120,18 +170,30 @@ public final class RunAssembler {
   }
 
   /**
-   * Records that the edits in {@code [firstCounter, lastCounter]} are in {@code source}, which
-   * holds no flushed one. It precedes all blocks of the epoch, and {@link #addSummary} follows it.
+   * Records that the edits in {@code [firstCounter, lastCounter]} come from a standby's run. It
+   * precedes all blocks of the epoch. Their entries and summary must precede {@link #finishRun}.
    */
-  public synchronized void addSortedSource(
-      long epoch, long firstCounter, long lastCounter, CellSource source) {
+  public synchronized void addInterval(long epoch, long firstCounter, long lastCounter) {
     counters.addInterval(epoch, firstCounter, lastCounter);
+  }
+
+  /** Adds the entries of an interval without a copy. None of them may be flushed. */
+  public synchronized void addSortedSource(CellSource source) {
     sortedSources.add(source);
   }
 
-  /** Adds what the edits of a sorted source contain besides their entries. */
+  /**
+   * Adds what edits contain besides their entries. It first removes the expired tokens from {@code
+   * sourceTokens}, because a backlog can span any number of token windows.
+   */
   public synchronized void addSummary(TokenTable sourceTokens, long sourceServerTimestamp) {
+    if (isDiscarded) {
+      return;
+    }
+    sourceTokens.expireTokens(memory.getTokenCutoffSeconds());
+    long previousBytes = tokens.getMemoryBytes();
     tokens.mergeFrom(sourceTokens);
+    memory.addTokenBytes(tokens.getMemoryBytes() - previousBytes);
     maxServerTimestamp = Math.max(maxServerTimestamp, sourceServerTimestamp);
   }
 
@@ -219,7 +281,7 @@ public final class RunAssembler {
               range.getPendingLogsList(),
               tokens,
               maxServerTimestamp,
-              accountedBytes + sourceBytes,
+              accountedBytes + sourceBytes + tokens.getMemoryBytes(),
               () -> {
                 finalSpills.forEach(spill -> spill.releaseAction().run());
                 release.complete(null);
@@ -288,23 +350,19 @@ public final class RunAssembler {
   }
 
   /** Copies the new entries to an open segment. Returns it, still detached, if it is now full. */
-  private @Nullable Segment fillSegment(BlockDecoder decoder) throws IOException {
+  private @Nullable Segment fillSegment(BatchSupplier supplier) throws IOException {
     Segment segment;
+    EntryBatch batch;
     synchronized (this) {
-      if (isDiscarded
-          || isFinishing
-          || !decoder.retainNewRecords(counters.getCounters(decoder.getEpoch()))) {
-        return null;
-      }
-      addSummary(decoder.getTokens(), decoder.getMaxServerTimestamp());
-      if (decoder.getEntryCount() == 0) {
+      batch = isDiscarded || isFinishing ? null : supplier.takeBatch();
+      if (batch == null || batch.entryCount() == 0) {
         return null;
       }
       segment =
           detachSegment(openSegments.isEmpty() ? memory.createSegment() : openSegments.peek());
     }
     long previousBytes = segment.getMemoryBytes();
-    segment.addEntries(decoder);
+    segment.addEntries(batch);
     synchronized (this) {
       if (!isDiscarded) {
         accountBytes(segment.getMemoryBytes() - previousBytes);
@@ -368,6 +426,8 @@ public final class RunAssembler {
   private void clearContent() {
     isDiscarded = true;
     accountBytes(-accountedBytes);
+    memory.addTokenBytes(-tokens.getMemoryBytes());
+    tokens = new TokenTable();
     segments.clear();
     spills.clear();
     openSegments.clear();

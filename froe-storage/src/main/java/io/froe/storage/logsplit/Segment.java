@@ -34,15 +34,13 @@ public final class Segment {
     this.allocator = allocator;
   }
 
-  void addEntries(BlockDecoder decoder) {
-    EntryEncoder entries = decoder.getEntries();
+  void addEntries(EntryBatch batch) {
+    EntryEncoder entries = batch.entries();
     Slice slice = allocator.allocateSlice(entries.getLength());
     System.arraycopy(entries.getBuffer(), 0, slice.slab(), slice.offset(), slice.length());
-    Sequence sequence =
-        Sequence.afterEdit(decoder.getEpoch(), decoder.getCounters().span().upperEndpoint() - 1);
-    batches.add(new Batch(sequence, slice));
-    entryCount += decoder.getEntryCount();
-    lastSequence = Sequence.max(lastSequence, sequence);
+    batches.add(new Batch(batch.lastSequence(), slice));
+    entryCount += batch.entryCount();
+    lastSequence = Sequence.max(lastSequence, batch.lastSequence());
   }
 
   public int getEntryCount() {

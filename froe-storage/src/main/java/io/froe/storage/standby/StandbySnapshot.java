@@ -29,8 +29,8 @@ public final class StandbySnapshot {
   record CoveredRange(long lastCounter, List<StandbyRun> runs) {}
 
   /**
-   * Reads the tokens of a range's runs into its assembler, and their indexes into the cache.
-   * Blocks.
+   * Reads the tokens of a range's runs and the rest of a partly flushed run into its assembler, and
+   * the indexes of the other runs into the cache. Blocks.
    */
   @FunctionalInterface
   public interface SummaryLoader {
@@ -79,14 +79,7 @@ public final class StandbySnapshot {
       String path = "standby/" + run.file().id + "/" + run.offset();
       SsTable table = new SsTable(cache, () -> new RunFile(run, onDamage), path, run.length());
       tables.add(table);
-      CellSource source = new UnpackingSource(table);
-      assembler.addSortedSource(
-          epoch,
-          interval.firstCounter(),
-          interval.lastCounter(),
-          interval.firstCounter() > flushedCounter
-              ? source
-              : new UnflushedSource(source, flushedCounter));
+      assembler.addInterval(epoch, interval.firstCounter(), interval.lastCounter());
     }
     return () -> {
       // Newest first, so that its watermarks spare the merge most older tokens.
@@ -95,8 +88,16 @@ public final class StandbySnapshot {
             TokenTable.parseUnflushed(
                 UnsafeByteOperations.unsafeWrap(tables.get(i).readMetadata()));
         assembler.addSummary(tokens, runs.get(i).maxServerTimestamp());
-        // The waiting reads would otherwise all load the same blocks.
-        assembler.addSourceBytes(tables.get(i).loadIndexes());
+        CounterInterval interval = runs.get(i).interval();
+        CellSource source = new UnpackingSource(tables.get(i));
+        if (interval.firstCounter() > flushedCounter) {
+          assembler.addSortedSource(source);
+          // The waiting reads would otherwise all load the same blocks.
+          assembler.addSourceBytes(tables.get(i).loadIndexes());
+        } else {
+          // A compaction may have summed or removed the flushed entries, so they must not return.
+          assembler.copyUnflushedEntries(epoch, interval.lastCounter(), source);
+        }
       }
     };
   }

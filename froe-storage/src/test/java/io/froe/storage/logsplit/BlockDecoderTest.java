@@ -108,7 +108,7 @@ class BlockDecoderTest {
       try {
         decoder.decodeBlock(block, 0, block.length);
         Segment segment = new Segment(/* memoryBudget= */ 1 << 20);
-        segment.addEntries(decoder);
+        segment.addEntries(decoder.getBatch());
         segment.sortEntries();
         assertThat(segment.getMemoryBytes()).isLessThan(10L * BLOCK.length);
       } catch (IOException e) {

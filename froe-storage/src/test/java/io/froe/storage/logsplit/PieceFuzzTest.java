@@ -82,7 +82,7 @@ class PieceFuzzTest {
     BlockDecoder decoder = new BlockDecoder();
     decoder.decodeBlock(block, offset, length);
     Segment segment = new Segment(/* memoryBudget= */ 1 << 20);
-    segment.addEntries(decoder);
+    segment.addEntries(decoder.getBatch());
     SourceExerciser.resolveEntries(segment.sortEntries());
     TokenTable.parseFrom(decoder.getTokens().toByteString());
   }

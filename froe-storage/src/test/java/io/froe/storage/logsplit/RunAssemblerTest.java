@@ -67,7 +67,8 @@ class RunAssemblerTest {
         new ReplayMemory(
             environment,
             settings,
-            new MemoryPool(environment, MemoryPlan.createFrom(settings), cacheBytes -> {})),
+            new MemoryPool(environment, MemoryPlan.createFrom(settings), cacheBytes -> {}),
+            environment::getWallMicros),
         (entries, lastSequence) -> {
           throw new AssertionError("no thread enforces the budget");
         });

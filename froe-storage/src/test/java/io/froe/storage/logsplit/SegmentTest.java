@@ -50,7 +50,7 @@ class SegmentTest {
     Collections.shuffle(blocks, random);
     Segment segment = new Segment(/* memoryBudget= */ 8 << 20);
     for (List<byte[]> block : blocks) {
-      segment.addEntries(TestEdits.decodeRecords(block));
+      segment.addEntries(TestEdits.decodeRecords(block).getBatch());
     }
 
     CellCursor cursor = segment.sortEntries().openCursor(ReadMode.CACHED_ONLY);
@@ -77,9 +77,11 @@ class SegmentTest {
     Segment segment = new Segment(/* memoryBudget= */ 1 << 20);
     segment.addEntries(
         TestEdits.decodeRecords(
-            List.of(
-                TestEdits.createPut(5, 1),
-                TestEdits.createEdit(5, 2, ByteString.EMPTY, EntryType.DROP_ROW_RANGE, 0, null))));
+                List.of(
+                    TestEdits.createPut(5, 1),
+                    TestEdits.createEdit(
+                        5, 2, ByteString.EMPTY, EntryType.DROP_ROW_RANGE, 0, null)))
+            .getBatch());
 
     CellSource source = segment.sortEntries();
 

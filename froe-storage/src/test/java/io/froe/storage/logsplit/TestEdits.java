@@ -23,7 +23,7 @@ public final class TestEdits {
     return createEdit(epoch, counter, row, EntryType.PUT, 0, null);
   }
 
-  static byte[] createEdit(
+  public static byte[] createEdit(
       long epoch, long counter, ByteString row, EntryType type, long timestamp, WriteToken token) {
     EditEncoder encoder = new EditEncoder();
     encoder.beginEdit(row, token, ByteString.EMPTY);

@@ -3,30 +3,36 @@ package io.froe.storage.standby;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import io.froe.protocol.LogPosition;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.StandbyUpdate;
 import io.froe.runtime.Settings;
 import io.froe.runtime.memory.MemoryPlan;
 import io.froe.runtime.memory.MemoryPool;
+import io.froe.runtime.memory.MemoryUse;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.SimulatedScratchStore;
 import io.froe.simulation.Simulation;
 import io.froe.storage.cell.CellCursor;
-import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.Entry;
+import io.froe.storage.cell.EntryType;
+import io.froe.storage.cell.MergingCursor;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.SeekKeys;
 import io.froe.storage.logsplit.ReplayMemory;
 import io.froe.storage.logsplit.RunAssembler;
 import io.froe.storage.logsplit.TestEdits;
+import io.froe.storage.range.state.RecoveredRun;
 import io.froe.storage.sstable.BlockCache;
+import io.froe.storage.token.TokenTable;
+import io.froe.storage.token.WriteToken;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,12 +86,54 @@ class StandbyStoreTest {
     }
     sendAndSortBlock(TestEdits.createBlock(records), flushedCounter);
 
-    CellCursor cursor = recoverSortedRun(flushedCounter).openCursor(ReadMode.BLOCKING);
+    CellCursor cursor =
+        MergingCursor.open(recoverSortedRun(flushedCounter).sources(), ReadMode.BLOCKING);
     int entryCount = 0;
     for (Entry entry = cursor.seek(SeekKeys.beforeAll()); entry != null; entry = cursor.next()) {
       entryCount++;
     }
     assertThat(entryCount).isEqualTo((EDIT_COUNT - flushedCounter) * cellCount);
+  }
+
+  @Test
+  void leavesNoFlushedEntryForReadsToSkip() throws Exception {
+    List<byte[]> records = new ArrayList<>();
+    for (int counter = 1; counter <= EDIT_COUNT; counter++) {
+      records.add(
+          TestEdits.createWideEdit(EPOCH, counter, /* keyLength= */ 8, /* cellCount= */ 300));
+    }
+    sendAndSortBlock(TestEdits.createBlock(records), /* flushedCounter= */ 0);
+
+    // A visit to the flushed rows would need a block that is not cached.
+    CellCursor cursor =
+        MergingCursor.open(recoverSortedRun(EDIT_COUNT - 1).sources(), ReadMode.CACHED_ONLY);
+    Entry first = cursor.seek(SeekKeys.beforeAll()).duplicate();
+
+    assertThat(first.getCounter()).isEqualTo(EDIT_COUNT);
+    assertThat(cursor.findLastBefore(first)).isNull();
+  }
+
+  @Test
+  void replacesExpiredTokensByAHorizon() throws Exception {
+    List<WriteToken> tokens = new ArrayList<>();
+    List<byte[]> records = new ArrayList<>();
+    for (int counter = 1; counter <= EDIT_COUNT; counter++) {
+      long ageMicros = counter < EDIT_COUNT ? TimeUnit.HOURS.toMicros(1) : 0;
+      WriteToken token = new WriteToken(counter, 1, 0, process.getWallMicros() - ageMicros, 0);
+      tokens.add(token);
+      records.add(
+          TestEdits.createEdit(
+              EPOCH, counter, ByteString.copyFromUtf8("row"), EntryType.PUT, 0, token));
+    }
+    sendAndSortBlock(TestEdits.createBlock(records), /* flushedCounter= */ 0);
+
+    TokenTable flushedTokens = recoverSortedRun(0).tokens().takeChanges();
+
+    assertThat(flushedTokens.getMemoryBytes()).isLessThan(200);
+    assertThat(flushedTokens.getStatus(tokens.get(0))).isEqualTo(TokenTable.Status.EXPIRED);
+    assertThat(flushedTokens.getStatus(tokens.get(EDIT_COUNT - 1)))
+        .isEqualTo(TokenTable.Status.APPLIED);
+    assertThat(memoryPool.getBudget(MemoryUse.TOKENS).getUsedBytes()).isZero();
   }
 
   private void sendUpdate(int index) throws IOException {
@@ -114,7 +162,7 @@ class StandbyStoreTest {
         () -> simulation.getProbeCount("standby.sort-finished") == 1, Duration.ofSeconds(10));
   }
 
-  private CellSource recoverSortedRun(long flushedCounter) throws IOException {
+  private RecoveredRun recoverSortedRun(long flushedCounter) throws IOException {
     RangeDescriptor.Builder range = RangeDescriptor.newBuilder();
     range.getFlushedSequenceBuilder().setEpoch(EPOCH).setCounter(flushedCounter);
     range.addPendingLogsBuilder().setEpoch(EPOCH);
@@ -122,7 +170,7 @@ class StandbyStoreTest {
         RunAssembler.create(
             process,
             range.build(),
-            new ReplayMemory(process, Settings.DEFAULTS, memoryPool),
+            new ReplayMemory(process, Settings.DEFAULTS, memoryPool, process::getWallMicros),
             (entries, lastSequence) -> {
               throw new AssertionError("a sorted run needs no spill");
             });
@@ -130,7 +178,7 @@ class StandbyStoreTest {
         .takeSnapshot(1, Map.of(EPOCH, flushedCounter))
         .addRuns(EPOCH, assembler, new BlockCache(process, Settings.DEFAULTS), damage -> {})
         .loadSummaries();
-    return Iterables.getOnlyElement(assembler.finishRun(List.of()).sources());
+    return assembler.finishRun(List.of());
   }
 
   private static LogPosition createPosition(int updateIndex) {

@@ -16,7 +16,8 @@ import java.util.List;
  * @param coveredLogs all pending logs of the range
  * @param tokens the tokens of the replayed edits
  * @param maxServerTimestamp the highest server-assigned timestamp of the replayed edits, or 0
- * @param memoryBytes the size of {@code sources}, which the range adds to the server's memory use
+ * @param memoryBytes the size of {@code sources} and {@code tokens}, which the range adds to the
+ *     server's memory use
  * @param releaseAction runs once, and must not block, after the run's flush is committed or its
  *     range is dropped; it closes the attempts of {@code files}. Reads that started earlier may
  *     still use {@code sources}.

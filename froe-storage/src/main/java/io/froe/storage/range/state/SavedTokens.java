@@ -25,11 +25,13 @@ public final class SavedTokens {
     TokenTable tokens = new TokenTable();
     for (FileReference file : files) {
       if (file.getDescriptor().getStatistics().getLastTokenSeconds() > 0) {
-        tokens.mergeFrom(
-            TokenTable.parseFrom(UnsafeByteOperations.unsafeWrap(file.readMetadata())));
+        TokenTable fileTokens =
+            TokenTable.parseFrom(UnsafeByteOperations.unsafeWrap(file.readMetadata()));
+        // Each file can hold the tokens of a whole window.
+        fileTokens.expireTokens(RangeTokens.getCutoffSeconds(core));
+        tokens.mergeFrom(fileTokens);
       }
     }
-    tokens.expireTokens(RangeTokens.getCutoffSeconds(core));
     return tokens;
   }
 
