@@ -1,5 +1,8 @@
 package io.froe.transport;
 
+import java.util.function.UnaryOperator;
+import io.froe.transport.security.AnonymousConnections;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -70,9 +73,11 @@ public final class GrpcTransport implements Transport, AutoCloseable {
 
   private final PartialRequestLimiter partialRequestLimiter;
   private final UnsentResponseLimiter unsentResponseLimiter;
+  private final AnonymousConnections anonymousConnections;
   private final Map<PeerKey, Peer> peersByKey = new ConcurrentHashMap<>();
   private final Queue<Server> servers = new ConcurrentLinkedQueue<>();
   private final List<ServerServiceDefinition> processServices = new CopyOnWriteArrayList<>();
+  private volatile UnaryOperator<ServerServiceDefinition> serviceGuard = UnaryOperator.identity();
 
   /** Null in a client, which shares gRPC's threads with the other clients of its JVM. */
   private volatile @Nullable EventLoops dataLoops;
@@ -106,6 +111,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
             Ticker.systemTicker());
     unsentResponseLimiter =
         new UnsentResponseLimiter(limits.unsentResponseBytes(), Ticker.systemTicker());
+    anonymousConnections = new AnonymousConnections((int) (limits.maxCallCount() / 16));
     this.credentials = credentials;
     bulkStreams = new SocketBulkStreams(credentials);
   }
@@ -158,6 +164,11 @@ public final class GrpcTransport implements Transport, AutoCloseable {
     processServices.add(service);
   }
 
+  /** Applies {@code guard} to every service of each later call of {@link #listen}. */
+  public void setServiceGuard(UnaryOperator<ServerServiceDefinition> guard) {
+    serviceGuard = guard;
+  }
+
   @Override
   public void listen(String endpoint, List<ServerServiceDefinition> services) throws IOException {
     checkHost(HostAndPort.fromString(endpoint).getHost());
@@ -168,7 +179,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
                 address,
                 ObservedNegotiator.observeConnections(
                     credentials.createServerCredentials(),
-                    (channel, http2) -> ResetReplacer.installHandler(http2)))
+                    this::configureConnection))
             .bossEventLoopGroup(getControlLoop())
             .workerEventLoopGroup(getDataLoops())
             .channelType(EventLoops.SERVER_CHANNEL_TYPE)
@@ -187,8 +198,10 @@ public final class GrpcTransport implements Transport, AutoCloseable {
             .intercept(unsentResponseLimiter)
             .intercept(new StatusShortener())
             .intercept(new CallSerializer())
-            .addServices(services)
-            .addServices(processServices);
+            ;
+    Stream.concat(services.stream(), processServices.stream())
+        .map(serviceGuard)
+        .forEach(builder::addService);
 
     credentials.createServerInterceptors().forEach(builder::intercept);
     try {
@@ -235,6 +248,15 @@ public final class GrpcTransport implements Transport, AutoCloseable {
     Stream.of(dataLoops, controlLoop)
         .filter(Objects::nonNull)
         .forEach(EventLoops::shutdownGracefully);
+  }
+
+  private void configureConnection(
+      io.grpc.netty.shaded.io.netty.channel.Channel channel, Http2ConnectionHandler http2) {
+    ResetReplacer.installHandler(http2);
+    if (credentials.isEnabled()) {
+      AnonymousCallLimiter.installListener(
+          channel, http2, credentials.getAuthenticator(), anonymousConnections);
+    }
   }
 
   private synchronized EventLoops getDataLoops() {

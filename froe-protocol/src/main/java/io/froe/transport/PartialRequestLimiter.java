@@ -1,5 +1,8 @@
 package io.froe.transport;
 
+import io.froe.transport.security.AccessPolicy;
+import io.froe.transport.security.AccessRole;
+import io.froe.transport.security.AnonymousConnections;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
@@ -39,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * size. So while direct memory is short, the limit is zero.
  *
  * <p>A request is refused as soon as it passes {@code maxRequestBytes}, and a call if {@code
- * maxCallCount} are open.
+ * maxCallCount} are open. Internal calls are exempt from that count, so that clients cannot make a
+ * server fail its pings.
  *
  * <p>A server installs this both as a tracer factory and as an interceptor. Thread-safe.
  */
@@ -91,7 +95,8 @@ final class PartialRequestLimiter extends ServerStreamTracer.Factory implements 
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    if (callCount.get() > maxCallCount) {
+    AccessRole role = AccessPolicy.getRequiredRole(call.getMethodDescriptor().getFullMethodName());
+    if (callCount.get() > maxCallCount && role != AccessRole.NODE) {
       call.close(
           Refusals.createOverloaded("its open calls exceed maxCallCount=" + maxCallCount),
           Refusals.createTrailers(call.getMethodDescriptor()));
@@ -100,6 +105,8 @@ final class PartialRequestLimiter extends ServerStreamTracer.Factory implements 
     ServerCall.Listener<Q> listener = next.startCall(call, headers);
     Request request = REQUEST_KEY.get();
     request.isStream = !call.getMethodDescriptor().getType().clientSendsOneMessage();
+    request.maxBytes =
+        role == AccessRole.ANONYMOUS ? AnonymousConnections.MAX_REQUEST_BYTES : maxRequestBytes;
     request.call = call;
     if (request.isStream) {
       return listener;
@@ -174,6 +181,7 @@ final class PartialRequestLimiter extends ServerStreamTracer.Factory implements 
 
     // Confined to the call's network thread.
     boolean isStream;
+    long maxBytes;
     private long messageBytes;
     private boolean isCounted;
     private boolean hasArrived;
@@ -196,8 +204,8 @@ final class PartialRequestLimiter extends ServerStreamTracer.Factory implements 
         return;
       }
       messageBytes += bytes;
-      if (messageBytes > maxRequestBytes) {
-        refuseCall(Refusals.createTooLarge(maxRequestBytes));
+      if (messageBytes > maxBytes) {
+        refuseCall(Refusals.createTooLarge(maxBytes));
       } else if (isStream || hasArrived) {
         if (messageBytes > SMALL_MESSAGE_BYTES && isMemoryShort.getAsBoolean()) {
           refuseCall(createOverloadStatus());

@@ -1,5 +1,9 @@
 package io.froe.transport;
 
+import java.util.concurrent.Executors;
+import io.froe.transport.security.AnonymousConnections;
+import java.util.concurrent.Semaphore;
+import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Ascii;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
@@ -58,13 +62,13 @@ final class SocketBulkStreams implements BulkStreams, Closeable {
 
   private final Credentials credentials;
   private final Queue<ServerSocket> listeners = new ConcurrentLinkedQueue<>();
+  private final AnonymousConnections anonymousConnections =
+      new AnonymousConnections(MAX_CONNECTIONS);
+  private final Semaphore responsePermits = new Semaphore(MAX_CONNECTIONS);
+
+  /** The two limits above bound the threads, since that of a closed connection ends at once. */
   private final ExecutorService threads =
-      new ThreadPoolExecutor(
-          0,
-          MAX_CONNECTIONS,
-          1,
-          TimeUnit.MINUTES,
-          new SynchronousQueue<>(),
+      Executors.newCachedThreadPool(
           new ThreadFactoryBuilder()
               .setNameFormat("froe-bulk-%d")
               .setDaemon(true)
@@ -81,14 +85,8 @@ final class SocketBulkStreams implements BulkStreams, Closeable {
     HostAndPort parts = HostAndPort.fromString(endpoint);
     InetSocketAddress address = new InetSocketAddress(parts.getHost(), parts.getPort());
     credentials.checkListenAddress(address);
-    ServerSocket listener =
-        credentials.isEnabled()
-            ? getSslContext().getServerSocketFactory().createServerSocket()
-            : new ServerSocket();
+    ServerSocket listener = new ServerSocket();
     listeners.add(listener);
-    if (listener instanceof SSLServerSocket secureListener) {
-      secureListener.setNeedClientAuth(true);
-    }
     try {
       listener.bind(address, MAX_CONNECTIONS);
     } catch (IOException e) {
@@ -154,33 +152,32 @@ final class SocketBulkStreams implements BulkStreams, Closeable {
         Uninterruptibles.sleepUninterruptibly(ACCEPT_RETRY_DELAY);
         continue;
       }
+      AnonymousConnections.Entry entry =
+          anonymousConnections.addConnection(
+              socket.getInetAddress().getHostAddress(), () -> closeQuietly(socket));
       try {
-        threads.execute(() -> serveConnection(socket, handler));
+        threads.execute(() -> serveConnection(socket, entry, handler));
       } catch (RejectedExecutionException e) {
+        entry.removeConnection();
         closeQuietly(socket);
       }
     }
   }
 
-  private void serveConnection(Socket socket, Handler handler) {
-    try (socket) {
+  private void serveConnection(Socket plainSocket, AnonymousConnections.Entry entry, Handler handler) {
+    try (plainSocket;
+        Socket socket = credentials.isEnabled() ? acceptTls(plainSocket) : plainSocket) {
       socket.setSoTimeout(REQUEST_TIMEOUT_MILLIS);
       socket.setTcpNoDelay(true);
       socket.setKeepAlive(true);
-      byte[] request =
-          readRequest(new DataInputStream(new BufferedInputStream(socket.getInputStream())));
+      DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+      int requestLength = readRequestLength(input);
       DataOutputStream output =
           new DataOutputStream(
               new BufferedOutputStream(socket.getOutputStream(), WRITE_BUFFER_BYTES));
       try {
-        checkNodeRole(socket);
-        handler.writeResponse(
-            request,
-            (buffer, offset, length) -> {
-              output.writeInt(length);
-              output.write(buffer, offset, length);
-            });
-        output.writeInt(END_OF_RESPONSE);
+        byte[] request = readRequest(input, requestLength, findRole(socket));
+        writeFrames(handler, request, entry, output);
       } catch (IOException e) {
         output.writeInt(FAILED_RESPONSE);
         output.writeUTF(Ascii.truncate(e.toString(), MAX_ERROR_LENGTH, "..."));
@@ -188,28 +185,67 @@ final class SocketBulkStreams implements BulkStreams, Closeable {
       output.flush();
     } catch (IOException ignored) {
       // The caller sees an incomplete response, and reports it.
+    } finally {
+      entry.removeConnection();
     }
   }
 
-  private static byte[] readRequest(DataInputStream input) throws IOException {
+  private void writeFrames(Handler handler, byte[] request, AnonymousConnections.Entry entry, DataOutputStream output)
+      throws IOException {
+    if (!responsePermits.tryAcquire()) {
+      throw new IOException("the bulk streams exceed maxConnections=" + MAX_CONNECTIONS);
+    }
+    entry.removeConnection();
+    try {
+      handler.writeResponse(
+          request,
+          (buffer, offset, length) -> {
+            if (length != END_OF_RESPONSE) {
+              output.writeInt(length);
+              output.write(buffer, offset, length);
+            }
+          });
+      output.writeInt(END_OF_RESPONSE);
+      output.flush();
+    } finally {
+      responsePermits.release();
+    }
+  }
+
+  private Socket acceptTls(Socket plainSocket) throws IOException {
+    SSLSocket socket =
+        (SSLSocket)
+            getSslContext()
+                .getSocketFactory()
+                .createSocket(plainSocket, /* consumed= */ null, /* autoClose= */ true);
+    socket.setNeedClientAuth(true);
+    return socket;
+  }
+
+  private static int readRequestLength(DataInputStream input) throws IOException {
     if (input.readInt() != MAGIC) {
       throw new IOException("the peer does not speak this version of the bulk protocol");
     }
     int length = input.readInt();
     checkLength(length, MAX_REQUEST_BYTES);
+    return length;
+  }
+
+  private static byte[] readRequest(DataInputStream input, int length, AccessRole role)
+      throws IOException {
+    if (!role.includes(AccessRole.NODE)) {
+      input.skipNBytes(length);
+      throw new IOException("a bulk stream needs role=node, and the certificate gives role=" + role);
+    }
     byte[] request = new byte[length];
     input.readFully(request);
     return request;
   }
 
-  private void checkNodeRole(Socket socket) throws IOException {
-    if (socket instanceof SSLSocket secureSocket) {
-      AccessRole role = credentials.getAuthenticator().findRole(secureSocket.getSession(), null);
-      if (!role.includes(AccessRole.NODE)) {
-        throw new IOException(
-            "a bulk stream needs role=node, and the certificate gives role=" + role);
-      }
-    }
+  private AccessRole findRole(Socket socket) {
+    return socket instanceof SSLSocket secureSocket
+        ? credentials.getAuthenticator().findRole(secureSocket.getSession(), null)
+        : AccessRole.NODE;
   }
 
   private Socket startTls(Socket plainSocket, HostAndPort address) throws IOException {

@@ -40,6 +40,7 @@ class BulkStreamsTest {
             transport,
             (request, response) -> {
               response.acceptFrame(request, 0, request.length);
+              response.acceptFrame(large, 0, 0);
               response.acceptFrame(large, 0, large.length);
               response.acceptFrame(large, 5, 1);
             });

@@ -1,5 +1,15 @@
 package io.froe.transport;
 
+import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
+import java.net.Socket;
+import java.net.InetAddress;
+import com.google.protobuf.Empty;
+import io.grpc.Deadline;
+import java.util.stream.Stream;
+import io.grpc.protobuf.ProtoUtils;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.stub.ServerCalls;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -40,6 +50,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TransportSecurityTest {
   private static final HeldCertificate CA =
       new HeldCertificate.Builder().certificateAuthority(0).build();
+  private static final MethodDescriptor<Empty, Empty> WATCH =
+      MethodDescriptor.newBuilder(
+              ProtoUtils.marshaller(Empty.getDefaultInstance()),
+              ProtoUtils.marshaller(Empty.getDefaultInstance()))
+          .setType(MethodDescriptor.MethodType.UNARY)
+          .setFullMethodName("grpc.health.v1.Health/Watch")
+          .build();
 
   @TempDir static Path directory;
   private static GrpcTransport server;
@@ -61,6 +78,9 @@ class TransportSecurityTest {
         endpoint,
         List.of(
             new BigtableGrpc.BigtableImplBase() {}.bindService(),
+            ServerServiceDefinition.builder("grpc.health.v1.Health")
+                .addMethod(WATCH, ServerCalls.asyncUnaryCall((request, responses) -> {}))
+                .build(),
             new DirectServiceGrpc.DirectServiceImplBase() {}.bindService(),
             new VerdictServiceGrpc.VerdictServiceImplBase() {}.bindService(),
             new AdminServiceGrpc.AdminServiceImplBase() {}.bindService(),
@@ -81,12 +101,7 @@ class TransportSecurityTest {
   @ParameterizedTest
   @CsvSource({"read, ADDDD", "write, AAADD", "admin, AAAAD", "node, UUUUU"})
   void allowsCallsByTokenRole(String role, String expected) throws IOException {
-    Settings settings =
-        Settings.createFrom(
-            Map.of(
-                "security.ca-file", writeFile(CA.certificatePem()),
-                "security.token-file", writeFile(role + "-token\n")));
-    assertThat(callEachKind(settings)).isEqualTo(expected);
+    assertThat(callEachKind(createTokenSettings(role))).isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -124,6 +139,46 @@ class TransportSecurityTest {
         List.of(Settings.DEFAULTS, createCertificateSettings("node", otherCa))) {
       assertThatThrownBy(() -> countBulkFrames(bulkEndpoint, settings))
           .isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void servesBulkStreamsBesideMoreIdleConnectionsThanItHasThreads() throws IOException {
+    String bulkEndpoint =
+        BulkStreamsTest.startListener(
+            server, (request, response) -> response.acceptFrame(request, 0, 1));
+    try (Closer closer = Closer.create()) {
+      for (int index = 0; index < 530; index++) {
+        closer.register(
+            new Socket(
+                InetAddress.getLoopbackAddress(), HostAndPort.fromString(bulkEndpoint).getPort()));
+      }
+
+      assertThat(countBulkFrames(bulkEndpoint, createCertificateSettings("node", CA))).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"read, false", "unknown, true"})
+  void limitsTheOpenCallsOnlyOfAConnectionWithoutARole(String role, boolean isClosed)
+      throws IOException {
+    try (GrpcTransport client = GrpcTransport.create(createTokenSettings(role))) {
+      Deadline deadline = client.createDeadline(Duration.ofSeconds(60));
+      List<CompletableFuture<Empty>> watches =
+          Stream.generate(
+                  () ->
+                      UnaryCalls.startCall(
+                          client.getChannel(endpoint), WATCH, Empty.getDefaultInstance(), deadline))
+              .limit(2L * AnonymousCallLimiter.MAX_STREAM_COUNT)
+              .toList();
+      if (isClosed) {
+        assertThatThrownBy(watches.get(0)::join).hasMessageNotContaining("DEADLINE_EXCEEDED");
+      } else {
+        VerdictQuery query = VerdictQuery.getDefaultInstance();
+        assertThat(callMethod(client, VerdictServiceGrpc.getGetVerdictMethod(), query))
+            .isEqualTo("A");
+        assertThat(watches).noneMatch(CompletableFuture::isDone);
+      }
     }
   }
 
@@ -181,6 +236,13 @@ class TransportSecurityTest {
       case UNAUTHENTICATED -> "U";
       default -> "-";
     };
+  }
+
+  private static Settings createTokenSettings(String role) throws IOException {
+    return Settings.createFrom(
+            Map.of(
+                "security.ca-file", writeFile(CA.certificatePem()),
+                "security.token-file", writeFile(role + "-token\n")));
   }
 
   private static Settings createCertificateSettings(String role, HeldCertificate issuer)

@@ -1,5 +1,6 @@
 package io.froe.daemon.monitor;
 
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
@@ -28,10 +29,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A read-only HTTP server with the same TLS and roles as the gRPC port. */
 final class HttpEndpoints {
+  private static final int BACKLOG = 1024;
   private static final String CONTENT_POLICY = "default-src 'self'; frame-ancestors 'none'";
 
   private final Credentials credentials;
   private final InetSocketAddress address;
+  private final ExchangeExecutor exchanges = new ExchangeExecutor();
   private final Map<String, Route> routesByPath = new ConcurrentHashMap<>();
 
   record Response(int status, String contentType, String body) {
@@ -59,21 +62,23 @@ final class HttpEndpoints {
     routesByPath.put(path, new Route(requiredRole, handler));
   }
 
-  void start(Executor executor) throws IOException {
+  HttpServer start() throws IOException {
     credentials.checkListenAddress(address);
     HttpServer server =
-        credentials.isEnabled() ? createHttpsServer() : HttpServer.create(address, 0);
+        credentials.isEnabled() ? createHttpsServer() : HttpServer.create(address, BACKLOG);
     server.createContext("/", this::handleExchange);
-    server.setExecutor(executor);
+    server.setExecutor(exchanges);
     server.start();
+    return server;
   }
 
   private HttpServer createHttpsServer() throws IOException {
-    HttpsServer server = HttpsServer.create(address, 0);
+    HttpsServer server = HttpsServer.create(address, BACKLOG);
     server.setHttpsConfigurator(
         new HttpsConfigurator(credentials.createSslContext()) {
           @Override
           public void configure(HttpsParameters parameters) {
+            exchanges.setCallerHost(parameters.getClientAddress().getAddress().getHostAddress());
             SSLParameters tls = getSSLContext().getDefaultSSLParameters();
             tls.setWantClientAuth(true);
             parameters.setSSLParameters(tls);
@@ -114,6 +119,9 @@ final class HttpEndpoints {
       }
     } else if (isForeignHost(exchange.getRequestHeaders().getFirst("Host"))) {
       return Response.createText(HTTP_FORBIDDEN, "the Host header must be localhost or an address");
+    }
+    if (route.requiredRole() != AccessRole.ANONYMOUS && !exchanges.tryAdmitCaller()) {
+      return Response.createText(HTTP_UNAVAILABLE, "too many requests are in progress");
     }
     return route.handler().handleRequest(exchange.getRequestURI());
   }

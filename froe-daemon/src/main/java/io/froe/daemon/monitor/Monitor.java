@@ -31,9 +31,6 @@ import java.util.Optional;
 
 /** Starts the HTTP port of a table server or a coordinator. */
 public final class Monitor {
-  /** Pages that wait for a coordinator must not delay a load balancer's checks. */
-  private static final int THREAD_COUNT = StatusPage.MAX_CALL_COUNT + 4;
-
   private final Environment environment;
   private final HttpEndpoints endpoints;
 
@@ -79,7 +76,7 @@ public final class Monitor {
     VerdictGauges.registerGauges(environment.getMeterRegistry(), tracker);
     endpoints.addRoute("/ready", AccessRole.ANONYMOUS, uri -> describeReadiness(tracker));
     new StatusPage(transport, tracker).addRoutes(endpoints);
-    endpoints.start(environment.createExecutor("http", THREAD_COUNT));
+    endpoints.start();
   }
 
   /** Omits the descriptions, which name nodes and files, because the caller is anonymous. */

@@ -1,5 +1,7 @@
 package io.froe.server.api.admission;
 
+import io.froe.transport.security.AccessPolicy;
+import io.froe.transport.security.AnonymousConnections;
 import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryPool;
 import io.grpc.KnownLength;
@@ -18,7 +20,8 @@ import java.util.Set;
 
 /**
  * Puts a check in front of services: a request is parsed only once its memory is reserved, and is
- * otherwise refused before its service sees it. Small requests pass unchecked. Thread-safe.
+ * otherwise refused before its service sees it. Small requests pass unchecked, and so do the calls
+ * between nodes, which clients must not starve. A method keeps its first guard. Thread-safe.
  */
 public final class RequestAdmission {
   /** Parsing more objects than this would pause the collector for seconds. */
@@ -62,7 +65,14 @@ public final class RequestAdmission {
     List<ServerMethodDefinition<?, ?>> methods =
         service.getMethods().stream()
             .<ServerMethodDefinition<?, ?>>map(
-                method -> guardMethod(method, maxBytes, maxObjectBytes))
+                method ->
+                    switch (AccessPolicy.getRequiredRole(
+                        method.getMethodDescriptor().getFullMethodName())) {
+                      case NODE -> method;
+                      case ANONYMOUS ->
+                          guardMethod(method, AnonymousConnections.MAX_REQUEST_BYTES, maxObjectBytes);
+                      default -> guardMethod(method, maxBytes, maxObjectBytes);
+                    })
             .toList();
     ServiceDescriptor.Builder descriptor =
         ServiceDescriptor.newBuilder(service.getServiceDescriptor().getName())
@@ -75,9 +85,12 @@ public final class RequestAdmission {
 
   // A call uses its request type only for the marshaller, which no handler calls.
   @SuppressWarnings("unchecked")
-  private <Q, R> ServerMethodDefinition<Object, R> guardMethod(
+  private <Q, R> ServerMethodDefinition<?, R> guardMethod(
       ServerMethodDefinition<Q, R> definition, long maxSerializedBytes, long maxObjectBytes) {
     MethodDescriptor<Q, R> method = definition.getMethodDescriptor();
+    if (method.getRequestMarshaller() instanceof LazyMarshaller) {
+      return definition;
+    }
     PrototypeMarshaller<Q> marshaller = (PrototypeMarshaller<Q>) method.getRequestMarshaller();
     LargeRequest.Limits limits =
         new LargeRequest.Limits(

@@ -1,0 +1,43 @@
+package io.froe.daemon.monitor;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Closer;
+import io.froe.daemon.monitor.HttpEndpoints.Response;
+import io.froe.runtime.Settings;
+import io.froe.runtime.process.PortRange;
+import io.froe.transport.security.AccessRole;
+import io.froe.transport.security.Credentials;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import org.junit.jupiter.api.Test;
+
+final class HttpEndpointsTest {
+  @Test
+  void answersBesideMoreStalledRequestsThanItHasThreads() throws IOException {
+    try (PortRange ports = PortRange.reservePorts(1);
+        Closer closer = Closer.create()) {
+      InetSocketAddress address = new InetSocketAddress("127.0.0.1", ports.getFirstPort());
+      HttpEndpoints endpoints = new HttpEndpoints(Credentials.loadFrom(Settings.DEFAULTS), address);
+      endpoints.addRoute("/metrics", AccessRole.READ, uri -> Response.createOk("text/plain", "1"));
+      var server = endpoints.start();
+      closer.register(() -> server.stop(0));
+      for (int index = 0; index < 500; index++) {
+        closer.register(sendText(address, "G"));
+      }
+
+      Socket socket = closer.register(sendText(address, "GET /metrics HTTP/1.0\r\n\r\n"));
+
+      assertThat(socket.getInputStream()).asString(US_ASCII).contains(" 200 OK");
+    }
+  }
+
+  private static Socket sendText(InetSocketAddress address, String text) throws IOException {
+    Socket socket = new Socket(address.getAddress(), address.getPort());
+    socket.setSoTimeout(30_000);
+    socket.getOutputStream().write(text.getBytes(US_ASCII));
+    return socket;
+  }
+}
