@@ -42,7 +42,7 @@ final class FroeDaemons {
     Path directory = Path.of(settings.get(RuntimeSettings.NODE_DIRECTORY));
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     SystemEnvironment environment = SystemEnvironment.createForProcess(registry);
-    GrpcTransport transport = GrpcTransport.create(settings);
+    GrpcTransport transport = GuardedTransports.createForServer(settings);
     HdfsFileStore fileStore = HdfsFileStore.connect(settings);
     LockService lockService = CuratorLockService.connect(settings);
     VerdictTracker tracker = new VerdictTracker(settings, transport);
@@ -89,7 +89,7 @@ final class FroeDaemons {
   static void runCoordinator(Settings settings) throws IOException, InterruptedException {
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     SystemEnvironment environment = SystemEnvironment.createForProcess(registry);
-    GrpcTransport transport = GrpcTransport.create(settings);
+    GrpcTransport transport = GuardedTransports.createForCoordinator(settings);
     HdfsFileStore fileStore = HdfsFileStore.connect(settings);
     SealWarmUp.scheduleWarmUp(
         environment, fileStore, settings, RuntimeSettings.getNodeName(settings));

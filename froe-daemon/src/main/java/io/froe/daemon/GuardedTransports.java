@@ -1,11 +1,11 @@
 package io.froe.daemon;
 
+import io.froe.daemon.config.DaemonSettings;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
 import io.froe.runtime.memory.MemoryPlan;
 import io.froe.runtime.memory.MemoryPool;
-import io.froe.daemon.config.DaemonSettings;
 import io.froe.server.api.admission.RequestAdmission;
 import io.froe.transport.GrpcTransport;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -28,7 +28,8 @@ final class GuardedTransports {
 
   private static GrpcTransport createTransport(Settings settings, long planBytes) {
     // The metrics of memory budgets describe only a server's own pool.
-    SystemEnvironment environment = SystemEnvironment.createForProcess(new CompositeMeterRegistry());
+    SystemEnvironment environment =
+        SystemEnvironment.createForProcess(new CompositeMeterRegistry());
     MemoryPlan plan =
         MemoryPlan.createFrom(
             Settings.createFrom(

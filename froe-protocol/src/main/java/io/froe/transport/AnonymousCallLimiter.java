@@ -110,7 +110,8 @@ final class AnonymousCallLimiter extends Http2FrameListenerDecorator {
       return super.onDataRead(context, streamId, data, padding, isEndOfStream);
     }
     Http2Stream stream = connection.stream(streamId);
-    int receivedBytes = Objects.requireNonNullElse(stream.<Integer>getProperty(receivedBytesKey), 0);
+    int receivedBytes =
+        Objects.requireNonNullElse(stream.<Integer>getProperty(receivedBytesKey), 0);
     if (receivedBytes > MAX_STREAM_BYTES) {
       return data.readableBytes() + padding;
     }

@@ -1,8 +1,5 @@
 package io.froe.transport;
 
-import java.util.function.UnaryOperator;
-import io.froe.transport.security.AnonymousConnections;
-import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -14,6 +11,7 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.memory.MemoryPlan;
 import io.froe.runtime.network.PortProbes;
 import io.froe.runtime.network.PortState;
+import io.froe.transport.security.AnonymousConnections;
 import io.froe.transport.security.Credentials;
 import io.grpc.Channel;
 import io.grpc.ConnectivityState;
@@ -25,6 +23,7 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Error;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Exception;
 import java.io.IOException;
@@ -43,6 +42,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -178,8 +178,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
         NettyServerBuilder.forAddress(
                 address,
                 ObservedNegotiator.observeConnections(
-                    credentials.createServerCredentials(),
-                    this::configureConnection))
+                    credentials.createServerCredentials(), this::configureConnection))
             .bossEventLoopGroup(getControlLoop())
             .workerEventLoopGroup(getDataLoops())
             .channelType(EventLoops.SERVER_CHANNEL_TYPE)
@@ -197,8 +196,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
             .intercept(partialRequestLimiter)
             .intercept(unsentResponseLimiter)
             .intercept(new StatusShortener())
-            .intercept(new CallSerializer())
-            ;
+            .intercept(new CallSerializer());
     Stream.concat(services.stream(), processServices.stream())
         .map(serviceGuard)
         .forEach(builder::addService);

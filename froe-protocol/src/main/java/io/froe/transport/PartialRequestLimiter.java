@@ -1,11 +1,11 @@
 package io.froe.transport;
 
-import io.froe.transport.security.AccessPolicy;
-import io.froe.transport.security.AccessRole;
-import io.froe.transport.security.AnonymousConnections;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
+import io.froe.transport.security.AccessPolicy;
+import io.froe.transport.security.AccessRole;
+import io.froe.transport.security.AnonymousConnections;
 import io.grpc.Context;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;

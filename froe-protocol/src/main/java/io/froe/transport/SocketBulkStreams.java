@@ -1,14 +1,11 @@
 package io.froe.transport;
 
-import java.util.concurrent.Executors;
-import io.froe.transport.security.AnonymousConnections;
-import java.util.concurrent.Semaphore;
-import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Ascii;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.transport.security.AccessRole;
+import io.froe.transport.security.AnonymousConnections;
 import io.froe.transport.security.Credentials;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -24,13 +21,11 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
-import javax.net.ssl.SSLServerSocket;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +69,7 @@ final class SocketBulkStreams implements BulkStreams, Closeable {
               .setDaemon(true)
               .setPriority(Thread.MIN_PRIORITY)
               .build());
+
   private @Nullable SSLContext sslContext;
 
   SocketBulkStreams(Credentials credentials) {
@@ -164,7 +160,8 @@ final class SocketBulkStreams implements BulkStreams, Closeable {
     }
   }
 
-  private void serveConnection(Socket plainSocket, AnonymousConnections.Entry entry, Handler handler) {
+  private void serveConnection(
+      Socket plainSocket, AnonymousConnections.Entry entry, Handler handler) {
     try (plainSocket;
         Socket socket = credentials.isEnabled() ? acceptTls(plainSocket) : plainSocket) {
       socket.setSoTimeout(REQUEST_TIMEOUT_MILLIS);
@@ -190,7 +187,8 @@ final class SocketBulkStreams implements BulkStreams, Closeable {
     }
   }
 
-  private void writeFrames(Handler handler, byte[] request, AnonymousConnections.Entry entry, DataOutputStream output)
+  private void writeFrames(
+      Handler handler, byte[] request, AnonymousConnections.Entry entry, DataOutputStream output)
       throws IOException {
     if (!responsePermits.tryAcquire()) {
       throw new IOException("the bulk streams exceed maxConnections=" + MAX_CONNECTIONS);
@@ -235,7 +233,8 @@ final class SocketBulkStreams implements BulkStreams, Closeable {
       throws IOException {
     if (!role.includes(AccessRole.NODE)) {
       input.skipNBytes(length);
-      throw new IOException("a bulk stream needs role=node, and the certificate gives role=" + role);
+      throw new IOException(
+          "a bulk stream needs role=node, and the certificate gives role=" + role);
     }
     byte[] request = new byte[length];
     input.readFully(request);

@@ -1,15 +1,5 @@
 package io.froe.transport;
 
-import com.google.common.io.Closer;
-import com.google.common.net.HostAndPort;
-import java.net.Socket;
-import java.net.InetAddress;
-import com.google.protobuf.Empty;
-import io.grpc.Deadline;
-import java.util.stream.Stream;
-import io.grpc.protobuf.ProtoUtils;
-import io.grpc.ServerServiceDefinition;
-import io.grpc.stub.ServerCalls;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +8,9 @@ import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.CheckAndMutateRowRequest;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.common.hash.Hashing;
+import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.Empty;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.CommitRequest;
 import io.froe.protocol.CoordinatorServiceGrpc;
@@ -29,15 +22,22 @@ import io.froe.protocol.ScanRequest;
 import io.froe.protocol.VerdictQuery;
 import io.froe.protocol.VerdictServiceGrpc;
 import io.froe.runtime.Settings;
+import io.grpc.Deadline;
 import io.grpc.MethodDescriptor;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
+import io.grpc.protobuf.ProtoUtils;
+import io.grpc.stub.ServerCalls;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import okhttp3.tls.HeldCertificate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -240,9 +240,9 @@ class TransportSecurityTest {
 
   private static Settings createTokenSettings(String role) throws IOException {
     return Settings.createFrom(
-            Map.of(
-                "security.ca-file", writeFile(CA.certificatePem()),
-                "security.token-file", writeFile(role + "-token\n")));
+        Map.of(
+            "security.ca-file", writeFile(CA.certificatePem()),
+            "security.token-file", writeFile(role + "-token\n")));
   }
 
   private static Settings createCertificateSettings(String role, HeldCertificate issuer)

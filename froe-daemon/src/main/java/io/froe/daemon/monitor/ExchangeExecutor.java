@@ -1,14 +1,11 @@
 package io.froe.daemon.monitor;
 
-import java.util.concurrent.Executors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.froe.transport.security.AnonymousConnections;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Runs the exchanges of the JDK's HTTP server, with separate shares of threads for callers with and

@@ -10,6 +10,7 @@ import io.froe.runtime.process.PortRange;
 import io.froe.transport.security.AccessRole;
 import io.froe.transport.security.Credentials;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import org.junit.jupiter.api.Test;
@@ -19,7 +20,8 @@ final class HttpEndpointsTest {
   void answersBesideMoreStalledRequestsThanItHasThreads() throws IOException {
     try (PortRange ports = PortRange.reservePorts(1);
         Closer closer = Closer.create()) {
-      InetSocketAddress address = new InetSocketAddress("127.0.0.1", ports.getFirstPort());
+      InetSocketAddress address =
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.getFirstPort());
       HttpEndpoints endpoints = new HttpEndpoints(Credentials.loadFrom(Settings.DEFAULTS), address);
       endpoints.addRoute("/metrics", AccessRole.READ, uri -> Response.createOk("text/plain", "1"));
       var server = endpoints.start();

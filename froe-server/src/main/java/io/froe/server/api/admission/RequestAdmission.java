@@ -1,9 +1,9 @@
 package io.froe.server.api.admission;
 
-import io.froe.transport.security.AccessPolicy;
-import io.froe.transport.security.AnonymousConnections;
 import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryPool;
+import io.froe.transport.security.AccessPolicy;
+import io.froe.transport.security.AnonymousConnections;
 import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.Marshaller;
@@ -70,7 +70,8 @@ public final class RequestAdmission {
                         method.getMethodDescriptor().getFullMethodName())) {
                       case NODE -> method;
                       case ANONYMOUS ->
-                          guardMethod(method, AnonymousConnections.MAX_REQUEST_BYTES, maxObjectBytes);
+                          guardMethod(
+                              method, AnonymousConnections.MAX_REQUEST_BYTES, maxObjectBytes);
                       default -> guardMethod(method, maxBytes, maxObjectBytes);
                     })
             .toList();
