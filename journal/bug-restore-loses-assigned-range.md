@@ -6,7 +6,7 @@
 
 **Cause.** The mirror lagged by half a second, or without bound after a failure. Without the assignment, nothing says to which range an epoch's edits belong.
 
-**Fix.** The coordinator publishes an assignment or a schema only when the mirror has it, also one that it inherits from an earlier term. Such a write starts at once, and another attempt starts every 150 ms, so that a stalled DataNode does not hold a recovery. A stalled mirror is `catalog_stalled` in the verdict.
+**Fix.** The coordinator publishes an assignment or a schema only when the mirror has it, also one that it inherits from an earlier term. Such a write starts at once, and another attempt starts every 150 ms, so that a stalled DataNode does not hold a recovery. A stalled mirror is `catalog_stalled` in the verdict, and then no range is closed for a move, a split or a merge.
 
 A second log for the mirror would be faster, but each takeover would have to seal it. Markers in file names would only report the loss.
 

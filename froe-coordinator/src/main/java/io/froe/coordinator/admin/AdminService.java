@@ -52,7 +52,6 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -63,7 +62,7 @@ import java.util.function.Supplier;
 
 /** The gRPC service for administration. It outlives terms; a standby answers UNAVAILABLE. */
 public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
-  private static final Duration MAX_MIRROR_STALL = Duration.ofSeconds(5);
+
   private static final int MAX_OPEN_QUERY_COUNT = 100;
 
   private final Executor queryThread;
@@ -299,7 +298,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
         term -> {
           // The change would suspend its table until the mirror is written.
           RequestErrors.checkRequest(
-              term.log().getMirrorStallDuration().compareTo(MAX_MIRROR_STALL) < 0,
+              !term.log().isMirrorStalled(),
               Status.UNAVAILABLE,
               "nothing was changed, because the catalog's mirror cannot be written");
           return change

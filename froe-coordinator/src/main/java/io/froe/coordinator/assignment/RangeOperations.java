@@ -102,9 +102,13 @@ public final class RangeOperations implements CatalogListener, SessionListener {
     return operationsByRangeId.containsKey(rangeId);
   }
 
-  /** Returns whether {@code range} has a connected owner and no operation. */
+  /**
+   * Returns whether {@code range} has a connected owner and no operation, and could be reopened.
+   */
   public boolean canStartOperation(RangeDescriptor range) {
-    return !hasOperation(range.getId()) && sessions.findSession(range.getOwner()) != null;
+    return !hasOperation(range.getId())
+        && sessions.findSession(range.getOwner()) != null
+        && !log.isMirrorStalled();
   }
 
   int getOperationCount(long owner) {

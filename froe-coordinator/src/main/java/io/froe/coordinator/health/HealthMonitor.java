@@ -295,6 +295,7 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
             switch (verdict.finding().cause()) {
               case HOST_SILENT, PARTITIONED, BROKEN_LINK, PACKET_LOSS, LOG_STALLED, SLOW_SYNCS ->
                   true;
+              case LOCK_EXPIRED, NO_HEARTBEATS -> verdict.isProcessResponsive();
               default -> false;
             });
       }

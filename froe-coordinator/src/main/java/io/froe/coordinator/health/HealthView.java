@@ -1,5 +1,6 @@
 package io.froe.coordinator.health;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.ImmutableSet;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * carries its monotonic time, and the caller executes the verdicts that it takes out.
  *
  * <p>Silence is judged at every {@link #advanceTime}, and slowness in rounds. A round in which more
- * nodes look bad than may be evicted counts against none. Not thread-safe.
+ * nodes look bad than may be evicted counts only against a partitioned minority. Not thread-safe.
  */
 final class HealthView {
   static final Duration ROUND_DURATION = Duration.ofSeconds(1);
@@ -257,7 +258,10 @@ final class HealthView {
       Set<NodeId> newlyBad =
           Sets.filter(findings.keySet(), node -> node.role() == role && !isEvicted(node));
       if (newlyBad.size() > budget.computeLimit(role)) {
-        newlyBad.clear();
+        // Overload breaks no connection, and a rack can be more than the budget.
+        boolean isMinority = role == Role.SERVER && 2 * newlyBad.size() < servers.size();
+        newlyBad.removeIf(
+            node -> !isMinority || requireNonNull(findings.get(node)).cause() != Cause.PARTITIONED);
       }
     }
     servers.stream()
@@ -314,6 +318,8 @@ final class HealthView {
       servers.stream()
           .filter(server -> server.id.equals(node))
           .forEach(server -> startDrain(server, finding, now));
+    } else if (history.isPersistentlyBad() && node.isServer()) {
+      readmitRecoveredServer();
     } else if (!wasSuspect && history.getBadRoundCount() >= NodeHistory.SUSPECT_ROUND_COUNT) {
       verdicts.add(new Verdict(Action.SUSPECT, node, 0, finding));
     }
@@ -350,7 +356,9 @@ final class HealthView {
 
   private void fenceServer(ObservedServer server, Finding finding) {
     removeServer(server.getIncarnation());
-    verdicts.add(new Verdict(Action.FENCE, server.id, server.getIncarnation(), finding));
+    verdicts.add(
+        new Verdict(
+            Action.FENCE, server.id, server.getIncarnation(), finding, isResponsive(server)));
     NodeHistory history = getHistory(server.id);
     history.clearRounds();
     // One failure of a process, or a restart by the operator, says nothing about its host.
@@ -363,6 +371,31 @@ final class HealthView {
     if (isHostAtFault || history.isEvicted()) {
       evictNode(server.id, finding);
       evictDataNodesOfHost(server, finding);
+    }
+  }
+
+  private boolean isResponsive(ObservedServer server) {
+    return server.reportsByWitness.values().stream()
+        .anyMatch(
+            report ->
+                roundStartNanos
+                        - report.receivedNanos()
+                        + MILLISECONDS.toNanos(report.evidence().getProcessSilenceMillis())
+                    < ROUND_DURATION.toNanos());
+  }
+
+  /** A server that has recovered must not, by its long probation, keep a faulty one in service. */
+  private void readmitRecoveredServer() {
+    for (NodeId server : reportingServers) {
+      if (isEvicted(server) && getHistory(server).tryReadmitEarly()) {
+        verdicts.add(
+            new Verdict(
+                Action.READMIT,
+                server,
+                0,
+                new Finding(Cause.NONE, "it has to replace a faulty server")));
+        return;
+      }
     }
   }
 

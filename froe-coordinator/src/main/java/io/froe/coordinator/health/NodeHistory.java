@@ -121,6 +121,15 @@ final class NodeHistory {
     return true;
   }
 
+  /** Like {@link #tryReadmit}, but with the probation of a first eviction. */
+  boolean tryReadmitEarly() {
+    if (!isEvicted || passedRoundCount < MIN_PROBATION_ROUND_COUNT) {
+      return false;
+    }
+    isEvicted = false;
+    return true;
+  }
+
   NodeHealth createStatus() {
     NodeHealth.Builder status =
         NodeHealth.newBuilder()

@@ -1,5 +1,6 @@
 package io.froe.coordinator.isolation;
 
+import com.google.common.primitives.Ints;
 import io.froe.coordinator.catalog.WorkFailures;
 import io.froe.protocol.RangeWork;
 import io.froe.protocol.WorkAttempt;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Decides what the death of an owner means for the work of one range. Pure functions.
@@ -31,6 +33,8 @@ final class IsolationPolicy {
 
   private static final long MIN_RANGE_DELAY_MILLIS = 2_000;
   private static final long MAX_RANGE_DELAY_MILLIS = 25_000;
+  private static final Duration FIRST_RETRY_DELAY = Duration.ofMinutes(5);
+  private static final int MAX_RETRY_DOUBLING_COUNT = 8;
   private static final Duration REQUEST_DELAY = Duration.ofSeconds(30);
   private static final Duration MAINTENANCE_DELAY = Duration.ofMinutes(10);
 
@@ -73,6 +77,23 @@ final class IsolationPolicy {
               + Math.floorMod(randomValue, MAX_RANGE_DELAY_MILLIS - MIN_RANGE_DELAY_MILLIS));
     }
     return work.getKind() == RangeWork.Kind.REQUEST ? REQUEST_DELAY : MAINTENANCE_DELAY;
+  }
+
+  /**
+   * Returns the delay after which work that awaits its release is tried once more. There is none if
+   * the work is known to be the cause of the deaths.
+   */
+  static Optional<Duration> findRetryDelay(WorkFailure failure) {
+    if (failure.getIsolation() != Isolation.UNTIL_RELEASED
+        || failure.getErrorCount() >= MAX_ERROR_COUNT) {
+      return Optional.empty();
+    }
+    boolean isMandatory = WorkFailures.isMandatory(failure.getWork());
+    int retryCount =
+        failure.getDeathCount() - (isMandatory ? MANDATORY_WORK : OPTIONAL_WORK).finalCount;
+    return Optional.of(
+        (isMandatory ? FIRST_RETRY_DELAY : MAINTENANCE_DELAY.multipliedBy(2))
+            .multipliedBy(1L << Ints.constrainToRange(retryCount, 0, MAX_RETRY_DOUBLING_COUNT)));
   }
 
   private static WorkFailure addDeath(WorkFailure.Builder failure, String error) {

@@ -144,6 +144,8 @@ public final class WorkIsolator implements CatalogListener {
   }
 
   private void scheduleExpiry(RangeDescriptor range, WorkFailure failure, boolean isImmediate) {
+    IsolationPolicy.findRetryDelay(failure)
+        .ifPresent(delay -> log.getLoop().schedule(delay, () -> expireIsolation(range, failure)));
     if (failure.getIsolation() == WorkFailure.Isolation.TEMPORARY) {
       log.getLoop()
           .schedule(

@@ -27,6 +27,9 @@ import java.util.function.Supplier;
  * <p>Confined to the event loop, except for the {@code submit} methods.
  */
 public final class CatalogLog {
+  private static final Duration MIRROR_CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final Duration MAX_MIRROR_STALL = Duration.ofSeconds(5);
+
   record Waiter(long index, Runnable action) {}
 
   private final Catalog catalog;
@@ -39,6 +42,8 @@ public final class CatalogLog {
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private long durableIndex;
   private boolean isBatchOpen;
+  // Sampled, so that it is constant within one event.
+  private boolean isMirrorStalled;
 
   /** Takes over a catalog whose records are all durable. */
   CatalogLog(
@@ -56,6 +61,9 @@ public final class CatalogLog {
     this.mirror = mirror;
     durableIndex = catalog.getIndex();
     loop.addStopListener(writer::close);
+    loop.scheduleRepeatedly(
+        MIRROR_CHECK_INTERVAL,
+        () -> isMirrorStalled = mirror.getStallDuration().compareTo(MAX_MIRROR_STALL) >= 0);
   }
 
   public Catalog getCatalog() {
@@ -133,6 +141,11 @@ public final class CatalogLog {
   /** Returns the time for which no write of the mirror has succeeded although one was due. */
   public Duration getMirrorStallDuration() {
     return mirror.getStallDuration();
+  }
+
+  /** Returns whether a change that waits for the mirror would keep its ranges closed for long. */
+  public boolean isMirrorStalled() {
+    return isMirrorStalled;
   }
 
   /** Updates the mirror at once, and completes when that is done. */

@@ -297,6 +297,19 @@ final class CatalogRestoreTest {
         .anyMatch(problem -> problem.contains(root) && problem.contains("is unreadable"));
   }
 
+  @Test
+  void closesNoRangeForAMoveWhileTheMirrorIsStalled() throws IOException {
+    stallMirror();
+    table.flushRanges("");
+    simulation.runFor(Duration.ofSeconds(7));
+
+    cluster.getAdmin().startCall(AdminServiceGrpc.getMoveRangeMethod(), table.createMove("a", ""));
+    simulation.runFor(Duration.ofSeconds(2));
+
+    table.putRows("a", 5);
+    table.verifyRows();
+  }
+
   private Cancellable stallMirror() {
     return cluster
         .getHdfs()

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import io.froe.protocol.NodeHealth;
 import io.froe.protocol.NodeHealth.Cause;
 import io.froe.runtime.filestore.StorePaths;
@@ -344,6 +347,48 @@ final class GrayFailureTest {
       load.runSeconds(25);
 
       assertThat(load.measureMaxLatency(20)).isLessThan(1);
+    }
+  }
+
+  @Test
+  void evictsASlowServerWhileARecoveredOneServesALongProbation() throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, 3, 6)) {
+      for (int probationSeconds : List.of(10, 20, 40, 0)) {
+        Runnable repair = load.faults.degradeLink("server-0", LinkQuality.createDelayed(DELAY));
+        load.runSeconds(10);
+        repair.run();
+        load.runSeconds(probationSeconds + 10);
+      }
+      assertThat(load.listEvictedNodes())
+          .extracting(NodeHealth::getName)
+          .containsExactly("server-0");
+
+      Runnable repair = ServerFault.DELAYED_LINK.injectFault(load);
+      load.runSeconds(15);
+
+      assertThat(load.listEvictedNodes()).extracting(NodeHealth::getName).containsExactly(VICTIM);
+      repair.run();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 12})
+  void evictsOneSideOfAPartitionBetweenTwoRacks(int serverCount) throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, serverCount, 6)) {
+      ListMultimap<Integer, String> serversByRack =
+          Multimaps.index(load.cluster.getServerNames(), load.cluster::getRackIndex);
+      List<Runnable> repairs =
+          serversByRack.get(0).stream()
+              .map(name -> load.faults.cutPeers(name, serversByRack.get(1)))
+              .toList();
+
+      load.runSeconds(30);
+
+      List<String> evictedNames = Lists.transform(load.listEvictedNodes(), NodeHealth::getName);
+      assertThat(List.of(serversByRack.get(0), serversByRack.get(1)))
+          .as("evictedNames=%s", evictedNames)
+          .anyMatch(evictedNames::containsAll);
+      repairs.forEach(Runnable::run);
     }
   }
 }

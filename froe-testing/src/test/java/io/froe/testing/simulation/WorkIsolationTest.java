@@ -211,6 +211,43 @@ class WorkIsolationTest {
     assertThat(simulation.getProbeCount("isolation.work-isolated")).isZero();
   }
 
+  @Test
+  void countsNoOwnerThatIsPartitionedOnlyFromTheControlRoles() throws IOException {
+    simulation.addProbeListener(
+        (process, probe) -> {
+          if (probe.equals("flush.write-started") && deathCount < 5) {
+            process.sleep(Duration.ofMillis(100));
+            deathCount++;
+            setControlRolesReachable(process.getHost(), false);
+            process.addCrashListener(() -> setControlRolesReachable(process.getHost(), true));
+            process.sleep(Duration.ofSeconds(50));
+          }
+        });
+
+    cluster.getProcess(table.findOwner("row")).crash();
+    runWithSupervisor(Duration.ofSeconds(90));
+
+    assertThat(deathCount).isEqualTo(5);
+    assertThat(simulation.getProbeCount("isolation.work-isolated")).isZero();
+    table.verifyRows();
+  }
+
+  @Test
+  void reopensARangeWithoutTheOperatorAfterFiveUnrelatedKills() throws IOException {
+    injectDefect("range.replay-step", Death.CRASH, 5);
+
+    cluster.getProcess(table.findOwner("row")).crash();
+    runWithSupervisor(Duration.ofMinutes(7));
+
+    assertThat(deathCount).isEqualTo(5);
+    table.verifyRows();
+  }
+
+  private void setControlRolesReachable(String name, boolean isReachable) {
+    cluster.getLockService().setHostReachable(name, isReachable);
+    cluster.getCoordinatorNames().forEach(other -> cluster.setLinkOpen(name, other, isReachable));
+  }
+
   private void disconnectAtProbe(String faultProbe, int maxDeathCount) {
     simulation.addProbeListener(
         (process, probe) -> {
