@@ -4,6 +4,7 @@ import com.google.rpc.Code;
 import io.froe.client.dispatch.RemoteConnection;
 import io.froe.client.routing.RoutingPoller;
 import io.froe.client.status.FroeException;
+import io.froe.runtime.CancellableFutures;
 import io.froe.runtime.Environment;
 import io.froe.transport.Transport;
 import io.froe.transport.UnaryCalls;
@@ -29,28 +30,46 @@ final class AnyServerCaller {
     this.poller = poller;
   }
 
+  /** Cancelling the returned future cancels the current attempt, and prevents further ones. */
   <Q, R> CompletableFuture<R> startCall(
       MethodDescriptor<Q, R> method, Q request, boolean isIdempotent, long deadlineNanos) {
-    if (poller.isClosed()) {
+    CompletableFuture<Void> cancellation = new CompletableFuture<>();
+    CompletableFuture<R> result =
+        startAttempt(method, request, isIdempotent, deadlineNanos, cancellation);
+    CancellableFutures.propagateCancellation(result, cancellation);
+    return result;
+  }
+
+  private <Q, R> CompletableFuture<R> startAttempt(
+      MethodDescriptor<Q, R> method,
+      Q request,
+      boolean isIdempotent,
+      long deadlineNanos,
+      CompletableFuture<Void> cancellation) {
+    if (poller.isClosed() || cancellation.isCancelled()) {
       return CompletableFuture.failedFuture(
           new FroeException(Code.CANCELLED, "the client is closed"));
     }
     String endpoint = poller.getSourceEndpoint();
-    return UnaryCalls.startCall(
+    CompletableFuture<R> attempt =
+        UnaryCalls.startCall(
             transport.getChannel(endpoint),
             method,
             request,
-            transport.createDeadline(getRemainingTime(deadlineNanos)))
-        .exceptionallyCompose(
-            failure -> {
-              FroeException exception = convertFailure(endpoint, failure, isIdempotent);
-              if (exception.getCode() != Code.UNAVAILABLE
-                  || getRemainingTime(deadlineNanos).compareTo(RETRY_DELAY.multipliedBy(2)) < 0) {
-                return CompletableFuture.failedFuture(exception);
-              }
-              return createRetryDelay()
-                  .thenCompose(unused -> startCall(method, request, isIdempotent, deadlineNanos));
-            });
+            transport.createDeadline(getRemainingTime(deadlineNanos)));
+    CancellableFutures.propagateCancellation(cancellation, attempt);
+    return attempt.exceptionallyCompose(
+        failure -> {
+          FroeException exception = convertFailure(endpoint, failure, isIdempotent);
+          if (exception.getCode() != Code.UNAVAILABLE
+              || getRemainingTime(deadlineNanos).compareTo(RETRY_DELAY.multipliedBy(2)) < 0) {
+            return CompletableFuture.failedFuture(exception);
+          }
+          return createRetryDelay()
+              .thenCompose(
+                  unused ->
+                      startAttempt(method, request, isIdempotent, deadlineNanos, cancellation));
+        });
   }
 
   /** Ends the delays, whose timers a closed environment would never run. */

@@ -1,6 +1,7 @@
 package io.froe.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.froe.runtime.CancellableFutures.convertResult;
 
 import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
 import com.google.bigtable.admin.v2.CreateTableRequest;
@@ -160,34 +161,42 @@ public final class FroeClient implements AutoCloseable {
 
   /** Applies the mutations of one row atomically, in a request of its own. */
   public CompletableFuture<Void> mutateRow(MutateRowRequest request) {
-    return dispatcher.writeRow(request, computeDeadline(), /* isCoalesced= */ false);
+    return dispatcher.writeRow(
+        request, computeDeadline(), /* callerLease= */ null, /* isCoalesced= */ false);
   }
 
   /** Writes many rows, and returns one status for each entry, in order. The future never fails. */
   public CompletableFuture<List<Status>> mutateRows(MutateRowsRequest request) {
     Status[] statuses = new Status[request.getEntriesCount()];
-    return mutateRows(request, (index, status) -> statuses[index] = status)
-        .thenApply(unused -> Arrays.asList(statuses));
+    return convertResult(
+        mutateRows(request, (index, status) -> statuses[index] = status),
+        unused -> Arrays.asList(statuses));
   }
 
   /** Writes many rows. The future completes after {@code listener} has had every status. */
   public CompletableFuture<Void> mutateRows(MutateRowsRequest request, EntryListener listener) {
     return dispatcher.writeEntries(
-        request.getTableName(), request.getEntriesList(), computeDeadline(), listener);
+        request.getTableName(),
+        request.getEntriesList(),
+        computeDeadline(),
+        /* callerLease= */ null,
+        listener);
   }
 
   public CompletableFuture<CheckAndMutateRowResponse> checkAndMutateRow(
       CheckAndMutateRowRequest request) {
-    return executeRequest(
-            request.getTableName(), RangeRequest.newBuilder().setCheckAndMutate(request))
-        .thenApply(RangeResponse::getCheckAndMutate);
+    return convertResult(
+        executeRequest(
+            request.getTableName(), RangeRequest.newBuilder().setCheckAndMutate(request)),
+        RangeResponse::getCheckAndMutate);
   }
 
   /** Returns the new contents of the modified cells. */
   public CompletableFuture<Row> readModifyWriteRow(ReadModifyWriteRowRequest request) {
-    return executeRequest(
-            request.getTableName(), RangeRequest.newBuilder().setReadModifyWrite(request))
-        .thenApply(response -> response.getReadModifyWrite().getRow());
+    return convertResult(
+        executeRequest(
+            request.getTableName(), RangeRequest.newBuilder().setReadModifyWrite(request)),
+        response -> response.getReadModifyWrite().getRow());
   }
 
   public CompletableFuture<Optional<Row>> readRow(String tableName, ByteString rowKey) {
@@ -207,12 +216,12 @@ public final class FroeClient implements AutoCloseable {
           new FroeException(Code.INVALID_ARGUMENT, "rowKey is empty"));
     }
     scan.addIntervals(KeyIntervals.createSingleRow(rowKey));
-    return executeRequest(tableName, RangeRequest.newBuilder().setScan(scan))
-        .thenApply(
-            response -> {
-              List<Row> rows = RowAssembler.parseRows(response.getPage());
-              return rows.isEmpty() ? Optional.empty() : Optional.of(rows.get(0));
-            });
+    return convertResult(
+        executeRequest(tableName, RangeRequest.newBuilder().setScan(scan)),
+        response -> {
+          List<Row> rows = RowAssembler.parseRows(response.getPage());
+          return rows.isEmpty() ? Optional.empty() : Optional.of(rows.get(0));
+        });
   }
 
   /** Returns the whole result in one list. {@link #scanRows} suits large results. */
@@ -247,11 +256,12 @@ public final class FroeClient implements AutoCloseable {
   }
 
   public CompletableFuture<Void> deleteTable(String tableName) {
-    return callServer(
+    return convertResult(
+        callServer(
             BigtableTableAdminGrpc.getDeleteTableMethod(),
             DeleteTableRequest.newBuilder().setName(tableName).build(),
-            /* isIdempotent= */ false)
-        .thenAccept(unused -> {});
+            /* isIdempotent= */ false),
+        unused -> null);
   }
 
   public CompletableFuture<Table> modifyColumnFamilies(ModifyColumnFamiliesRequest request) {
@@ -260,9 +270,10 @@ public final class FroeClient implements AutoCloseable {
   }
 
   public CompletableFuture<Void> dropRowRange(DropRowRangeRequest request) {
-    return callServer(
-            BigtableTableAdminGrpc.getDropRowRangeMethod(), request, /* isIdempotent= */ false)
-        .thenAccept(unused -> {});
+    return convertResult(
+        callServer(
+            BigtableTableAdminGrpc.getDropRowRangeMethod(), request, /* isIdempotent= */ false),
+        unused -> null);
   }
 
   /**

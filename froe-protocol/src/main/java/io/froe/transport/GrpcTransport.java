@@ -74,6 +74,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   private final PartialRequestLimiter partialRequestLimiter;
   private final UnsentResponseLimiter unsentResponseLimiter;
   private final AnonymousConnections anonymousConnections;
+  private final CallerLeaseFilter leaseFilter = new CallerLeaseFilter();
   private final Map<PeerKey, Peer> peersByKey = new ConcurrentHashMap<>();
   private final Queue<Server> servers = new ConcurrentLinkedQueue<>();
   private final List<ServerServiceDefinition> processServices = new CopyOnWriteArrayList<>();
@@ -193,6 +194,8 @@ public final class GrpcTransport implements Transport, AutoCloseable {
             .permitKeepAliveWithoutCalls(true)
             .addStreamTracerFactory(partialRequestLimiter)
             .addStreamTracerFactory(unsentResponseLimiter)
+            .addTransportFilter(leaseFilter)
+            .intercept(new CallerConfirmer())
             .intercept(partialRequestLimiter)
             .intercept(unsentResponseLimiter)
             .intercept(new StatusShortener())
@@ -251,6 +254,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   private void configureConnection(
       io.grpc.netty.shaded.io.netty.channel.Channel channel, Http2ConnectionHandler http2) {
     ResetReplacer.installHandler(http2);
+    leaseFilter.addConnection(channel);
     if (credentials.isEnabled()) {
       AnonymousCallLimiter.installListener(
           channel, http2, credentials.getAuthenticator(), anonymousConnections);

@@ -3,13 +3,32 @@ package io.froe.transport;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 
 /** The ends of calls whose request the service never saw. */
 public final class Refusals {
   private static final Metadata.Key<String> NOT_EXECUTED_KEY =
       Metadata.Key.of("froe-not-executed", Metadata.ASCII_STRING_MARSHALLER);
 
+  private static final Metadata.Key<String> OUT_OF_ORDER_KEY =
+      Metadata.Key.of("froe-out-of-order", Metadata.ASCII_STRING_MARSHALLER);
+
   private Refusals() {}
+
+  /** Refuses a change that a later one has overtaken. A caller that still waits repeats it. */
+  public static StatusRuntimeException createOutOfOrder() {
+    Metadata trailers = new Metadata();
+    trailers.put(NOT_EXECUTED_KEY, "true");
+    trailers.put(OUT_OF_ORDER_KEY, "true");
+    return Status.UNAVAILABLE
+        .withDescription(
+            "a later change of the same name has started; this request was not executed")
+        .asRuntimeException(trailers);
+  }
+
+  public static boolean isOutOfOrder(Throwable failure) {
+    return hasTrailer(failure, OUT_OF_ORDER_KEY);
+  }
 
   public static Status createTooLarge(long maxRequestBytes) {
     return Status.INVALID_ARGUMENT.withDescription(
@@ -34,7 +53,11 @@ public final class Refusals {
 
   /** Returns whether the server stated that it did not execute the call that failed. */
   public static boolean isRefusal(Throwable failure) {
+    return hasTrailer(failure, NOT_EXECUTED_KEY);
+  }
+
+  private static boolean hasTrailer(Throwable failure, Metadata.Key<?> key) {
     Metadata trailers = Status.trailersFromThrowable(failure);
-    return trailers != null && trailers.containsKey(NOT_EXECUTED_KEY);
+    return trailers != null && trailers.containsKey(key);
   }
 }

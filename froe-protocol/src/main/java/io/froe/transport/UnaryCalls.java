@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 public final class UnaryCalls {
   private UnaryCalls() {}
 
-  /** Starts a call that does not inherit the cancellation of the current gRPC context. */
+  /** Starts a call that is cancelled with the returned future, and not with the current context. */
   public static <Q, R> CompletableFuture<R> startCall(
       Channel channel, MethodDescriptor<Q, R> method, Q request, Deadline deadline) {
     CompletableFuture<R> future = new CompletableFuture<>();
@@ -34,7 +34,14 @@ public final class UnaryCalls {
           public void onCompleted() {}
         };
     CallOptions options = CallOptions.DEFAULT.withDeadline(deadline);
-    Context.ROOT.run(
+    Context.CancellableContext context = Context.ROOT.withCancellation();
+    future.whenComplete(
+        (response, failure) -> {
+          if (future.isCancelled()) {
+            context.cancel(failure);
+          }
+        });
+    context.run(
         () -> ClientCalls.asyncUnaryCall(channel.newCall(method, options), request, observer));
     return future;
   }

@@ -3,6 +3,9 @@ package io.froe.simulation;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.froe.runtime.Cancellable;
+import io.froe.transport.CallerConfirmer;
+import io.froe.transport.CallerLease;
+import io.grpc.Attributes;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -38,6 +41,7 @@ final class SimulatedServerCall<Q, R> extends ServerCall<Q, R> {
   private Listener<Q> listener = new Listener<>() {};
   private Cancellable deadlineTimer = () -> {};
   private boolean hasSentHeaders;
+  private boolean isHalfClosed;
   private boolean isClosed;
   private boolean isCancelled;
   private boolean isFinished;
@@ -71,6 +75,7 @@ final class SimulatedServerCall<Q, R> extends ServerCall<Q, R> {
   }
 
   void deliverHalfClose() {
+    isHalfClosed = true;
     notifyListener(() -> listener.onHalfClose());
   }
 
@@ -87,7 +92,13 @@ final class SimulatedServerCall<Q, R> extends ServerCall<Q, R> {
   public void sendHeaders(Metadata headers) {
     checkState(!hasSentHeaders && !isClosed, "headers were sent, or the call is closed");
     hasSentHeaders = true;
-    send(() -> clientCall.responses.sendPacket(() -> clientCall.deliverHeaders(headers)));
+    Runnable sender =
+        () -> clientCall.responses.sendPacket(() -> clientCall.deliverHeaders(headers));
+    if (isHalfClosed || !getMethodDescriptor().getType().clientSendsOneMessage()) {
+      send(sender);
+    } else {
+      process.runOrDefer(sender); // A response's fault follows the execution of the call.
+    }
   }
 
   @Override
@@ -122,6 +133,34 @@ final class SimulatedServerCall<Q, R> extends ServerCall<Q, R> {
   @Override
   public MethodDescriptor<Q, R> getMethodDescriptor() {
     return definition.getMethodDescriptor();
+  }
+
+  /** Each call has a connection of its own, whose pings share the order of its packets. */
+  @Override
+  public Attributes getAttributes() {
+    CallerLease.Connection connection =
+        new CallerLease.Connection() {
+          @Override
+          public long getMonotonicNanos() {
+            return process.getMonotonicNanos();
+          }
+
+          @Override
+          public void scheduleTask(Duration delay, Runnable task) {
+            process.schedule(delay, task);
+          }
+
+          @Override
+          public void sendPing(Runnable ackListener) {
+            process.runOrDefer(
+                () ->
+                    clientCall.responses.sendPacket(
+                        () -> clientCall.requests.sendPacket(ackListener)));
+          }
+        };
+    return Attributes.newBuilder()
+        .set(CallerConfirmer.LEASE_ATTRIBUTE, new CallerLease(connection))
+        .build();
   }
 
   private void cancelWithCause(Throwable cause) {

@@ -4,12 +4,14 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.froe.runtime.network.PortState;
 import io.froe.transport.BulkStreams;
+import io.froe.transport.CallerConfirmer;
 import io.froe.transport.Transport;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.Deadline;
 import io.grpc.MethodDescriptor;
+import io.grpc.ServerInterceptors;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import java.io.IOException;
@@ -49,8 +51,10 @@ final class SimulatedTransport implements Transport {
       throw new IOException("cannot listen at " + endpoint + ": Address already in use");
     }
     Map<String, ServerMethodDefinition<?, ?>> methods = new HashMap<>();
+    CallerConfirmer confirmer = new CallerConfirmer();
     for (ServerServiceDefinition service : services) {
-      for (ServerMethodDefinition<?, ?> method : service.getMethods()) {
+      for (ServerMethodDefinition<?, ?> method :
+          ServerInterceptors.intercept(service, confirmer).getMethods()) {
         methods.put(method.getMethodDescriptor().getFullMethodName(), method);
       }
     }

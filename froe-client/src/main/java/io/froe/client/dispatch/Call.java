@@ -1,5 +1,6 @@
 package io.froe.client.dispatch;
 
+import io.froe.transport.CallerLease;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -7,12 +8,28 @@ import org.jspecify.annotations.Nullable;
 abstract class Call {
   final String tableName;
   final long deadlineNanos;
+  final DeadlineTracker deadlineTracker;
+
+  /** Null if the caller is in this process, or the call changes nothing. */
+  final @Nullable CallerLease callerLease;
+
+  /** The heap size of all operations. Set before the call starts. */
+  long memoryBytes;
+
+  /** The table that the caller requires, or that has applied one of the operations; or 0. */
+  volatile long tableId;
 
   // The links of DeadlineTracker's list, guarded by its lock.
   @Nullable Call previous;
   @Nullable Call next;
 
-  Call(String tableName, long deadlineNanos) {
+  Call(
+      DeadlineTracker deadlineTracker,
+      String tableName,
+      long deadlineNanos,
+      @Nullable CallerLease callerLease) {
+    this.deadlineTracker = deadlineTracker;
+    this.callerLease = callerLease;
     this.tableName = tableName;
     this.deadlineNanos = deadlineNanos;
   }

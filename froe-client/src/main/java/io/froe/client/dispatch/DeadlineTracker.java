@@ -55,6 +55,16 @@ final class DeadlineTracker {
     call.next = null;
   }
 
+  /** Runs {@code task} at the monotonic time {@code nanos}, or at once if that has passed. */
+  void runAt(long nanos, Runnable task) {
+    long delayNanos = nanos - environment.getMonotonicNanos();
+    if (delayNanos > 0) {
+      environment.schedule(Duration.ofNanos(delayNanos), task);
+    } else {
+      task.run();
+    }
+  }
+
   /** Aborts all calls. */
   void close(String cause) {
     List<Call> calls = new ArrayList<>();

@@ -2,6 +2,7 @@ package io.froe.client.dispatch;
 
 import com.google.common.base.Throwables;
 import com.google.rpc.Code;
+import io.froe.protocol.AttemptValidity;
 import io.froe.protocol.AwaitRangeRequest;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
@@ -50,12 +51,13 @@ final class Destination {
   private final ServerAddress server;
   private final OwnerConnection connection;
   private final long attemptTimeoutNanos;
+  private final AttemptValidities validities;
   // A local call cannot lose its response, so it needs no token, timeout or coalescing.
   private final boolean isLocal;
   private final @Nullable TokenSession tokenSession;
 
   // Guarded by this.
-  private final Map<String, Deque<WriteCall.Entry>> queuesByTable = new LinkedHashMap<>();
+  private final Map<Long, Deque<WriteCall.Entry>> queuesByTable = new LinkedHashMap<>();
   private final Map<CompletableFuture<?>, Long> expiryNanosByRpc = new LinkedHashMap<>();
   private long queuedPayloadBytes;
   private long memoryBytes;
@@ -82,6 +84,9 @@ final class Destination {
     this.connection = connection;
     attemptTimeoutNanos = options.attemptTimeout().toNanos();
     isLocal = connection.isLocal();
+    validities =
+        new AttemptValidities(
+            server.getIncarnation(), isLocal ? Long.MAX_VALUE : attemptTimeoutNanos);
     tokenSession = options.usesTokens() && !isLocal ? new TokenSession(environment) : null;
   }
 
@@ -118,7 +123,9 @@ final class Destination {
       return;
     }
     synchronized (this) {
-      queuesByTable.computeIfAbsent(call.tableName, name -> new ArrayDeque<>()).addAll(entries);
+      queuesByTable
+          .computeIfAbsent(entries.get(0).route.getTableId(), id -> new ArrayDeque<>())
+          .addAll(entries);
       queuedPayloadBytes += payloadBytes;
     }
     sendQueuedBatches();
@@ -136,7 +143,7 @@ final class Destination {
     if (tokenSession != null && request.acceptsToken()) {
       WriteRowsEncoder.assignTokens(operations, tokenSession);
     }
-    RangeRequest message = request.createMessage(environment.getMonotonicNanos());
+    RangeRequest message = request.createMessage(environment.getMonotonicNanos(), validities);
     int doublingCount = Math.min(request.readTimeoutCount, MAX_TIMEOUT_DOUBLINGS);
     trackRpc(
             request.setActiveRpc(
@@ -242,8 +249,8 @@ final class Destination {
 
   /** Takes entries of the table that has waited longest. */
   private List<WriteCall.Entry> takeBatch() {
-    Map.Entry<String, Deque<WriteCall.Entry>> first = queuesByTable.entrySet().iterator().next();
-    String tableName = first.getKey();
+    Map.Entry<Long, Deque<WriteCall.Entry>> first = queuesByTable.entrySet().iterator().next();
+    long tableId = first.getKey();
     Deque<WriteCall.Entry> queue = first.getValue();
     List<WriteCall.Entry> batch = new ArrayList<>(Math.min(queue.size(), 4096));
     long bytes = 0;
@@ -256,9 +263,9 @@ final class Destination {
         && bytes + queue.element().payloadBytes <= options.batchBytes()
         && heapBytes + queue.element().getMemoryBytes() <= MAX_BATCH_HEAP_BYTES);
     queuedPayloadBytes -= bytes;
-    queuesByTable.remove(tableName);
+    queuesByTable.remove(tableId);
     if (!queue.isEmpty()) {
-      queuesByTable.put(tableName, queue);
+      queuesByTable.put(tableId, queue);
     }
     return batch;
   }
@@ -301,8 +308,10 @@ final class Destination {
     if (tokenSession != null) {
       WriteRowsEncoder.assignTokens(entries, tokenSession);
     }
+    AttemptValidity validity = validities.startBatch(entries, environment.getMonotonicNanos());
     return trackRpc(
-        connection.writeRows(WriteRowsEncoder.createRequest(entries)), attemptTimeoutNanos);
+        connection.writeRows(WriteRowsEncoder.createRequest(entries, validity)),
+        attemptTimeoutNanos);
   }
 
   private void completeBatch(

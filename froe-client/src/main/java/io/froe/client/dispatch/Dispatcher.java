@@ -17,6 +17,7 @@ import io.froe.protocol.RangeRoute;
 import io.froe.protocol.Rejection;
 import io.froe.protocol.ServerAddress;
 import io.froe.runtime.Environment;
+import io.froe.transport.CallerLease;
 import io.froe.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A write of unknown outcome is resent only under an idempotency token, so no write is applied
  * twice. Thread-safe. No method blocks; results are delivered on network and timer threads.
  * Cancelling a returned future prevents further attempts.
+ *
+ * <p>A write of a caller in another process has that caller's lease, and is applied only under it.
  */
 public final class Dispatcher implements AutoCloseable {
   /** Above this size a request would not fit in a message. */
@@ -108,20 +111,30 @@ public final class Dispatcher implements AutoCloseable {
       String tableName,
       List<MutateRowsRequest.Entry> entries,
       long deadlineNanos,
+      @Nullable CallerLease callerLease,
       EntryListener listener) {
     if (entries.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
     WriteCall call =
         new WriteCall(
-            deadlineTracker, tableName, entries, deadlineNanos, /* isCoalesced= */ true, listener);
+            deadlineTracker,
+            tableName,
+            entries,
+            deadlineNanos,
+            callerLease,
+            /* isCoalesced= */ true,
+            listener);
     startCall(call, call.listPendingEntries());
     return call.completion;
   }
 
   /** Writes one row. Unless {@code isCoalesced}, it is sent at once in a request of its own. */
   public CompletableFuture<Void> writeRow(
-      MutateRowRequest request, long deadlineNanos, boolean isCoalesced) {
+      MutateRowRequest request,
+      long deadlineNanos,
+      @Nullable CallerLease callerLease,
+      boolean isCoalesced) {
     MutateRowsRequest.Entry.Builder entry =
         MutateRowsRequest.Entry.newBuilder()
             .setRowKey(request.getRowKey())
@@ -136,6 +149,7 @@ public final class Dispatcher implements AutoCloseable {
             request.getTableName(),
             List.of(entry.build()),
             deadlineNanos,
+            callerLease,
             isCoalesced,
             (index, status) -> statuses[0] = status);
     CompletableFuture<Void> result = call.createFuture();
@@ -153,13 +167,19 @@ public final class Dispatcher implements AutoCloseable {
 
   /** Executes a read or a conditional write. The future fails with a {@link FroeException}. */
   public CompletableFuture<RangeResponse> executeRequest(RangeRequest request, long deadlineNanos) {
+    return executeRequest(request, deadlineNanos, /* callerLease= */ null);
+  }
+
+  /** Executes a request of any caller. With a {@code table_id}, it reaches no other table. */
+  public CompletableFuture<RangeResponse> executeRequest(
+      RangeRequest request, long deadlineNanos, @Nullable CallerLease callerLease) {
     if (FilterDepth.exceedsLimit(request)) {
       return CompletableFuture.failedFuture(
           new FroeException(
               Code.INVALID_ARGUMENT,
               "invalid filter: it is nested deeper than the limit of " + FilterDepth.MAX_DEPTH));
     }
-    RangeCall call = new RangeCall(deadlineTracker, request, deadlineNanos);
+    RangeCall call = new RangeCall(deadlineTracker, request, deadlineNanos, callerLease);
     CompletableFuture<RangeResponse> result = call.getResult();
     startCall(call, List.of(call.operation));
     return result;
@@ -189,6 +209,11 @@ public final class Dispatcher implements AutoCloseable {
         .thenCompose(unused -> awaitTable(tableName, sinceNanos, deadlineNanos));
   }
 
+  /** Describes the failure of a call whose table's name now denotes another table. */
+  public static String describeReplacedTable(String tableName) {
+    return "table=" + tableName + " was deleted during the call";
+  }
+
   /** Fails every call that has not completed. */
   @Override
   public void close() {
@@ -209,8 +234,9 @@ public final class Dispatcher implements AutoCloseable {
     TableRoutes table = routingTable.findTable(tableName);
     Map<Destination, List<WriteCall.Entry>> entriesByDestination = new LinkedHashMap<>();
     boolean hasUnroutedOperation = false;
+    long nowNanos = environment.getMonotonicNanos();
     for (Operation operation : operations) {
-      Destination destination = routeOperation(table, operation);
+      Destination destination = routeOperation(table, operation, nowNanos);
       if (destination == null) {
         hasUnroutedOperation = true;
       } else if (operation instanceof WriteCall.Entry entry) {
@@ -234,7 +260,12 @@ public final class Dispatcher implements AutoCloseable {
   }
 
   /** Returns the operation's destination, or null after it has held, failed or dropped it. */
-  private @Nullable Destination routeOperation(@Nullable TableRoutes table, Operation operation) {
+  private @Nullable Destination routeOperation(
+      @Nullable TableRoutes table, Operation operation, long nowNanos) {
+    Call call = operation.getCall();
+    if (nowNanos - call.deadlineNanos >= 0) {
+      operation.abort("the deadline passed");
+    }
     if (operation.isCompleted()) {
       operation.releaseToken();
       return null;
@@ -250,6 +281,10 @@ public final class Dispatcher implements AutoCloseable {
       handleMissingTable(operation);
       return null;
     }
+    if (!operation.mayReachTable(route.getTableId())) {
+      operation.fail(Code.NOT_FOUND_VALUE, describeReplacedTable(call.tableName));
+      return null;
+    }
     if (route.getIsIsolated()) {
       operation.fail(
           Code.UNAVAILABLE_VALUE,
@@ -262,6 +297,11 @@ public final class Dispatcher implements AutoCloseable {
       operation.retryCount = 0; // A new owner may need a moment, and must not get a long backoff.
     }
     operation.route = route;
+    if (AttemptValidities.getRemainingLeaseNanos(call, nowNanos) <= 0) {
+      operation.retryCount++;
+      holdQueue.holdOperation(operation, Trigger.BACKOFF, "the client does not acknowledge pings");
+      return null;
+    }
     Destination destination = findDestination(route.getOwner());
     if (destination == null) {
       holdQueue.holdOperation(operation, Trigger.ROUTE_CHANGE, "the range has no owner");
@@ -325,6 +365,7 @@ public final class Dispatcher implements AutoCloseable {
     }
     for (Operation operation : operations) {
       operation.endAttempt(isOutcomeUnknown);
+      operation.expiredAttemptCount += reason == Rejection.Reason.EXPIRED ? 1 : 0;
       if (reason == Rejection.Reason.PERMANENT) {
         operation.fail(rejection.getCode(), rejection.getMessage());
       } else if (operation.hasUnknownAttempt() && !operation.canResend()) {
@@ -411,7 +452,7 @@ public final class Dispatcher implements AutoCloseable {
     }
     OwnerConnection connection =
         connectionSelector.apply(
-            server, new RemoteConnection(transport, server.getEndpoint(), options));
+            server, new RemoteConnection(environment, transport, server.getEndpoint(), options));
     return destinationsByIncarnation.computeIfAbsent(
         incarnation, unused -> new Destination(this, environment, options, server, connection));
   }

@@ -33,6 +33,13 @@ abstract class Operation {
   RangeRoute route = RangeRoute.getDefaultInstance();
 
   int retryCount;
+
+  /** The attempts that the owner refused because their validity had ended. */
+  int expiredAttemptCount;
+
+  /** The monotonic time from which the owner refuses the current attempt of a write. */
+  long attemptExpiryNanos;
+
   @Nullable Long tableMissingSinceNanos;
   TokenSession.@Nullable Block tokenBlock;
   int tokenIndex;
@@ -41,6 +48,8 @@ abstract class Operation {
   private final long memoryBytes;
   private volatile int state;
   private boolean hasUnknownAttempt;
+  private long unknownAttemptsExpiryNanos;
+  private long unknownAttemptsTableId;
   private @Nullable String lastDelayCause;
 
   /** {@code operationCount} is the number of operations in the call. */
@@ -54,6 +63,11 @@ abstract class Operation {
   abstract @Nullable RangeRoute findRoute(TableRoutes table);
 
   abstract boolean isWrite();
+
+  /** Returns whether the write depends on the content of its row. */
+  boolean isConditional() {
+    return false;
+  }
 
   /** Returns whether the owner applies repeated attempts at most once. */
   boolean canResend() {
@@ -75,6 +89,12 @@ abstract class Operation {
     return hasUnknownAttempt;
   }
 
+  /** Returns false if another table of the same name may have applied a part of the call. */
+  final boolean mayReachTable(long tableId) {
+    long requiredId = hasUnknownAttempt ? unknownAttemptsTableId : getCall().tableId;
+    return requiredId == 0 || requiredId == tableId;
+  }
+
   /** Returns false if the operation was aborted, and must not be sent. */
   final boolean startAttempt() {
     if (STATE.compareAndSet(this, IDLE, SENT)) {
@@ -86,7 +106,13 @@ abstract class Operation {
 
   /** Records the end of an attempt that did not succeed. */
   final void endAttempt(boolean isOutcomeUnknown) {
-    hasUnknownAttempt |= isOutcomeUnknown && isWrite();
+    if (isOutcomeUnknown && isWrite()) {
+      if (!hasUnknownAttempt || attemptExpiryNanos - unknownAttemptsExpiryNanos > 0) {
+        unknownAttemptsExpiryNanos = attemptExpiryNanos;
+      }
+      hasUnknownAttempt = true;
+      unknownAttemptsTableId = route.getTableId();
+    }
     retryCount++;
     if (!hasUnknownAttempt) {
       releaseToken();
@@ -101,13 +127,28 @@ abstract class Operation {
 
   /** Returns whether the caller still waits, and must be given the result. */
   final boolean markSucceeded() {
+    if (getCall().tableId == 0) {
+      getCall().tableId = route.getTableId();
+    }
     releaseToken();
     return STATE.getAndSet(this, COMPLETED) != COMPLETED;
   }
 
+  /** Fails the operation once no attempt can be applied, so that none follows a later write. */
   final void fail(int code, String message) {
     releaseToken();
-    completeWithFailure(code, message);
+    if (hasUnknownAttempt) {
+      getCall()
+          .deadlineTracker
+          .runAt(
+              unknownAttemptsExpiryNanos,
+              () -> {
+                completeWithFailure(code, message);
+                getCall().flushResults();
+              });
+    } else {
+      completeWithFailure(code, message);
+    }
   }
 
   /** Fails the operation from any thread. Its owner releases the token later. */

@@ -8,6 +8,7 @@ import io.froe.client.status.FroeException;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.RangeRoute;
+import io.froe.transport.CallerLease;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +19,17 @@ final class RangeCall extends Call {
   /** Null after a success: a list of retried operations must not retain their pages. */
   private volatile @Nullable CompletableFuture<RangeResponse> result = createFuture();
 
-  private final DeadlineTracker deadlineTracker;
   private volatile @Nullable CompletableFuture<RangeResponse> activeRpc;
 
-  RangeCall(DeadlineTracker deadlineTracker, RangeRequest request, long deadlineNanos) {
-    super(request.getTableName(), deadlineNanos);
-    this.deadlineTracker = deadlineTracker;
+  RangeCall(
+      DeadlineTracker deadlineTracker,
+      RangeRequest request,
+      long deadlineNanos,
+      @Nullable CallerLease callerLease) {
+    super(deadlineTracker, request.getTableName(), deadlineNanos, callerLease);
     operation = new Request(request);
+    memoryBytes = operation.getMemoryBytes();
+    tableId = request.getTableId();
   }
 
   /** Must be called before the call succeeds. */
@@ -62,11 +67,20 @@ final class RangeCall extends Call {
       return message.hasCheckAndMutate() || message.hasReadModifyWrite();
     }
 
+    @Override
+    boolean isConditional() {
+      return acceptsToken();
+    }
+
     /** Returns the message of the current attempt. */
-    RangeRequest createMessage(long nowNanos) {
+    RangeRequest createMessage(long nowNanos, AttemptValidities validities) {
       RangeRequest.Builder attempt =
           message.toBuilder()
+              .setTableId(route.getTableId())
               .setTimeoutMillis(1 + Math.max(0, deadlineNanos - nowNanos) / 1_000_000);
+      if (isWrite()) {
+        attempt.setValidity(validities.startRequest(this, nowNanos));
+      }
       if (tokenBlock != null) {
         attempt.setToken(tokenBlock.startRun(tokenIndex).addEpochs(tokenEpoch));
       }

@@ -4,11 +4,14 @@ import com.google.common.base.Throwables;
 import io.froe.protocol.AwaitRangeRequest;
 import io.froe.protocol.AwaitRangeResponse;
 import io.froe.protocol.DirectServiceGrpc;
+import io.froe.protocol.GetClockRequest;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.WriteRowsRequest;
 import io.froe.protocol.WriteRowsResponse;
+import io.froe.runtime.Environment;
 import io.froe.transport.Transport;
+import io.froe.transport.UnaryCalls;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -23,6 +26,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +38,10 @@ public final class RemoteConnection implements OwnerConnection {
   private final String endpoint;
   private final ReadConnections reads;
   private final WriteConnections writes;
+  private final OwnerClock clock;
 
-  RemoteConnection(Transport transport, String endpoint, DispatchOptions options) {
+  RemoteConnection(
+      Environment environment, Transport transport, String endpoint, DispatchOptions options) {
     this.transport = transport;
     this.endpoint = endpoint;
     reads = new ReadConnections(transport, endpoint, options);
@@ -45,6 +51,15 @@ public final class RemoteConnection implements OwnerConnection {
         new WriteConnections(
             index -> transport.getChannel(endpoint, firstWriteIndex + index),
             options.writeConnectionCount());
+    clock =
+        new OwnerClock(
+            environment,
+            () ->
+                UnaryCalls.startCall(
+                    transport.getChannel(endpoint, firstWriteIndex),
+                    DirectServiceGrpc.getGetClockMethod(),
+                    GetClockRequest.getDefaultInstance(),
+                    transport.createDeadline(options.attemptTimeout())));
   }
 
   /** Returns whether {@code failure} proves that its request never left this process. */
@@ -68,14 +83,25 @@ public final class RemoteConnection implements OwnerConnection {
 
   @Override
   public CompletableFuture<WriteRowsResponse> writeRows(WriteRowsRequest request) {
-    return writes.writeRows(request);
+    return clock.sendWrite(
+        request.getValidity(),
+        validity ->
+            recordClock(
+                writes.writeRows(request.toBuilder().setValidity(validity).build()),
+                WriteRowsResponse::getClockNanos));
   }
 
   @Override
   public CompletableFuture<RangeResponse> executeRequest(RangeRequest request) {
     return request.hasScan()
         ? reads.readPage(request, /* mayShareStream= */ true)
-        : startCall(findMethod(request), request);
+        : clock.sendWrite(
+            request.getValidity(),
+            validity ->
+                recordClock(
+                    startCall(
+                        findMethod(request), request.toBuilder().setValidity(validity).build()),
+                    RangeResponse::getClockNanos));
   }
 
   @Override
@@ -92,6 +118,12 @@ public final class RemoteConnection implements OwnerConnection {
   public void close() {
     reads.close();
     writes.close();
+  }
+
+  private <R> CompletableFuture<R> recordClock(
+      CompletableFuture<R> rpc, ToLongFunction<R> clockGetter) {
+    rpc.thenAccept(response -> clock.recordReading(clockGetter.applyAsLong(response)));
+    return rpc;
   }
 
   private <Q, R> CompletableFuture<R> startCall(MethodDescriptor<Q, R> method, Q request) {

@@ -5,6 +5,7 @@ import com.google.rpc.Status;
 import io.froe.client.routing.TableRoutes;
 import io.froe.client.status.EntryListener;
 import io.froe.protocol.RangeRoute;
+import io.froe.transport.CallerLease;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +20,6 @@ final class WriteCall extends Call {
 
   final CompletableFuture<Void> completion = createFuture();
 
-  private final DeadlineTracker deadlineTracker;
   private final EntryListener listener;
   private final AtomicInteger remainingCount;
 
@@ -31,16 +31,18 @@ final class WriteCall extends Call {
       String tableName,
       List<MutateRowsRequest.Entry> messages,
       long deadlineNanos,
+      @Nullable CallerLease callerLease,
       boolean isCoalesced,
       EntryListener listener) {
-    super(tableName, deadlineNanos);
-    this.deadlineTracker = deadlineTracker;
+    super(deadlineTracker, tableName, deadlineNanos, callerLease);
     this.isCoalesced = isCoalesced;
     this.listener = listener;
     remainingCount = new AtomicInteger(messages.size());
     pendingEntries = new AtomicReferenceArray<>(messages.size());
     for (int index = 0; index < messages.size(); index++) {
-      pendingEntries.setPlain(index, new Entry(index, messages.get(index), messages.size()));
+      Entry entry = new Entry(index, messages.get(index), messages.size());
+      memoryBytes += entry.getMemoryBytes();
+      pendingEntries.setPlain(index, entry);
     }
   }
 

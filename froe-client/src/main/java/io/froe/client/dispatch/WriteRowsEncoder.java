@@ -1,5 +1,6 @@
 package io.froe.client.dispatch;
 
+import io.froe.protocol.AttemptValidity;
 import io.froe.protocol.TokenRun;
 import io.froe.protocol.WriteRowsRequest;
 import io.froe.protocol.cells.CompactCellWriter;
@@ -32,9 +33,12 @@ final class WriteRowsEncoder {
 
   /** Creates the request for {@code entries}, which are not empty and belong to one table. */
   @SuppressWarnings("ReferenceEquality")
-  static WriteRowsRequest createRequest(List<WriteCall.Entry> entries) {
+  static WriteRowsRequest createRequest(List<WriteCall.Entry> entries, AttemptValidity validity) {
     WriteRowsRequest.Builder request =
-        WriteRowsRequest.newBuilder().setTableName(entries.get(0).getCall().tableName);
+        WriteRowsRequest.newBuilder()
+            .setTableName(entries.get(0).getCall().tableName)
+            .setTableId(entries.get(0).route.getTableId())
+            .setValidity(validity);
     TokenRun.@Nullable Builder run = null;
     TokenSession.@Nullable Block runBlock = null;
     int nextTokenIndex = 0;

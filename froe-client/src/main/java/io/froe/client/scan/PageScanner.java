@@ -69,6 +69,9 @@ public final class PageScanner {
   private boolean hasRequestedPage;
   private boolean hasDroppedPage;
 
+  /** The table of the pages so far, or 0. */
+  private long tableId;
+
   /** The response of a prefetch has no page if that was dropped, or never requested. */
   private record Segment(
       List<KeyInterval> intervals,
@@ -169,12 +172,18 @@ public final class PageScanner {
             continue;
           }
         }
-        if (!consumer.test(advanceScan(response.join().getPage()))) {
+        ScanPage page = response.join().getPage();
+        if (tableId != 0 && page.getTableId() != tableId) {
+          throw new FroeException(
+              Code.NOT_FOUND, Dispatcher.describeReplacedTable(request.getTableName()));
+        }
+        tableId = page.getTableId();
+        if (!consumer.test(advanceScan(page))) {
           break;
         }
       }
       result.complete(null);
-    } catch (RuntimeException e) {
+    } catch (FroeException | RuntimeException e) {
       result.completeExceptionally(Failures.unwrapFailure(e));
     }
   }

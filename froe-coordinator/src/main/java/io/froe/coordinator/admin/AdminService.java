@@ -47,10 +47,12 @@ import io.froe.protocol.TableQuery;
 import io.froe.protocol.TableUsageList;
 import io.froe.protocol.TimeReport;
 import io.froe.runtime.Environment;
+import io.froe.transport.CallerConfirmer;
 import io.froe.transport.UnaryCalls;
+import io.grpc.Context;
+import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +69,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
   private final Executor queryThread;
   private final AtomicInteger openQueryCount = new AtomicInteger();
+  private final ChangeOrder changeOrder = new ChangeOrder();
   private final String coordinatorName;
   private final Supplier<Optional<AdminHandlers>> activeHandlers;
   private final Supplier<Optional<String>> takeoverFailure;
@@ -95,23 +98,29 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
   @Override
   public void createTable(CreateTableRequest request, StreamObserver<TableChange> observer) {
-    runChange(observer, term -> term.tables().createTable(request, watchCancellation(observer)));
+    BooleanSupplier hasEnded = watchCall();
+    runChange(observer, request.getTableId(), term -> term.tables().createTable(request, hasEnded));
   }
 
   @Override
   public void deleteTable(DeleteTableRequest request, StreamObserver<TableChange> observer) {
-    runChange(observer, term -> term.tables().deleteTable(request, watchCancellation(observer)));
+    BooleanSupplier hasEnded = watchCall();
+    runChange(observer, request.getName(), term -> term.tables().deleteTable(request, hasEnded));
   }
 
   @Override
   public void modifyColumnFamilies(
       ModifyColumnFamiliesRequest request, StreamObserver<TableChange> observer) {
-    runChange(observer, term -> term.tables().modifyFamilies(request, watchCancellation(observer)));
+    BooleanSupplier hasEnded = watchCall();
+    runChange(observer, request.getName(), term -> term.tables().modifyFamilies(request, hasEnded));
   }
 
   @Override
   public void updateTable(UpdateTableRequest request, StreamObserver<TableChange> observer) {
-    runChange(observer, term -> completedFuture(term.tables().updateTable(request)));
+    runChange(
+        observer,
+        request.getTable().getName(),
+        term -> completedFuture(term.tables().updateTable(request)));
   }
 
   @Override
@@ -121,17 +130,21 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
   @Override
   public void createBackup(CreateBackupRequest request, StreamObserver<SavedTable> observer) {
-    runChange(observer, term -> term.backups().createBackup(request));
+    runChange(observer, request.getBackupId(), term -> term.backups().createBackup(request));
   }
 
   @Override
   public void updateBackup(UpdateBackupRequest request, StreamObserver<SavedTable> observer) {
-    runChange(observer, term -> completedFuture(term.backups().updateBackup(request)));
+    runChange(
+        observer,
+        request.getBackup().getName(),
+        term -> completedFuture(term.backups().updateBackup(request)));
   }
 
   @Override
   public void deleteBackup(DeleteBackupRequest request, StreamObserver<SavedTable> observer) {
-    runChange(observer, term -> completedFuture(term.backups().deleteBackup(request)));
+    runChange(
+        observer, request.getName(), term -> completedFuture(term.backups().deleteBackup(request)));
   }
 
   @Override
@@ -146,17 +159,21 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
   @Override
   public void restoreTable(RestoreTableRequest request, StreamObserver<TableChange> observer) {
-    runChange(observer, term -> term.tables().restoreTable(request, watchCancellation(observer)));
+    BooleanSupplier hasEnded = watchCall();
+    runChange(
+        observer, request.getTableId(), term -> term.tables().restoreTable(request, hasEnded));
   }
 
   @Override
   public void undeleteTable(DeletedTableSelection request, StreamObserver<TableChange> observer) {
-    runChange(observer, term -> term.tables().undeleteTable(request, watchCancellation(observer)));
+    BooleanSupplier hasEnded = watchCall();
+    runChange(observer, request.getTable(), term -> term.tables().undeleteTable(request, hasEnded));
   }
 
   @Override
   public void purgeTables(DeletedTableSelection request, StreamObserver<SavedTableList> observer) {
-    runChange(observer, term -> completedFuture(term.tables().purgeTables(request)));
+    runChange(
+        observer, request.getTable(), term -> completedFuture(term.tables().purgeTables(request)));
   }
 
   @Override
@@ -191,7 +208,8 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
   @Override
   public void moveRange(MoveRangeRequest request, StreamObserver<AdminResponse> observer) {
-    runCommand(observer, term -> term.commands().moveRange(request));
+    BooleanSupplier hasEnded = watchCall();
+    runCommand(observer, term -> term.commands().moveRange(request, hasEnded));
   }
 
   @Override
@@ -206,7 +224,8 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
   @Override
   public void splitRange(SplitRangeRequest request, StreamObserver<AdminResponse> observer) {
-    runCommand(observer, term -> term.commands().splitRange(request));
+    BooleanSupplier hasEnded = watchCall();
+    runCommand(observer, term -> term.commands().splitRange(request, hasEnded));
   }
 
   @Override
@@ -245,8 +264,11 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
     runQuery(observer, term -> term.tables().acceptTime(request));
   }
 
-  private static BooleanSupplier watchCancellation(StreamObserver<?> observer) {
-    return ((ServerCallStreamObserver<?>) observer)::isCancelled;
+  /** Returns whether the current call has ended. After a pause, its timer may not have run yet. */
+  private static BooleanSupplier watchCall() {
+    Context context = Context.current();
+    Deadline deadline = context.getDeadline();
+    return () -> context.isCancelled() || (deadline != null && deadline.isExpired());
   }
 
   private void runCommand(
@@ -290,8 +312,21 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
         });
   }
 
-  /** Answers once a restore of the catalog would keep the change. */
   private <R> void runChange(
+      StreamObserver<R> observer,
+      String name,
+      Function<AdminHandlers, CompletableFuture<R>> change) {
+    long arrivalNumber = CallerConfirmer.getArrivalNumber();
+    runMirroredOperation(
+        observer,
+        term -> {
+          changeOrder.startChange(name, arrivalNumber);
+          return change.apply(term);
+        });
+  }
+
+  /** Answers once a restore of the catalog would keep the change. */
+  private <R> void runMirroredOperation(
       StreamObserver<R> observer, Function<AdminHandlers, CompletableFuture<R>> change) {
     runOperation(
         observer,
@@ -309,7 +344,16 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
   private <R> void runOperation(
       StreamObserver<R> observer, Function<AdminHandlers, CompletableFuture<R>> operation) {
-    answerCall(observer, term -> term.log().submitOperation(() -> operation.apply(term)));
+    BooleanSupplier hasEnded = watchCall();
+    answerCall(
+        observer,
+        term ->
+            term.log()
+                .submitOperation(
+                    () -> {
+                      RequestErrors.checkNotEnded(hasEnded);
+                      return operation.apply(term);
+                    }));
   }
 
   private <R> void answerCall(

@@ -11,6 +11,7 @@ import io.froe.coordinator.assignment.RangeOperations;
 import io.froe.coordinator.assignment.ServerPool;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.coordinator.catalog.RequestErrors;
 import io.froe.coordinator.catalog.RoutingLimit;
 import io.froe.coordinator.catalog.TableDecisions;
 import io.froe.coordinator.recovery.RecoveryManager;
@@ -64,8 +65,9 @@ public final class OperatorCommands {
     routingLimit = new RoutingLimit(catalog, settings.get(CatalogSettings.MAX_ROUTING_SIZE));
   }
 
-  CompletableFuture<Void> moveRange(MoveRangeRequest request) {
+  CompletableFuture<Void> moveRange(MoveRangeRequest request, BooleanSupplier hasEnded) {
     return operateOnRange(
+        hasEnded,
         request.getTable(),
         request.getRowKey(),
         range -> true,
@@ -78,11 +80,12 @@ public final class OperatorCommands {
         });
   }
 
-  CompletableFuture<Void> splitRange(SplitRangeRequest request) {
+  CompletableFuture<Void> splitRange(SplitRangeRequest request, BooleanSupplier hasEnded) {
     ByteString key = request.getSplitKey();
     TableDecisions.checkSplitKey(key);
     routingLimit.checkSplit(key);
     return operateOnRange(
+        hasEnded,
         request.getTable(),
         key,
         range -> range.getPendingLogsCount() == 0,
@@ -130,6 +133,7 @@ public final class OperatorCommands {
 
   /** Starts {@code operation} on the range with {@code key}, once no other is in progress there. */
   private CompletableFuture<Void> operateOnRange(
+      BooleanSupplier hasEnded,
       String table,
       ByteString key,
       Predicate<RangeDescriptor> isReady,
@@ -137,6 +141,7 @@ public final class OperatorCommands {
     resolveTable(catalog, table);
     return waitUntil(
             () -> {
+              RequestErrors.checkNotEnded(hasEnded);
               RangeDescriptor range = resolveTable(catalog, table).getRangeForKey(key);
               return operations.canStartOperation(range) && isReady.test(range);
             },

@@ -34,6 +34,7 @@ public final class AccessPolicy {
                 "GetClientConfiguration",
                 "ReadPage",
                 "ReadPages",
+                "GetClock",
                 "AwaitRange" ->
                 READ;
             case "DropRows" -> ADMIN;

@@ -2,6 +2,9 @@ package io.froe.server.admin;
 
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.server.hosting.CoordinatorLocator;
+import io.froe.transport.CallRelay;
+import io.froe.transport.CallerConfirmer;
+import io.froe.transport.Refusals;
 import io.froe.transport.UnaryCalls;
 import io.grpc.Context;
 import io.grpc.Deadline;
@@ -11,6 +14,7 @@ import io.grpc.stub.ServerCalls;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Forwards each call of Froe's admin service to the active coordinator. */
 public final class AdminProxy {
@@ -34,11 +38,26 @@ public final class AdminProxy {
   /** Calls the coordinator with the deadline of the call that the current thread handles. */
   <Q, R> CompletableFuture<R> forwardCall(MethodDescriptor<Q, R> method, Q request) {
     Deadline deadline = Context.current().getDeadline();
-    Duration timeout =
-        deadline == null
-            ? DEFAULT_TIMEOUT
-            : Duration.ofNanos(deadline.timeRemaining(TimeUnit.NANOSECONDS));
-    return locator.forwardCall(method, request, timeout);
+    return CallerConfirmer.isAdministrativeChange(method)
+        ? relayChange(method, request, deadline, new CallRelay())
+        : locator.forwardCall(method, request, computeTimeout(deadline));
+  }
+
+  private <Q, R> CompletableFuture<R> relayChange(
+      MethodDescriptor<Q, R> method, Q request, @Nullable Deadline deadline, CallRelay relay) {
+    return locator
+        .forwardCall(method, request, computeTimeout(deadline), relay)
+        .exceptionallyCompose(
+            failure ->
+                Refusals.isOutOfOrder(failure)
+                    ? relayChange(method, request, deadline, relay)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private static Duration computeTimeout(@Nullable Deadline deadline) {
+    return deadline == null
+        ? DEFAULT_TIMEOUT
+        : Duration.ofNanos(deadline.timeRemaining(TimeUnit.NANOSECONDS));
   }
 
   private <Q, R> void addMethod(

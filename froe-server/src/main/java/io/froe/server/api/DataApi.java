@@ -58,7 +58,7 @@ public final class DataApi {
       RequestAdmission admission) {
     MemoryPool memory = host.getRangeContext().getMemoryPool();
     StalledScans stalledScans = new StalledScans(environment, memory);
-    LocalOwner owner = new LocalOwner(environment, settings, host, stalledScans);
+    LocalOwner owner = new LocalOwner(environment, settings, host, routingTable, stalledScans);
     CoordinatorRoutes routes = new CoordinatorRoutes(routingTable, host.getRangeContext());
     Dispatcher dispatcher =
         new Dispatcher(
@@ -74,7 +74,8 @@ public final class DataApi {
             (server, connection) ->
                 server.getIncarnation() == host.getIncarnation()
                     ? owner
-                    : new ForwardingConnection(connection, host.getRangeContext().getLog()));
+                    : new ForwardingConnection(
+                        connection, host.getRangeContext().getLog(), host.getIncarnation()));
     CallDeadlines deadlines = new CallDeadlines(environment, settings.get(ClientSettings.TIMEOUT));
     BigtableService bigtableService =
         new BigtableService(

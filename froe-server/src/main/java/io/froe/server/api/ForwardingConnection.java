@@ -1,12 +1,14 @@
 package io.froe.server.api;
 
 import io.froe.client.dispatch.OwnerConnection;
+import io.froe.protocol.AttemptValidity;
 import io.froe.protocol.AwaitRangeRequest;
 import io.froe.protocol.AwaitRangeResponse;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.WriteRowsRequest;
 import io.froe.protocol.WriteRowsResponse;
+import io.froe.runtime.CancellableFutures;
 import io.froe.storage.wal.write.LogWriter;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -22,22 +24,30 @@ import java.util.function.Supplier;
 final class ForwardingConnection implements OwnerConnection {
   private final OwnerConnection owner;
   private final LogWriter log;
+  private final long incarnation;
 
-  ForwardingConnection(OwnerConnection owner, LogWriter log) {
+  ForwardingConnection(OwnerConnection owner, LogWriter log, long incarnation) {
+    this.incarnation = incarnation;
     this.owner = owner;
     this.log = log;
   }
 
   @Override
   public CompletableFuture<WriteRowsResponse> writeRows(WriteRowsRequest request) {
-    return forwardWrite(() -> owner.writeRows(request));
+    return forwardWrite(
+        () ->
+            owner.writeRows(
+                request.toBuilder().setValidity(addForwarder(request.getValidity())).build()));
   }
 
   @Override
   public CompletableFuture<RangeResponse> executeRequest(RangeRequest request) {
     return request.hasScan()
         ? owner.executeRequest(request)
-        : forwardWrite(() -> owner.executeRequest(request));
+        : forwardWrite(
+            () ->
+                owner.executeRequest(
+                    request.toBuilder().setValidity(addForwarder(request.getValidity())).build()));
   }
 
   @Override
@@ -55,32 +65,16 @@ final class ForwardingConnection implements OwnerConnection {
     owner.close();
   }
 
+  /** Bytes in a socket cannot be recalled, so the owner checks that this server is still live. */
+  private AttemptValidity addForwarder(AttemptValidity validity) {
+    return validity.toBuilder().setForwarder(incarnation).build();
+  }
+
   private <R> CompletableFuture<R> forwardWrite(Supplier<CompletableFuture<R>> sender) {
-    CompletableFuture<R> result = new CompletableFuture<>();
-    awaitReadLease()
-        .thenCompose(
-            unused -> {
-              if (result.isDone()) {
-                return result; // The caller abandoned the call while it waited.
-              }
-              CompletableFuture<R> rpc = sender.get();
-              result.whenComplete(
-                  (response, failure) -> {
-                    if (failure != null) {
-                      rpc.completeExceptionally(failure);
-                    }
-                  });
-              return rpc;
-            })
-        .thenCompose(response -> awaitReadLease().thenApply(unused -> response))
-        .whenComplete(
-            (response, failure) -> {
-              if (failure == null) {
-                result.complete(response);
-              } else {
-                result.completeExceptionally(failure);
-              }
-            });
+    CompletableFuture<R> rpc = CancellableFutures.startAfter(awaitReadLease(), sender);
+    CompletableFuture<R> result =
+        rpc.thenCompose(response -> awaitReadLease().thenApply(unused -> response));
+    CancellableFutures.propagateFailure(result, rpc);
     return result;
   }
 

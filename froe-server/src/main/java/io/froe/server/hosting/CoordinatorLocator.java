@@ -8,6 +8,8 @@ import io.froe.runtime.lock.LockService;
 import io.froe.transport.Transport;
 import io.froe.transport.UnaryCalls;
 import io.grpc.Channel;
+import io.grpc.ClientInterceptor;
+import io.grpc.ClientInterceptors;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.time.Duration;
@@ -66,8 +68,16 @@ public final class CoordinatorLocator {
 
   /** Like {@link #callOnce}, for a client's request, which stays off the control channel. */
   public <Q, R> CompletableFuture<R> forwardCall(
-      MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-    return startCall(findChannel(transport::getChannel), method, request, timeout);
+      MethodDescriptor<Q, R> method,
+      Q request,
+      Duration timeout,
+      ClientInterceptor... interceptors) {
+    return startCall(
+        findChannel(
+            target -> ClientInterceptors.intercept(transport.getChannel(target), interceptors)),
+        method,
+        request,
+        timeout);
   }
 
   private <Q, R> CompletableFuture<R> startCall(

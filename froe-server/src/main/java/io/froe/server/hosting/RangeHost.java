@@ -15,6 +15,20 @@ public interface RangeHost {
 
   @Nullable TableSchema findTable(String tableName);
 
+  /**
+   * Returns the table, unless a request was meant for an earlier table of that name, or an earlier
+   * process at this endpoint. An expected value of 0 matches any.
+   */
+  default @Nullable TableSchema findTable(
+      String tableName, long expectedTableId, long expectedIncarnation) {
+    TableSchema table = findTable(tableName);
+    return table != null
+            && (expectedTableId == 0 || expectedTableId == table.getTableId())
+            && (expectedIncarnation == 0 || expectedIncarnation == getIncarnation())
+        ? table
+        : null;
+  }
+
   /** Returns the assigned range that contains {@code key}, in whatever state it is. */
   @Nullable Range findRange(long tableId, ByteString key);
 

@@ -191,7 +191,8 @@ final class ReadMemoryTest {
   private CompletableFuture<?> startLocalRead(KeyInterval interval) {
     ApiCluster.Server server = cluster.servers.get(0);
     StalledScans stalledScans = new StalledScans(server.process, server.context.getMemoryPool());
-    return new LocalOwner(server.process, server.context.getSettings(), server, stalledScans)
+    return new LocalOwner(
+            server.process, server.context.getSettings(), server, server.routingTable, stalledScans)
         .executeRequest(
             RangeRequest.newBuilder()
                 .setTableName(TABLE)

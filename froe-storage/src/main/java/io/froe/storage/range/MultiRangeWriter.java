@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.froe.protocol.cells.CompactCellReader;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.context.RangeContext;
+import io.froe.storage.range.state.CommitCondition;
 import io.froe.storage.range.state.EditWorkspace;
 import io.froe.storage.range.state.RangeCore;
 import io.froe.storage.range.state.RangeTokens;
@@ -47,7 +48,7 @@ public final class MultiRangeWriter {
   public WriteOutcome add(
       Range range, ByteString rowKey, List<Mutation> mutations, @Nullable WriteToken token)
       throws InvalidRequestException {
-    return add(range, rowKey, mutations, /* compactCells= */ null, token);
+    return add(range, rowKey, mutations, /* compactCells= */ null, token, CommitCondition.NONE);
   }
 
   /** Applies the current entry of {@code compactCells}, if given, in place of {@code mutations}. */
@@ -56,12 +57,14 @@ public final class MultiRangeWriter {
       ByteString rowKey,
       List<Mutation> mutations,
       @Nullable CompactCellReader compactCells,
-      @Nullable WriteToken token)
+      @Nullable WriteToken token,
+      CommitCondition condition)
       throws InvalidRequestException {
     if (token != null) {
       RangeTokens.validateToken(context, token, nowMicros);
     }
-    WriteOutcome outcome = range.writer.writeRow(workspace, rowKey, mutations, compactCells, token);
+    WriteOutcome outcome =
+        range.writer.writeRow(workspace, rowKey, mutations, compactCells, token, condition);
     if (outcome == WriteOutcome.ACCEPTED) {
       lastLogPosition = Math.max(lastLogPosition, workspace.getLogPosition());
       if (rangeCount == 0 || ranges[rangeCount - 1] != range.core) {

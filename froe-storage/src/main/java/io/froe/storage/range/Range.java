@@ -19,6 +19,7 @@ import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.edit.MutationTranslator;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.context.RangeSettings;
 import io.froe.storage.range.context.WorkTracker;
@@ -28,6 +29,7 @@ import io.froe.storage.range.file.KeyBounds;
 import io.froe.storage.range.maintenance.RangeCompactor;
 import io.froe.storage.range.maintenance.RangeFlusher;
 import io.froe.storage.range.maintenance.SplitKeyFinder;
+import io.froe.storage.range.state.CommitCondition;
 import io.froe.storage.range.state.FlushProgress;
 import io.froe.storage.range.state.RangeCore;
 import io.froe.storage.range.state.RangeStateMachine;
@@ -119,6 +121,11 @@ public final class Range {
 
   public TableSchema getSchema() {
     return core.getSchema();
+  }
+
+  /** Refuses a request that was prepared for another version of the schema. */
+  public void checkSchemaVersion(long version) throws RangeUnavailableException {
+    core.checkSchemaVersion(version);
   }
 
   /**
@@ -229,14 +236,17 @@ public final class Range {
       List<Mutation> trueMutations,
       List<Mutation> falseMutations,
       @Nullable WriteToken token,
-      ReadBudget budget)
+      ReadBudget budget,
+      CommitCondition condition)
       throws InvalidRequestException, RangeUnavailableException, IOException {
     // Before the mutations are encoded, because a time-range delete records the time.
     core.checkTime();
+    MutationTranslator translator = core.getTranslator();
     CheckAndMutate operation =
         new CheckAndMutate(
-            core.getTranslator(), rowKey, hints, predicate, trueMutations, falseMutations, token);
-    return conditionalWriter.executeOperation(rowKey, operation, token, budget);
+            translator, rowKey, hints, predicate, trueMutations, falseMutations, token);
+    return conditionalWriter.executeOperation(
+        rowKey, operation, translator.getSchema(), token, condition, budget);
   }
 
   /** Applies {@code rules} in order. Failures mean the same as for {@link #checkAndMutate}. */
@@ -244,19 +254,23 @@ public final class Range {
       ByteString rowKey,
       List<ReadModifyWriteRule> rules,
       @Nullable WriteToken token,
-      ReadBudget budget)
+      ReadBudget budget,
+      CommitCondition condition)
       throws InvalidRequestException, RangeUnavailableException, IOException {
-    ReadModifyWrite operation = new ReadModifyWrite(core.getTranslator(), rowKey, rules, token);
-    return conditionalWriter.executeOperation(rowKey, operation, token, budget);
+    MutationTranslator translator = core.getTranslator();
+    ReadModifyWrite operation = new ReadModifyWrite(translator, rowKey, rules, token);
+    return conditionalWriter.executeOperation(
+        rowKey, operation, translator.getSchema(), token, condition, budget);
   }
 
   /**
    * Deletes this range's rows in {@code [startKey, endKey)} with one edit; an empty {@code endKey}
    * is unbounded. The future completes when the edit is durable and visible.
    */
-  public CompletableFuture<Void> dropRows(ByteString startKey, ByteString endKey)
+  public CompletableFuture<Void> dropRows(
+      ByteString startKey, ByteString endKey, CommitCondition condition)
       throws RangeUnavailableException {
-    return writer.dropRows(new KeyBounds(startKey, endKey));
+    return writer.dropRows(new KeyBounds(startKey, endKey), condition);
   }
 
   /**

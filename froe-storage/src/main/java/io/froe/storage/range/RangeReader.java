@@ -61,7 +61,7 @@ final class RangeReader {
 
   private RowResolver createResolver(RangeView view, ReadHints hints)
       throws RangeUnavailableException {
-    long counter = core.getVisibleCounter();
+    long counter = core.getReadCounter();
     core.checkServing();
     return core.createResolver(view, counter, hints);
   }

@@ -19,6 +19,7 @@ import io.froe.simulation.FileOperation;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.range.state.CommitCondition;
 import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.range.write.RowPredicate;
 import io.froe.storage.row.Cell;
@@ -89,7 +90,8 @@ class ConditionalWriteTest extends RangeTestBase {
     fixture.mutateRow(range, "a", setCell(futureMicros, "x"));
     List<ReadModifyWriteRule> rules = List.of(createAppend("y"), createAppend("z"));
     simulation.await(
-        range.readModifyWrite(toBytes("a"), rules, null, new ReadBudget(ReadMode.CACHED_ONLY)));
+        range.readModifyWrite(
+            toBytes("a"), rules, null, new ReadBudget(ReadMode.CACHED_ONLY), CommitCondition.NONE));
 
     assertThat(readCells(range, "a"))
         .containsExactly(new Cell("data", ByteString.EMPTY, futureMicros, toBytes("xyz")));
@@ -115,7 +117,8 @@ class ConditionalWriteTest extends RangeTestBase {
                     toBytes("a"),
                     List.of(createAppend("x")),
                     null,
-                    new ReadBudget(ReadMode.CACHED_ONLY)))
+                    new ReadBudget(ReadMode.CACHED_ONLY),
+                    CommitCondition.NONE))
         .isInstanceOf(WouldBlockException.class);
     Breakpoint fileRead = fixture.hdfs.addBreakpoint(FileOperation.READ, "/data/");
     CompletableFuture<Long> first = startBlockingIncrement(range);
@@ -152,7 +155,7 @@ class ConditionalWriteTest extends RangeTestBase {
     Breakpoint fileRead = fixture.hdfs.addBreakpoint(FileOperation.READ, "/data/");
     CompletableFuture<Long> increment = startBlockingIncrement(range);
     runUntilReached(fileRead);
-    simulation.await(range.dropRows(ByteString.EMPTY, ByteString.EMPTY));
+    simulation.await(range.dropRows(ByteString.EMPTY, ByteString.EMPTY, CommitCondition.NONE));
     fileRead.resume();
 
     assertThat(simulation.await(increment)).isEqualTo(1);
@@ -203,7 +206,8 @@ class ConditionalWriteTest extends RangeTestBase {
         List.of(deleteRow()),
         List.of(),
         null,
-        new ReadBudget(ReadMode.CACHED_ONLY));
+        new ReadBudget(ReadMode.CACHED_ONLY),
+        CommitCondition.NONE);
   }
 
   private Range createRangeWithUncachedCounter() throws Exception {
@@ -236,6 +240,7 @@ class ConditionalWriteTest extends RangeTestBase {
         List.of(setCell(1000, newValue)),
         List.of(),
         null,
-        new ReadBudget(ReadMode.BLOCKING));
+        new ReadBudget(ReadMode.BLOCKING),
+        CommitCondition.NONE);
   }
 }

@@ -10,6 +10,7 @@ import com.google.bigtable.admin.v2.GcRule;
 import com.google.protobuf.ByteString;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.ApiLimits;
+import io.froe.storage.range.state.CommitCondition;
 import io.froe.storage.range.state.KeySampler;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
@@ -72,7 +73,7 @@ class LongKeyTest extends RangeTestBase {
 
     for (Range range : ranges) {
       simulation.await(range.setSchema(fixture.getSchema()));
-      simulation.await(range.dropRows(toBytes("b"), toBytes("d")));
+      simulation.await(range.dropRows(toBytes("b"), toBytes("d"), CommitCondition.NONE));
       Range recovered = fixture.crashAndRecover(range);
       recovered.flush();
       recovered.compact(true);
@@ -86,7 +87,7 @@ class LongKeyTest extends RangeTestBase {
   void keepsTheLongestRowBeforeAnOverlongStartOfADrop() throws Exception {
     Range range = createRangeWithRows();
 
-    simulation.await(range.dropRows(toBytes(OVERLONG_KEY), ByteString.EMPTY));
+    simulation.await(range.dropRows(toBytes(OVERLONG_KEY), ByteString.EMPTY, CommitCondition.NONE));
 
     assertThat(scanValues(fixture.crashAndRecover(range)))
         .containsExactly("a=1", LONGEST_ROW_KEY + "=2");

@@ -23,6 +23,7 @@ import io.froe.storage.range.RangeFixture.Server;
 import io.froe.storage.range.context.RangeSettings;
 import io.froe.storage.range.maintenance.CompactionPolicy;
 import io.froe.storage.range.maintenance.FileSummary;
+import io.froe.storage.range.state.CommitCondition;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.RowCursor;
@@ -176,7 +177,8 @@ class RangeCompactionTest extends RangeTestBase {
     var table = fixture.getSchema().getDescriptor().toBuilder();
     simulation.await(
         switch (change) {
-          case "dropped rows" -> range.dropRows(ByteString.EMPTY, ByteString.EMPTY);
+          case "dropped rows" ->
+              range.dropRows(ByteString.EMPTY, ByteString.EMPTY, CommitCondition.NONE);
           case "stricter rule" -> range.setSchema(fixture.changeGcRule(rule.build()));
           default ->
               range.setSchema(new TableSchema(table.removeFamilies(0).setSchemaVersion(2).build()));
@@ -219,7 +221,7 @@ class RangeCompactionTest extends RangeTestBase {
     parent.close();
     List<Long> childIds = fixture.catalog.splitRange(1, toBytes("m"));
     Range left = fixture.startServer().openRange(childIds.get(0));
-    simulation.await(left.dropRows(ByteString.EMPTY, ByteString.EMPTY));
+    simulation.await(left.dropRows(ByteString.EMPTY, ByteString.EMPTY, CommitCondition.NONE));
     left.compact(true);
     left.close();
     Range merged =

@@ -28,6 +28,7 @@ import io.froe.storage.edit.EditReader;
 import io.froe.storage.memtable.Memtable;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.maintenance.TaskMutex;
+import io.froe.storage.range.state.CommitCondition;
 import io.froe.storage.range.state.RangeStatistics;
 import io.froe.storage.range.state.RecoveredRun;
 import io.froe.storage.range.state.WriteOutcome;
@@ -260,7 +261,8 @@ final class RangeFixture implements AutoCloseable {
       Range range, String key, @Nullable WriteToken token, ReadMode mode) throws Exception {
     ReadModifyWriteRule rule =
         ReadModifyWriteRule.newBuilder().setFamilyName("data").setIncrementAmount(1).build();
-    return range.readModifyWrite(toBytes(key), List.of(rule), token, new ReadBudget(mode));
+    return range.readModifyWrite(
+        toBytes(key), List.of(rule), token, new ReadBudget(mode), CommitCondition.NONE);
   }
 
   static long getCounterValue(ReadModifyWriteRowResponse response) {

@@ -20,6 +20,7 @@ import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.context.RangeSettings;
+import io.froe.storage.range.state.CommitCondition;
 import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
@@ -338,6 +339,7 @@ class RangeTokenTest extends RangeTestBase {
             List.of(deleteRow()),
             List.of(),
             token,
-            new ReadBudget(ReadMode.BLOCKING)));
+            new ReadBudget(ReadMode.BLOCKING),
+            CommitCondition.NONE));
   }
 }

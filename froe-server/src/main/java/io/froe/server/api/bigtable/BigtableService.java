@@ -30,6 +30,8 @@ import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.server.api.stream.PacedStream;
 import io.froe.server.api.stream.StalledScans;
+import io.froe.transport.CallerConfirmer;
+import io.froe.transport.CallerLease;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -74,7 +76,11 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
   public void mutateRow(MutateRowRequest request, StreamObserver<MutateRowResponse> observer) {
     if (checkTarget(request.getTableName(), request.getAuthorizedViewName(), observer)) {
       sendResult(
-          dispatcher.writeRow(request, deadlines.computeDeadline(), /* isCoalesced= */ true),
+          dispatcher.writeRow(
+              request,
+              deadlines.computeDeadline(),
+              CallerConfirmer.findLease(),
+              /* isCoalesced= */ true),
           unused -> MutateRowResponse.getDefaultInstance(),
           !request.getIdempotency().getToken().isEmpty(),
           observer);
@@ -102,6 +108,7 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
       return;
     }
     long deadlineNanos = deadlines.computeDeadline();
+    CallerLease callerLease = CallerConfirmer.findLease();
     CompletableFuture<Void> cancellation = new CompletableFuture<>();
     setCancelHandler(observer, () -> cancellation.complete(null));
     MutateRowsStream stream = new MutateRowsStream(environment, request, observer);
@@ -115,7 +122,11 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
           }
           CompletableFuture<Void> completion =
               dispatcher.writeEntries(
-                  request.getTableName(), request.getEntriesList(), deadlineNanos, stream);
+                  request.getTableName(),
+                  request.getEntriesList(),
+                  deadlineNanos,
+                  callerLease,
+                  stream);
           completion.thenRun(stream::endStream);
           cancellation.thenRun(() -> completion.cancel(false));
         });
@@ -203,7 +214,8 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
       Function<RangeResponse, R> converter,
       StreamObserver<R> observer) {
     sendResult(
-        dispatcher.executeRequest(request.build(), deadlines.computeDeadline()),
+        dispatcher.executeRequest(
+            request.build(), deadlines.computeDeadline(), CallerConfirmer.findLease()),
         converter,
         /* hasToken= */ false,
         observer);

@@ -2,8 +2,8 @@ package io.froe.server.api.bigtable;
 
 import com.google.bigtable.admin.v2.DropRowRangeRequest;
 import com.google.protobuf.ByteString;
-import com.google.rpc.Code;
 import io.froe.client.dispatch.Dispatcher;
+import io.froe.client.routing.TableRoutes;
 import io.froe.client.status.FroeException;
 import io.froe.protocol.KeyInterval;
 import io.froe.protocol.RangeRequest;
@@ -11,10 +11,17 @@ import io.froe.protocol.RangeResponse;
 import io.froe.protocol.keys.RowKeys;
 import io.froe.runtime.Failures;
 import io.froe.storage.edit.ApiLimits;
+import io.froe.transport.CallerConfirmer;
+import io.froe.transport.CallerLease;
+import io.grpc.Context;
 import io.grpc.Status;
+import java.util.Queue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes DropRowRange as one logged edit in each range that it covers.
@@ -53,9 +60,9 @@ public final class RowDropper {
             .setStartKey(prefix)
             .setEndKey(RowKeys.getPrefixEnd(prefix))
             .build();
-    return dispatcher
-        .awaitTable(request.getName(), execution.deadlineSupplier.getAsLong())
-        .thenCompose(table -> RangeFanOut.sendRequests(table, interval, execution::dropInterval))
+    Context.current().addListener(context -> execution.cancelRequests(), Runnable::run);
+    return execution
+        .dropInCurrentTable(interval)
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(execution.convertFailure(failure).asException()));
@@ -65,19 +72,63 @@ public final class RowDropper {
     private final String tableName;
     private final LongSupplier deadlineSupplier;
     private final AtomicBoolean hasDroppedRows = new AtomicBoolean();
+    private final @Nullable CallerLease callerLease = CallerConfirmer.findLease();
+    private final Queue<CompletableFuture<?>> pendingRequests = new ConcurrentLinkedQueue<>();
+    private volatile boolean isCancelled;
 
     Execution(String tableName, LongSupplier deadlineSupplier) {
       this.tableName = tableName;
       this.deadlineSupplier = deadlineSupplier;
     }
 
-    private CompletableFuture<ByteString> dropInterval(KeyInterval interval) {
+    /**
+     * Starts again if its routes were those of a deleted table, in which it has dropped nothing.
+     */
+    CompletableFuture<Void> dropInCurrentTable(KeyInterval interval) {
       return dispatcher
-          .executeRequest(
-              RangeRequest.newBuilder().setTableName(tableName).setDropRows(interval).build(),
-              deadlineSupplier.getAsLong())
+          .awaitTable(tableName, deadlineSupplier.getAsLong())
+          .thenCompose(
+              table ->
+                  RangeFanOut.sendRequests(
+                          table, interval, part -> dropInterval(table.getTable().getId(), part))
+                      .exceptionallyCompose(
+                          failure ->
+                              isReplaced(table) && !hasDroppedRows.get() && !isCancelled
+                                  ? dropInCurrentTable(interval)
+                                  : CompletableFuture.failedFuture(failure)));
+    }
+
+    void cancelRequests() {
+      isCancelled = true;
+      pendingRequests.forEach(request -> request.cancel(false));
+    }
+
+    private boolean isReplaced(TableRoutes table) {
+      TableRoutes current = dispatcher.getRoutingTable().findTable(tableName);
+      return current != null && current.getTable().getId() != table.getTable().getId();
+    }
+
+    private CompletableFuture<ByteString> dropInterval(long tableId, KeyInterval interval) {
+      if (isCancelled) {
+        return CompletableFuture.failedFuture(new CancellationException());
+      }
+      CompletableFuture<RangeResponse> request =
+          dispatcher.executeRequest(
+              RangeRequest.newBuilder()
+                  .setTableName(tableName)
+                  .setTableId(tableId)
+                  .setDropRows(interval)
+                  .build(),
+              deadlineSupplier.getAsLong(),
+              callerLease);
+      pendingRequests.add(request);
+      if (isCancelled) {
+        request.cancel(false);
+      }
+      return request
           .whenComplete(
               (response, failure) -> {
+                pendingRequests.removeIf(CompletableFuture::isDone);
                 if (failure == null
                     || (Failures.unwrapFailure(failure) instanceof FroeException exception
                         && exception.isOutcomeUnknown())) {
@@ -89,7 +140,7 @@ public final class RowDropper {
 
     Status convertFailure(Throwable failure) {
       Status status = ApiStatuses.convertFailure(failure, /* hasToken= */ false);
-      return hasDroppedRows.get() && status.getCode().value() != Code.NOT_FOUND_VALUE
+      return hasDroppedRows.get()
           ? Status.UNKNOWN.withDescription(
               "only some ranges may have dropped their rows; repeat the call: "
                   + status.getDescription())

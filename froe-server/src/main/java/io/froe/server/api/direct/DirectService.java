@@ -7,6 +7,8 @@ import io.froe.client.dispatch.SharedStream;
 import io.froe.protocol.AwaitRangeRequest;
 import io.froe.protocol.AwaitRangeResponse;
 import io.froe.protocol.DirectServiceGrpc;
+import io.froe.protocol.GetClockRequest;
+import io.froe.protocol.GetClockResponse;
 import io.froe.protocol.NumberedPage;
 import io.froe.protocol.NumberedRead;
 import io.froe.protocol.NumberedWrite;
@@ -46,7 +48,18 @@ public final class DirectService extends DirectServiceGrpc.DirectServiceImplBase
 
   @Override
   public void writeRows(WriteRowsRequest request, StreamObserver<WriteRowsResponse> observer) {
-    sendResponse(owner.writeRows(request), observer);
+    sendResponse(
+        owner
+            .writeRows(request)
+            .thenApply(
+                response -> response.toBuilder().setClockNanos(owner.getClockNanos()).build()),
+        observer);
+  }
+
+  @Override
+  public void getClock(GetClockRequest request, StreamObserver<GetClockResponse> observer) {
+    observer.onNext(GetClockResponse.newBuilder().setClockNanos(owner.getClockNanos()).build());
+    observer.onCompleted();
   }
 
   @Override
@@ -95,7 +108,10 @@ public final class DirectService extends DirectServiceGrpc.DirectServiceImplBase
         .thenApply(
             response -> {
               writeMetrics.recordRequest(tableName, RequestLabels.getStatus(response), startNanos);
-              return response.toBuilder().setNumber(number).build();
+              return response.toBuilder()
+                  .setNumber(number)
+                  .setClockNanos(owner.getClockNanos())
+                  .build();
             });
   }
 
@@ -124,7 +140,12 @@ public final class DirectService extends DirectServiceGrpc.DirectServiceImplBase
   private void executeRequest(
       RangeRequest request, MethodDescriptor<?, ?> method, StreamObserver<RangeResponse> observer) {
     if (checkMethod(request, method, observer)) {
-      sendResponse(owner.executeRequest(request, Context.current()::isCancelled), observer);
+      sendResponse(
+          owner
+              .executeRequest(request, Context.current()::isCancelled)
+              .thenApply(
+                  response -> response.toBuilder().setClockNanos(owner.getClockNanos()).build()),
+          observer);
     }
   }
 

@@ -9,7 +9,9 @@ import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import io.froe.client.dispatch.HeapSizes;
 import io.froe.client.dispatch.OwnerConnection;
+import io.froe.client.routing.RoutingTable;
 import io.froe.client.scan.KeyIntervals;
+import io.froe.protocol.AttemptValidity;
 import io.froe.protocol.AwaitRangeRequest;
 import io.froe.protocol.AwaitRangeResponse;
 import io.froe.protocol.IntervalSize;
@@ -21,6 +23,7 @@ import io.froe.protocol.ScanRequest;
 import io.froe.protocol.WriteRowsRequest;
 import io.froe.protocol.WriteRowsResponse;
 import io.froe.protocol.keys.RowKeys;
+import io.froe.runtime.CancellableFutures;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.memory.MemoryBudget;
@@ -32,6 +35,7 @@ import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.ApiLimits;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.Range;
+import io.froe.storage.range.state.CommitCondition;
 import io.froe.storage.range.state.RangeUnavailableException;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.TableSchema;
@@ -60,6 +64,7 @@ public final class LocalOwner implements OwnerConnection {
 
   private final Environment environment;
   private final RangeHost host;
+  private final RoutingTable routingTable;
   private final StalledScans stalledScans;
   private final PageReader.Limits pageLimits;
   private final RequestScheduler scheduler;
@@ -70,7 +75,12 @@ public final class LocalOwner implements OwnerConnection {
   private final Counter conditionalWriteCounter;
 
   public LocalOwner(
-      Environment environment, Settings settings, RangeHost host, StalledScans stalledScans) {
+      Environment environment,
+      Settings settings,
+      RangeHost host,
+      RoutingTable routingTable,
+      StalledScans stalledScans) {
+    this.routingTable = routingTable;
     this.stalledScans = stalledScans;
     this.environment = environment;
     this.host = host;
@@ -98,7 +108,11 @@ public final class LocalOwner implements OwnerConnection {
   public CompletableFuture<WriteRowsResponse> writeRows(WriteRowsRequest request) {
     entryCounter.increment(request.getEntriesCount());
     WriteRowsHandler writer =
-        new WriteRowsHandler(host, request.getEntriesCount(), environment.getWallMicros());
+        new WriteRowsHandler(
+            host,
+            request.getEntriesCount(),
+            environment.getWallMicros(),
+            createCondition(request.getValidity(), () -> false));
     if (!host.isOverloaded()) {
       return writer.writeEntries(request);
     }
@@ -114,18 +128,28 @@ public final class LocalOwner implements OwnerConnection {
 
   @Override
   public CompletableFuture<RangeResponse> executeRequest(RangeRequest request) {
-    return executeRequest(request, () -> false);
+    if (request.hasScan()) {
+      return executeRequest(request, () -> false);
+    }
+    // A write that waits for capacity returns a derived future.
+    CompletableFuture<Void> cancellation = new CompletableFuture<>();
+    CompletableFuture<RangeResponse> response = executeRequest(request, cancellation::isCancelled);
+    CancellableFutures.propagateCancellation(response, cancellation);
+    return response;
   }
 
   /** Executes {@code request}, and stops its work once {@code isCancelled} returns true. */
   CompletableFuture<RangeResponse> executeRequest(
       RangeRequest request, BooleanSupplier isCancelled) {
-    if (request.hasDropRows()) {
-      return dropRows(request, isCancelled);
-    }
-    if (!request.hasCheckAndMutate() && !request.hasReadModifyWrite()) {
+    if (!request.hasCheckAndMutate() && !request.hasReadModifyWrite() && !request.hasDropRows()) {
       pageCounter.increment();
       return readPage(request, isCancelled, /* readsLargeRows= */ true);
+    }
+    if (!createCondition(request.getValidity(), isCancelled).allowsStart()) {
+      return reject(Rejections.EXPIRED);
+    }
+    if (request.hasDropRows()) {
+      return dropRows(request, isCancelled);
     }
     conditionalWriteCounter.increment();
     if (!host.isOverloaded()) {
@@ -153,6 +177,11 @@ public final class LocalOwner implements OwnerConnection {
     long millis = Math.min(Integer.toUnsignedLong(request.getTimeoutMillis()), MAX_AWAIT_MILLIS);
     return readiness.applyToEither(
         environment.createDelay(Duration.ofMillis(millis)), unused -> response);
+  }
+
+  /** Returns the clock to which an {@link AttemptValidity} refers. */
+  long getClockNanos() {
+    return environment.getMonotonicNanos();
   }
 
   /** Reads a page, but completes with an empty response instead of reading a very large row. */
@@ -237,7 +266,10 @@ public final class LocalOwner implements OwnerConnection {
         /* allowsLargeRows= */ true,
         budget ->
             range
-                .dropRows(interval.getStartKey(), KeyIntervals.getEndKey(interval))
+                .dropRows(
+                    interval.getStartKey(),
+                    KeyIntervals.getEndKey(interval),
+                    createCondition(request.getValidity(), isCancelled))
                 .thenApply(unused -> response)
                 .exceptionally(Rejections::createLateResponse));
   }
@@ -253,6 +285,7 @@ public final class LocalOwner implements OwnerConnection {
       return reject(Rejections.WRONG_OWNER);
     }
     WriteToken token = WriteTokens.findToken(request.getToken(), 0);
+    CommitCondition condition = createCondition(request.getValidity(), isCancelled);
     return scheduler.runRequest(
         range,
         request,
@@ -263,19 +296,24 @@ public final class LocalOwner implements OwnerConnection {
           budget.consumeSteps(request.getSerializedSize() / REQUEST_BYTES_PER_STEP);
           CompletableFuture<RangeResponse> response =
               request.hasCheckAndMutate()
-                  ? checkAndMutate(range, request.getCheckAndMutate(), token, budget)
-                  : readModifyWrite(range, request.getReadModifyWrite(), token, budget);
+                  ? checkAndMutate(range, request.getCheckAndMutate(), token, budget, condition)
+                  : readModifyWrite(range, request.getReadModifyWrite(), token, budget, condition);
           return response.exceptionally(Rejections::createLateResponse);
         });
   }
 
   private CompletableFuture<RangeResponse> checkAndMutate(
-      Range range, CheckAndMutateRowRequest request, @Nullable WriteToken token, ReadBudget budget)
+      Range range,
+      CheckAndMutateRowRequest request,
+      @Nullable WriteToken token,
+      ReadBudget budget,
+      CommitCondition condition)
       throws InvalidRequestException, RangeUnavailableException, IOException {
+    TableSchema schema = range.getSchema();
     CompiledFilter filter =
         CompiledFilter.compile(
             request.getPredicateFilter(),
-            range.getSchema(),
+            schema,
             environment::nextRandomLong,
             environment::getMonotonicNanos,
             budget);
@@ -287,7 +325,9 @@ public final class LocalOwner implements OwnerConnection {
             request.getTrueMutationsList(),
             request.getFalseMutationsList(),
             token,
-            budget)
+            budget,
+            // The filter names the families of its own version of the schema.
+            () -> range.getSchema().getVersion() == schema.getVersion() && condition.allowsCommit())
         .thenApply(
             isMatched ->
                 RangeResponse.newBuilder()
@@ -297,10 +337,14 @@ public final class LocalOwner implements OwnerConnection {
   }
 
   private static CompletableFuture<RangeResponse> readModifyWrite(
-      Range range, ReadModifyWriteRowRequest request, @Nullable WriteToken token, ReadBudget budget)
+      Range range,
+      ReadModifyWriteRowRequest request,
+      @Nullable WriteToken token,
+      ReadBudget budget,
+      CommitCondition condition)
       throws InvalidRequestException, RangeUnavailableException, IOException {
     return range
-        .readModifyWrite(request.getRowKey(), request.getRulesList(), token, budget)
+        .readModifyWrite(request.getRowKey(), request.getRulesList(), token, budget, condition)
         .thenApply(response -> RangeResponse.newBuilder().setReadModifyWrite(response).build());
   }
 
@@ -335,8 +379,14 @@ public final class LocalOwner implements OwnerConnection {
             failure == null ? response : Rejections.createResponse(Rejections.WRONG_OWNER));
   }
 
+  private AttemptCondition createCondition(AttemptValidity validity, BooleanSupplier isCancelled) {
+    return new AttemptCondition(environment, routingTable, validity, isCancelled);
+  }
+
   private @Nullable Range findRange(RangeRequest request, ByteString key) {
-    TableSchema table = host.findTable(request.getTableName());
+    TableSchema table =
+        host.findTable(
+            request.getTableName(), request.getTableId(), request.getValidity().getOwner());
     return table == null ? null : host.findRange(table.getTableId(), key);
   }
 

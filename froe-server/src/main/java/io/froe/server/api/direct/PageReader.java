@@ -25,6 +25,7 @@ import io.froe.storage.row.MemoryShortageException;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.Row;
 import io.froe.storage.row.RowCursor;
+import io.froe.storage.row.TableSchema;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ final class PageReader {
   private final ChunkWriter writer;
 
   private @Nullable CompiledFilter compiledFilter;
+  private long filterSchemaVersion;
   private int intervalIndex;
   private @Nullable ByteString lastKey;
   private boolean isLastRowRemoved;
@@ -154,6 +156,7 @@ final class PageReader {
         }
       }
       Row row = range.readRow(interval.getStartKey(), getFilter(budget).getHints(), budget);
+      range.checkSchemaVersion(filterSchemaVersion);
       return addRow(row == null ? new Row(interval.getStartKey(), List.of()) : row, budget);
     }
     try (RowCursor cursor = openCursor(interval, budget)) {
@@ -168,12 +171,21 @@ final class PageReader {
 
   private RowCursor openCursor(KeyInterval interval, ReadBudget budget)
       throws RangeUnavailableException, IOException {
-    return range.scanRows(
-        interval.getStartKey(),
-        KeyIntervals.getEndKey(interval),
-        request.getIsReversed() && !interval.getIsSingleRow(),
-        getFilter(budget).getHints(),
-        budget);
+    RowCursor cursor =
+        range.scanRows(
+            interval.getStartKey(),
+            KeyIntervals.getEndKey(interval),
+            request.getIsReversed() && !interval.getIsSingleRow(),
+            getFilter(budget).getHints(),
+            budget);
+    try {
+      // The version never decreases, so the cursor has the schema of the filter.
+      range.checkSchemaVersion(filterSchemaVersion);
+      return cursor;
+    } catch (RangeUnavailableException e) {
+      cursor.close();
+      throw e;
+    }
   }
 
   private boolean finishCopiedRow(ByteString key, long startBytes) throws InvalidRequestException {
@@ -224,10 +236,12 @@ final class PageReader {
 
   private CompiledFilter getFilter(ReadBudget budget) throws IOException {
     if (compiledFilter == null) {
+      TableSchema schema = range.getSchema();
+      filterSchemaVersion = schema.getVersion();
       compiledFilter =
           CompiledFilter.compile(
               request.getFilter(),
-              range.getSchema(),
+              schema,
               environment::nextRandomLong,
               environment::getMonotonicNanos,
               budget);
@@ -301,6 +315,7 @@ final class PageReader {
         ScanPage.newBuilder()
             .setRows(RowList.newBuilder().addAllParts(writer.finishParts()))
             .setRowCount(writer.getRowCount())
+            .setTableId(range.getDescriptor().getTableId())
             .setResumeKey(resumeKey);
     writer.releaseParts();
     if (!resumeKey.isEmpty() && isLastRowRemoved && lastKey != null) {

@@ -24,6 +24,11 @@ final class Rejections {
   static final Rejection AWAITING_REPLAY =
       createRejection(Rejection.Reason.AWAITING_REPLAY, "the range is recovering");
 
+  static final Rejection EXPIRED =
+      createRejection(
+          Rejection.Reason.EXPIRED,
+          "the request reached its range too late, or from a server that has left the cluster");
+
   private static final Logger logger = LoggerFactory.getLogger(Rejections.class);
 
   private Rejections() {}
@@ -39,6 +44,7 @@ final class Rejections {
   static Rejection convertOutcome(WriteOutcome outcome) {
     return switch (outcome) {
       case NOT_READY -> AWAITING_REPLAY;
+      case EXPIRED -> EXPIRED;
       case TIME_UNCONFIRMED ->
           createUnavailable(
               "the table has a max-age rule, and waits until most servers run and agree on the time");

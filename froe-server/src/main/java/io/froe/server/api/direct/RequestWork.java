@@ -22,6 +22,8 @@ final class RequestWork {
         .clearToken()
         .clearTimeoutMillis()
         .clearRangeKey()
+        .clearValidity()
+        .clearTableId()
         .build()
         .writeTo(Funnels.asOutputStream(hasher));
     ByteString key = getFirstKey(request);

@@ -31,10 +31,12 @@ final class WriteRowsHandler {
   private final RangeHost host;
   private final int entryCount;
   private final long nowMicros;
+  private final AttemptCondition condition;
   private final Map<Rejection, RejectedEntries.Builder> entriesByRejection = new LinkedHashMap<>();
   private final BitSet isRejectedByIndex = new BitSet(0);
 
-  WriteRowsHandler(RangeHost host, int entryCount, long nowMicros) {
+  WriteRowsHandler(RangeHost host, int entryCount, long nowMicros, AttemptCondition condition) {
+    this.condition = condition;
     this.host = host;
     this.entryCount = entryCount;
     this.nowMicros = nowMicros;
@@ -42,7 +44,9 @@ final class WriteRowsHandler {
 
   /** Does not retain {@code request}, which no budget counts during the wait for the log. */
   CompletableFuture<WriteRowsResponse> writeEntries(WriteRowsRequest request) {
-    TableSchema table = host.findTable(request.getTableName());
+    TableSchema table =
+        host.findTable(
+            request.getTableName(), request.getTableId(), request.getValidity().getOwner());
     if (table == null) {
       return CompletableFuture.completedFuture(rejectRemainingEntries(Rejections.WRONG_OWNER));
     }
@@ -57,6 +61,7 @@ final class WriteRowsHandler {
         run = runs.next();
         runStartIndex = index;
       }
+      condition.selectEntry(index);
       WriteToken token = WriteTokens.findToken(run, index - runStartIndex);
       Rejection rejection = addEntry(batch, table, request.getEntries(index), cells, token);
       if (rejection != null) {
@@ -127,7 +132,12 @@ final class WriteRowsHandler {
               : WriteTokens.convertExternalToken(entry, nowMicros);
       WriteOutcome outcome =
           batch.add(
-              range, entry.getRowKey(), entry.getMutationsList(), isCompact ? cells : null, token);
+              range,
+              entry.getRowKey(),
+              entry.getMutationsList(),
+              isCompact ? cells : null,
+              token,
+              condition);
       return outcome == WriteOutcome.ACCEPTED ? null : Rejections.convertOutcome(outcome);
     } catch (IOException e) {
       return Rejections.convertException(

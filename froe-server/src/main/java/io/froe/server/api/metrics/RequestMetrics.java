@@ -48,9 +48,10 @@ public final class RequestMetrics {
       String api, ServerServiceDefinition service, UnaryOperator<ServerServiceDefinition> guard) {
     Map<String, MethodMetrics> metricsByFullName = new HashMap<>();
     for (MethodDescriptor<?, ?> method : service.getServiceDescriptor().getMethods()) {
-      // The duration of a shared stream or a long poll is no latency.
+      // The duration of a shared stream or a long poll is no latency, and GetClock has no table.
       if (method.getType().clientSendsOneMessage()
-          && !method.equals(DirectServiceGrpc.getAwaitRangeMethod())) {
+          && !method.equals(DirectServiceGrpc.getAwaitRangeMethod())
+          && !method.equals(DirectServiceGrpc.getGetClockMethod())) {
         metricsByFullName.put(
             method.getFullMethodName(),
             getMethodMetrics(api, String.valueOf(method.getBareMethodName())));

@@ -36,6 +36,9 @@ public final class RangeCore {
   private final AtomicLong readCount = new AtomicLong();
   private final AtomicLong visibleCounter = new AtomicLong();
 
+  /** The counter of the last change of GC rules, before which no read may start. */
+  private volatile long ruleChangeCounter;
+
   private volatile RangeState state;
   private volatile MutationTranslator translator;
 
@@ -68,6 +71,26 @@ public final class RangeCore {
 
   void publishSchema(TableSchema schema) {
     translator = createTranslator(context, schema);
+  }
+
+  /** Refuses a request that was prepared for another version of the schema. */
+  public void checkSchemaVersion(long version) throws RangeUnavailableException {
+    if (getSchema().getVersion() != version) {
+      throw new RangeUnavailableException(this, WriteOutcome.NOT_OWNED);
+    }
+  }
+
+  void publishRuleChange(long counter) {
+    ruleChangeCounter = counter;
+  }
+
+  /** Returns the visible counter, unless the schema's GC rules are not yet in force there. */
+  public long getReadCounter() throws RangeUnavailableException {
+    long counter = getVisibleCounter();
+    if (counter < ruleChangeCounter) {
+      throw new RangeUnavailableException(this, WriteOutcome.NOT_OWNED);
+    }
+    return counter;
   }
 
   public RangeState getState() {

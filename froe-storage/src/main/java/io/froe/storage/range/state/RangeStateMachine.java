@@ -58,6 +58,9 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
   private final RowTransactions transactions = new RowTransactions();
 
   @GuardedBy("lock")
+  private final RecentDrops recentDrops;
+
+  @GuardedBy("lock")
   private long lastCounter;
 
   @GuardedBy("lock")
@@ -82,6 +85,7 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
     tokens = new RangeTokens(core);
     earlyWrites = new EarlyWrites(context);
     timestamps = new ServerTimestamps(core);
+    recentDrops = new RecentDrops(context.getEnvironment().getMonotonicNanos());
   }
 
   /** Applies an edit that does not depend on the row's content, unless its token is known. */
@@ -111,6 +115,12 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
         context.getEnvironment().reachProbe("range.write-to-reserved-row");
         return WriteOutcome.NOT_READY;
       }
+      if (workspace.schemaVersion != core.getSchema().getVersion()) {
+        return WriteOutcome.NOT_OWNED;
+      }
+      if (!workspace.condition.allowsCommit()) {
+        return WriteOutcome.EXPIRED;
+      }
       transactions.invalidateRow(rowKey);
       appendEdit(workspace, edit, edit.needsServerTimestamp() ? timestamps.getNextTimestamp() : 0);
     }
@@ -118,7 +128,7 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
   }
 
   /** Deletes the rows in {@code interval}; returns false if it is empty. */
-  public boolean dropRows(EditWorkspace workspace, KeyBounds interval)
+  public boolean dropRows(EditWorkspace workspace, KeyBounds interval, CommitCondition condition)
       throws RangeUnavailableException {
     synchronized (lock) {
       core.checkServing();
@@ -126,7 +136,12 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
       if (interval.isEmpty()) {
         return false;
       }
+      if (!condition.allowsCommit()
+          || !condition.wasAwaitedAt(recentDrops.findLastDropNanos(interval))) {
+        throw new RangeUnavailableException(core, WriteOutcome.EXPIRED);
+      }
       appendRangeEdit(workspace, EntryType.DROP_ROW_RANGE, interval, 0);
+      recentDrops.addDrop(interval, context.getEnvironment().getMonotonicNanos());
       return true;
     }
   }
@@ -142,6 +157,7 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
       }
       loggedSchemaVersion = schema.getVersion();
       appendRangeEdit(workspace, EntryType.GC_RULE_CHANGE, core.getBounds(), loggedSchemaVersion);
+      core.publishRuleChange(lastCounter);
       return true;
     }
   }
@@ -192,6 +208,10 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
       ByteString earlierResult = findEarlierResult(workspace, transaction.token);
       if (earlierResult != null) {
         return earlierResult;
+      }
+      core.checkSchemaVersion(workspace.schemaVersion);
+      if (!workspace.condition.allowsCommit()) {
+        throw new RangeUnavailableException(core, WriteOutcome.EXPIRED);
       }
       if (edit.getMutationCount() > 0) {
         if (transactions.findReservation(transaction.rowKey) != null) {

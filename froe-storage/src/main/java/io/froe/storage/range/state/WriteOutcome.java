@@ -8,6 +8,11 @@ public enum WriteOutcome {
   NOT_READY,
   /** Not applied: the table has a max-age rule, and the servers have not confirmed the time. */
   TIME_UNCONFIRMED,
-  /** Not applied: the range has stopped serving on this server, or does not contain the row. */
+  /** Not applied: its {@link CommitCondition} does not hold. */
+  EXPIRED,
+  /**
+   * Not applied: the range has stopped serving on this server or does not contain the row, or its
+   * schema is changing.
+   */
   NOT_OWNED
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.range.state.CommitCondition;
 import io.froe.storage.range.state.EditWorkspace;
 import io.froe.storage.range.state.RangeCore;
 import io.froe.storage.range.state.RangeStateMachine;
@@ -14,6 +15,7 @@ import io.froe.storage.range.state.TransactionStart;
 import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
+import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.WriteToken;
 import java.io.IOException;
 import java.time.Duration;
@@ -46,10 +48,13 @@ public final class ConditionalWriter {
     this.writer = writer;
   }
 
+  /** Executes {@code operation}, which was built with {@code schema}. */
   public <R> CompletableFuture<R> executeOperation(
       ByteString rowKey,
       ConditionalOperation<R> operation,
+      TableSchema schema,
       @Nullable WriteToken token,
+      CommitCondition condition,
       ReadBudget budget)
       throws InvalidRequestException, RangeUnavailableException, IOException {
     core.checkContainsRow(rowKey.toByteArray());
@@ -58,6 +63,7 @@ public final class ConditionalWriter {
           core.getContext(), token, core.getContext().getEnvironment().getWallMicros());
     }
     EditWorkspace workspace = new EditWorkspace();
+    workspace.setPreconditions(schema, condition);
     boolean mayBlock = budget.getMode() != ReadMode.CACHED_ONLY;
     CompletableFuture<Void> timeout = null;
     for (int attempt = 0; mayBlock || attempt < MAX_OPTIMISTIC_ATTEMPTS; attempt++) {

@@ -6,7 +6,9 @@ import io.froe.protocol.cells.CompactCellReader;
 import io.froe.storage.edit.ApiLimits;
 import io.froe.storage.edit.EditEncoder;
 import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.edit.MutationTranslator;
 import io.froe.storage.range.file.KeyBounds;
+import io.froe.storage.range.state.CommitCondition;
 import io.froe.storage.range.state.EditWorkspace;
 import io.froe.storage.range.state.RangeCore;
 import io.froe.storage.range.state.RangeStateMachine;
@@ -38,19 +40,22 @@ public final class RangeWriter {
       ByteString rowKey,
       List<Mutation> mutations,
       @Nullable CompactCellReader compactCells,
-      @Nullable WriteToken token)
+      @Nullable WriteToken token,
+      CommitCondition condition)
       throws InvalidRequestException {
     ApiLimits.checkRowKey(rowKey);
 
+    MutationTranslator translator = core.getTranslator();
+    workspace.setPreconditions(translator.getSchema(), condition);
     EditEncoder edit = workspace.getEdit();
     edit.beginEdit(rowKey, token, ByteString.EMPTY);
     // Read first, because the encoding of a time-range delete records the time.
     boolean lacksTime = core.lacksTime();
     if (compactCells == null) {
       ApiLimits.checkMutationCount("mutations", mutations.size());
-      core.getTranslator().addMutations(mutations, edit);
+      translator.addMutations(mutations, edit);
     } else {
-      core.getTranslator().addCompactCells(compactCells, edit);
+      translator.addCompactCells(compactCells, edit);
     }
     if (!core.getBounds().containsKey(edit.getBuffer(), edit.getRowOffset(), rowKey.size())) {
       return WriteOutcome.NOT_OWNED;
@@ -59,9 +64,10 @@ public final class RangeWriter {
   }
 
   /** Deletes the range's rows within {@code interval}. */
-  public CompletableFuture<Void> dropRows(KeyBounds interval) throws RangeUnavailableException {
+  public CompletableFuture<Void> dropRows(KeyBounds interval, CommitCondition condition)
+      throws RangeUnavailableException {
     EditWorkspace workspace = new EditWorkspace();
-    return stateMachine.dropRows(workspace, core.getBounds().intersectWith(interval))
+    return stateMachine.dropRows(workspace, core.getBounds().intersectWith(interval), condition)
         ? awaitVisible(workspace)
         : CompletableFuture.completedFuture(null);
   }

@@ -1,0 +1,81 @@
+package io.froe.client.dispatch;
+
+import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
+import io.froe.protocol.AttemptValidity;
+import io.froe.transport.CallerLease;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Decides until when one owner may apply each attempt of a write: not after its call's deadline,
+ * nor after the attempt is abandoned, nor after the lease of a remote caller. All times are this
+ * process's.
+ */
+final class AttemptValidities {
+  /** A large call extends its lease by the time of its transfer at 10 MB/s. */
+  private static final int NANOS_PER_BYTE = 100;
+
+  private static final long FIRST_EXTENSION_NANOS = Duration.ofMillis(250).toNanos();
+  private static final int MAX_EXTENSION_DOUBLINGS = 10;
+
+  private final long ownerIncarnation;
+  private final long attemptTimeoutNanos;
+
+  AttemptValidities(long ownerIncarnation, long attemptTimeoutNanos) {
+    this.ownerIncarnation = ownerIncarnation;
+    this.attemptTimeoutNanos = attemptTimeoutNanos;
+  }
+
+  /** Returns the time from {@code nanos} until the caller may have repeated the call elsewhere. */
+  static long getRemainingLeaseNanos(Call call, long nanos) {
+    return call.callerLease == null
+        ? call.deadlineNanos - nanos
+        : call.callerLease.getExpiryNanos() - nanos + NANOS_PER_BYTE * call.memoryBytes;
+  }
+
+  AttemptValidity startBatch(List<WriteCall.Entry> entries, long nowNanos) {
+    AttemptValidity.Builder validity = createValidity(nowNanos);
+    for (WriteCall.Entry entry : entries) {
+      validity.addTimeoutsMillis(startAttempt(entry, nowNanos));
+    }
+    return validity.build();
+  }
+
+  AttemptValidity startRequest(Operation request, long nowNanos) {
+    CallerLease lease = request.getCall().callerLease;
+    long startNanos =
+        lease == null || request.isConditional() ? nowNanos : lease.getConfirmedNanos();
+    return createValidity(startNanos)
+        .addTimeoutsMillis(startAttempt(request, startNanos))
+        .setArrivalTimeoutMillis(convertTimeout(computeLeaseTimeout(request, startNanos)))
+        .build();
+  }
+
+  private AttemptValidity.Builder createValidity(long startNanos) {
+    return AttemptValidity.newBuilder().setOwner(ownerIncarnation).setStartNanos(startNanos);
+  }
+
+  /** A conditional write may compute for seconds, so the lease bounds only its arrival. */
+  private int startAttempt(Operation operation, long startNanos) {
+    long timeoutNanos =
+        Math.min(attemptTimeoutNanos, operation.getCall().deadlineNanos - startNanos);
+    if (!operation.isConditional()) {
+      timeoutNanos = Math.min(timeoutNanos, computeLeaseTimeout(operation, startNanos));
+    }
+    operation.attemptExpiryNanos = startNanos + timeoutNanos;
+    return convertTimeout(timeoutNanos);
+  }
+
+  /** A write whose attempts keep expiring gets more time, so that it passes a slow link. */
+  private static long computeLeaseTimeout(Operation operation, long startNanos) {
+    int doublingCount = Math.min(operation.expiredAttemptCount, MAX_EXTENSION_DOUBLINGS);
+    return LongMath.saturatedAdd(
+        getRemainingLeaseNanos(operation.getCall(), startNanos),
+        (FIRST_EXTENSION_NANOS << doublingCount) - FIRST_EXTENSION_NANOS);
+  }
+
+  private static int convertTimeout(long timeoutNanos) {
+    return Ints.saturatedCast(Math.max(0, OwnerClock.subtractDrift(timeoutNanos)) / 1_000_000);
+  }
+}

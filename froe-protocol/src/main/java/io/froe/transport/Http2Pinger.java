@@ -1,0 +1,72 @@
+package io.froe.transport;
+
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Exception;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2FrameListenerDecorator;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends pings on an accepted connection, for which gRPC has no API. One is unanswered at a time.
+ */
+final class Http2Pinger extends Http2FrameListenerDecorator implements CallerLease.Connection {
+  /** Differs from the payloads of gRPC's own pings. */
+  private static final long PAYLOAD = 0x66726f65;
+
+  private final ChannelHandlerContext context;
+  private final Http2ConnectionHandler handler;
+
+  /** Confined to the connection's thread. */
+  private @Nullable Runnable ackListener;
+
+  private Http2Pinger(ChannelHandlerContext context, Http2ConnectionHandler handler) {
+    super(handler.decoder().frameListener());
+    this.context = context;
+    this.handler = handler;
+  }
+
+  /** Must be called on the connection's thread, after its handshake. */
+  static Http2Pinger attachTo(Channel channel) {
+    Http2ConnectionHandler handler = channel.pipeline().get(Http2ConnectionHandler.class);
+    Http2Pinger pinger = new Http2Pinger(channel.pipeline().context(handler), handler);
+    handler.decoder().frameListener(pinger);
+    return pinger;
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void scheduleTask(Duration delay, Runnable task) {
+    context.executor().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void sendPing(Runnable newAckListener) {
+    context
+        .executor()
+        .execute(
+            () -> {
+              ackListener = newAckListener;
+              handler.encoder().writePing(context, /* ack= */ false, PAYLOAD, context.newPromise());
+              context.flush();
+            });
+  }
+
+  @Override
+  public void onPingAckRead(ChannelHandlerContext frameContext, long payload)
+      throws Http2Exception {
+    Runnable pendingListener = ackListener;
+    if (payload == PAYLOAD && pendingListener != null) {
+      ackListener = null;
+      pendingListener.run();
+    } else {
+      super.onPingAckRead(frameContext, payload);
+    }
+  }
+}
