@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +47,7 @@ public final class Coordinator {
   private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final int REACHABLE_STORE_LIMIT_FACTOR = 3;
   private static final Duration YIELD_DELAY = Duration.ofSeconds(5);
+  private static final Duration EVENT_THREAD_TIMEOUT = Duration.ofSeconds(15);
 
   /** Longer than a NameNode failover. */
   private static final Duration STORE_SILENCE_TIMEOUT = Duration.ofSeconds(15);
@@ -61,6 +63,7 @@ public final class Coordinator {
   private final Executor storeThread;
   private final Executor storeCheckThread;
   private volatile LockView lockView = LockView.UNREACHABLE;
+  private final AtomicInteger unansweredEventCount = new AtomicInteger();
   private int failedCheckCount;
   // The unfinished takeovers that were yielded since any coordinator was last seen active.
   private int yieldCount;
@@ -168,8 +171,22 @@ public final class Coordinator {
                   startTakeoverIfElected();
                 }));
     scheduleFollow();
-    environment.scheduleRepeatedly(
-        HEALTH_CHECK_INTERVAL, () -> eventThread.execute(this::yieldIfUnable));
+    environment.scheduleRepeatedly(HEALTH_CHECK_INTERVAL, this::checkEventThread);
+  }
+
+  /** Logs nothing, because a hung disk under the message log is one cause of a hung thread. */
+  private void checkEventThread() {
+    int unansweredCount = unansweredEventCount.getAndIncrement();
+    if (unansweredCount == 0) {
+      eventThread.execute(
+          () -> {
+            unansweredEventCount.set(0);
+            yieldIfUnable();
+          });
+    } else if (HEALTH_CHECK_INTERVAL.multipliedBy(unansweredCount).compareTo(EVENT_THREAD_TIMEOUT)
+        >= 0) {
+      lockService.yieldLeadership();
+    }
   }
 
   /**

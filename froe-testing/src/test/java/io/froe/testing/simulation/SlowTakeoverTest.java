@@ -95,4 +95,18 @@ class SlowTakeoverTest {
       table.verifyRows();
     }
   }
+
+  @Test
+  void standbyReplacesACoordinatorWhoseEventThreadHangs() throws IOException {
+    try (SimulatedCluster cluster = SimulatedCluster.createBuilder(26).startCluster()) {
+      SimulatedTable table = cluster.createTable();
+      table.putRows("row", 10);
+      Breakpoint hang = cluster.getSimulation().addBreakpoint("health.fence.process-exited");
+
+      cluster.getProcess(table.findOwner("row")).crash();
+      table.verifyRows();
+
+      assertThat(hang.isReached()).isTrue();
+    }
+  }
 }
