@@ -204,7 +204,7 @@ final class BlockReader {
     throw failure;
   }
 
-  private ReadableFile getFile() throws IOException {
+  ReadableFile getFile() throws IOException {
     ReadableFile current = file;
     if (current != null) {
       return current;

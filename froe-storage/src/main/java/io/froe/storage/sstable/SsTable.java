@@ -119,6 +119,11 @@ public final class SsTable implements CellSource, AutoCloseable {
     return getOverview(readMode).rangeEdits;
   }
 
+  /** Opens the file, so that its reads need no NameNode. Blocks. */
+  public void openFile() throws IOException {
+    reader.getFile();
+  }
+
   /** Opens the file, and reads what stays in memory. Blocks. */
   public void loadOverview() throws IOException {
     getOverview(ReadMode.BLOCKING);

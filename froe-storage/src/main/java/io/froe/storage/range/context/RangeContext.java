@@ -56,7 +56,9 @@ public final class RangeContext {
     this.catalog = catalog;
     workTracker = new WorkTracker(environment);
     this.blockCache = blockCache;
-    openFiles = new OpenFiles(blockCache, fileStore, catalog);
+    openFiles =
+        new OpenFiles(
+            blockCache, fileStore, catalog, environment.createBackgroundExecutor("file-opener", 1));
     metadataExecutor =
         environment.createExecutor("range-metadata", settings.get(RangeSettings.METADATA_THREADS));
     tokenWindowMicros = settings.get(RangeSettings.TOKEN_WINDOW).toNanos() / 1000;

@@ -28,11 +28,12 @@ public final class FileReference {
   private final AtomicInteger viewCount = new AtomicInteger();
   private volatile long estimatedBytes;
 
-  /** Opens the file, with no I/O. The reference must be added to a view. */
+  /** Opens the file in the background. The reference must be added to a view. */
   public FileReference(OpenFiles openFiles, DataFile descriptor) {
     this.openFiles = openFiles;
     this.descriptor = descriptor;
     table = openFiles.retainFile(descriptor);
+    openFiles.scheduleOpen(table);
     bounds = new KeyBounds(descriptor.getStartKey(), descriptor.getEndKey());
     source = BoundedSource.of(table, bounds.getStartKey(), bounds.getEndKey());
     estimatedBytes = hasBounds() ? descriptor.getLength() / 2 : descriptor.getLength();

@@ -1,14 +1,22 @@
 package io.froe.storage.range.file;
 
+import com.google.common.collect.Iterators;
 import io.froe.protocol.DataFile;
 import io.froe.protocol.FileId;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.storage.sstable.BlockCache;
 import io.froe.storage.sstable.SsTable;
+import java.io.IOException;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Counts the references to each data file on one server, whose ranges share files after a split.
@@ -17,6 +25,8 @@ import java.util.Map;
  * range refers to it. Thread-safe; never blocks.
  */
 public final class OpenFiles {
+  private static final Logger logger = LoggerFactory.getLogger(OpenFiles.class);
+
   private static final class OpenFile {
     final SsTable table;
     int referenceCount;
@@ -31,8 +41,13 @@ public final class OpenFiles {
   private final FileStore fileStore;
   private final RangeCatalog catalog;
   private final Map<String, OpenFile> filesByPath = new HashMap<>();
+  private final Executor openThread;
+  private final Set<SsTable> unopenedTables = new LinkedHashSet<>();
+  private boolean isOpening;
 
-  public OpenFiles(BlockCache blockCache, FileStore fileStore, RangeCatalog catalog) {
+  public OpenFiles(
+      BlockCache blockCache, FileStore fileStore, RangeCatalog catalog, Executor openThread) {
+    this.openThread = openThread;
     this.blockCache = blockCache;
     this.fileStore = fileStore;
     this.catalog = catalog;
@@ -48,6 +63,15 @@ public final class OpenFiles {
     return openFile.table;
   }
 
+  /** Opens a retained file soon, so that its reads continue while no NameNode answers. */
+  synchronized void scheduleOpen(SsTable table) {
+    unopenedTables.add(table);
+    if (!isOpening) {
+      isOpening = true;
+      openThread.execute(this::openTables);
+    }
+  }
+
   /** Records that a committed compaction replaced a file, to which the caller has a reference. */
   public synchronized void markReplaced(FileId id) {
     getOpenFile(id).isReplaced = true;
@@ -61,12 +85,28 @@ public final class OpenFiles {
         return;
       }
       filesByPath.remove(getPath(id));
+      unopenedTables.remove(openFile.table);
     }
     openFile.table.close();
     if (openFile.isReplaced) {
       openFile.table.evictCachedBlocks();
       catalog.releaseFiles(List.of(id));
     }
+  }
+
+  private void openTables() {
+    for (SsTable table = takeUnopenedTable(); table != null; table = takeUnopenedTable()) {
+      try {
+        table.openFile();
+      } catch (IOException e) {
+        logger.debug("Cannot open a file ahead of its reads; the first read tries again", e);
+      }
+    }
+  }
+
+  private synchronized @Nullable SsTable takeUnopenedTable() {
+    isOpening = !unopenedTables.isEmpty();
+    return isOpening ? Iterators.consumingIterator(unopenedTables.iterator()).next() : null;
   }
 
   private OpenFile getOpenFile(FileId id) {

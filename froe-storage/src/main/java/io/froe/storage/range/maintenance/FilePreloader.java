@@ -3,6 +3,7 @@ package io.froe.storage.range.maintenance;
 import io.froe.protocol.DataFile;
 import io.froe.storage.range.file.OpenFiles;
 import io.froe.storage.range.state.RangeCore;
+import io.froe.storage.sstable.SsTable;
 import java.io.IOException;
 import java.util.List;
 import org.slf4j.Logger;
@@ -29,15 +30,19 @@ final class FilePreloader {
     return lastReadCount > previousCount;
   }
 
-  /** Reads the indexes of {@code files}, and keeps them open while {@code commit} runs. Blocks. */
-  void runWithOpenFiles(List<DataFile> files, TaskMutex.Task commit) throws IOException {
+  /** Opens {@code files}, and keeps them open while {@code commit} runs. Blocks. */
+  void runWithOpenFiles(List<DataFile> files, boolean loadsIndexes, TaskMutex.Task commit)
+      throws IOException {
     OpenFiles openFiles = core.getContext().getOpenFiles();
     for (DataFile file : files) {
       try {
-        openFiles.retainFile(file).sampleRowKeys();
+        SsTable table = openFiles.retainFile(file);
+        table.openFile();
+        if (loadsIndexes) {
+          table.sampleRowKeys();
+        }
       } catch (IOException e) {
-        logger.warn(
-            "{} cannot read the index of its new file; the first read tries again", core, e);
+        logger.warn("{} cannot open its new file; the first read tries again", core, e);
       }
     }
     try {

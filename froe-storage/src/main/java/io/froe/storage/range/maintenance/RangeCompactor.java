@@ -162,7 +162,8 @@ public final class RangeCompactor {
               core.runWork(
                   RangeWork.Kind.COMPACTION, "", () -> job.writeOutput(attempt, rateLimit));
           preloader.runWithOpenFiles(
-              preloader.pollReads() ? outputs : List.of(),
+              outputs,
+              preloader.pollReads(),
               () -> commitCompaction(selection.getInputs(files), outputs));
         }
       }

@@ -190,7 +190,7 @@ public final class RangeFlusher {
             commit.getCoveredLogsCount() > 0
                 || (preloader.pollReads() && !stateMachine.areWritesSuspended());
         preloader.runWithOpenFiles(
-            expectsReads ? files : List.of(), () -> commitFlush(commit.addAllFiles(files).build()));
+            files, expectsReads, () -> commitFlush(commit.addAllFiles(files).build()));
       }
     }
     uncommittedSnapshot = null;
