@@ -59,20 +59,29 @@ final class DiskFaults {
   private static void restoreOldDisk(Injection fault, boolean killsAll) throws IOException {
     Node server = fault.drawOwner();
     Node dataNode = fault.drawLogReplicas(server, 1).get(0);
-    Path image = fault.cluster.getSpec().directory().resolve("old-disk");
-    fault.addStep("copy the disk of " + dataNode.name());
-    fault.cluster.pauseNode(dataNode.name());
-    try {
-      Disks.copyDirectory(dataNode.dataDirectory(), image);
-    } finally {
-      fault.cluster.resumeNode(dataNode.name());
-    }
+    Path image = copyDisk(fault, dataNode);
     fault.waitUpTo(IMAGE_AGE);
     fault.killNodes(killsAll ? fault.cluster.getNodes() : List.of(server, dataNode));
-    fault.addStep("restore that copy");
-    Disks.deleteDirectory(dataNode.dataDirectory());
-    Files.move(image, dataNode.dataDirectory());
+    restoreDisk(fault, dataNode, image);
     startFaultyDataNode(fault, dataNode, killsAll);
+  }
+
+  static Path copyDisk(Injection fault, Node node) throws IOException {
+    Path image = fault.cluster.getSpec().directory().resolve("old-disk");
+    fault.addStep("copy the disk of " + node.name());
+    fault.cluster.pauseNode(node.name());
+    try {
+      Disks.copyDirectory(node.dataDirectory(), image);
+    } finally {
+      fault.cluster.resumeNode(node.name());
+    }
+    return image;
+  }
+
+  static void restoreDisk(Injection fault, Node node, Path image) throws IOException {
+    fault.addStep("restore that copy");
+    Disks.deleteDirectory(node.dataDirectory());
+    Files.move(image, node.dataDirectory());
   }
 
   /** After a kill of all processes, recovery may first see the faulty disk and no intact one. */

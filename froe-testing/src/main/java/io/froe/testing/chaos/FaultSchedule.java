@@ -80,6 +80,10 @@ final class FaultSchedule {
     all.addAll(MemoryFaults.listFaults());
     all.addAll(StandbyFaults.listFaults());
     all.addAll(NetworkFaults.listFaults());
+    // They run only by name, so that the seeds of earlier versions keep their order of faults.
+    if (isHighlyAvailable && !names.isEmpty()) {
+      all.addAll(MetadataFaults.listFaults());
+    }
     List<String> knownNames = all.stream().map(Fault::name).toList();
     for (String name : names) {
       checkArgument(knownNames.contains(name), "unknown fault %s; expected %s", name, knownNames);

@@ -22,7 +22,8 @@ final class NetworkFaults {
   }
 
   static boolean isNetworkFault(Fault fault) {
-    return listFaults().stream().map(Fault::name).anyMatch(fault.name()::equals);
+    return fault.name().equals(MetadataFaults.PARTITION_NAME)
+        || listFaults().stream().map(Fault::name).anyMatch(fault.name()::equals);
   }
 
   private static void capLink(Injection fault) throws IOException {
@@ -111,7 +112,7 @@ final class NetworkFaults {
     return fault.cluster.getNodes().stream().filter(node -> node.host().equals(host)).toList();
   }
 
-  private static NamespaceNetwork getNetwork(Injection fault) throws IOException {
+  static NamespaceNetwork getNetwork(Injection fault) throws IOException {
     if (fault.cluster.getNetwork() instanceof NamespaceNetwork network) {
       return network;
     }
