@@ -4,17 +4,18 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.net.HostAndPort;
-import io.froe.daemon.config.ConfigFiles;
 import io.froe.daemon.config.DaemonSettings;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import org.apache.zookeeper.metrics.prometheus.PrometheusMetricsProvider;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -82,7 +83,12 @@ final class ZooKeeperDaemon {
               }
             });
     Path configFile = directory.resolve("zoo.cfg");
-    ConfigFiles.writeProperties(configFile, values);
+    Properties properties = new Properties();
+    properties.putAll(values);
+    // ZooKeeper reads ISO 8859-1, so other characters need the escapes of this overload.
+    try (OutputStream output = Files.newOutputStream(configFile)) {
+      properties.store(output, null);
+    }
     String snapshotDirectory = values.getOrDefault("dataDir", directory.toString());
     discardUnloadableDatabase(
         Path.of(values.getOrDefault("dataLogDir", snapshotDirectory)), Path.of(snapshotDirectory));

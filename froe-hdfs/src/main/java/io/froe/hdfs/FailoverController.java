@@ -3,13 +3,16 @@ package io.froe.hdfs;
 import com.google.common.base.Joiner;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.hdfs.namenode.GuardedNameNode;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.process.DaemonThreads;
 import io.froe.runtime.process.Polling;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryForever;
@@ -17,12 +20,15 @@ import org.apache.curator.utils.ZKPaths;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.ha.HAServiceProtocol;
 import org.apache.hadoop.ha.HAServiceProtocol.HAServiceState;
+import org.apache.hadoop.hdfs.DFSUtil;
 import org.apache.hadoop.hdfs.HAUtil;
-import org.apache.hadoop.hdfs.server.namenode.NameNode;
+import org.apache.hadoop.hdfs.server.namenode.ha.proto.HAZKInfoProtos.ActiveNodeInfo;
 import org.apache.hadoop.hdfs.tools.DFSHAAdmin;
 import org.apache.hadoop.hdfs.tools.DFSZKFailoverController;
 import org.apache.hadoop.hdfs.tools.NNHAServiceTarget;
 import org.apache.hadoop.ipc.RPC;
+import org.apache.hadoop.net.NetUtils;
+import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.data.Stat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,21 +43,24 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The standby of a pair becomes active without ZooKeeper when the other has failed, because
  * ZooKeeper may have lost its leader with the same host. The JournalNodes fence the predecessor.
+ * That may still win elections, so the successor ignores them until it has won one.
  */
 final class FailoverController {
   private static final Logger logger = LoggerFactory.getLogger(FailoverController.class);
+  private static final String LOCK_NAME = "ActiveStandbyElectorLock";
+  private static final String BREADCRUMB_NAME = "ActiveBreadCrumb";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(30);
 
   private final Settings settings;
   private final Configuration configuration;
-  private final NameNode nameNode;
+  private final GuardedNameNode nameNode;
   private final int timeoutMillis;
   private final String electionPath;
   private final CuratorFramework client;
 
-  FailoverController(Settings settings, Configuration configuration, NameNode nameNode) {
+  FailoverController(Settings settings, Configuration configuration, GuardedNameNode nameNode) {
     this.settings = settings;
     this.configuration = configuration;
     this.nameNode = nameNode;
@@ -120,9 +129,15 @@ final class FailoverController {
       runController("-formatZK", "-nonInteractive");
       return;
     }
+    deleteOutdatedBreadcrumb();
+    if (nameNode.isDemotionRefused()) {
+      // Otherwise the predecessor's lock stays until its session expires.
+      deleteNode(BREADCRUMB_NAME);
+      deleteNode(LOCK_NAME);
+    }
     if (!nameNode.isActiveState()) {
       // A wiped ZooKeeper does not know the active NameNode, which would exit if it lost.
-      String lockPath = ZKPaths.makePath(electionPath, "ActiveStandbyElectorLock");
+      String lockPath = ZKPaths.makePath(electionPath, LOCK_NAME);
       Polling.pollUntil(STANDBY_TIMEOUT, () -> readCreationTime(lockPath) != 0 || !hasActivePeer());
     }
 
@@ -131,6 +146,10 @@ final class FailoverController {
     try (failover) {
       while (controller.isAlive() && readCreationTime(electionPath) == creationTime) {
         Uninterruptibles.joinUninterruptibly(controller, POLL_INTERVAL);
+        if (nameNode.isDemotionRefused()
+            && readRecord(LOCK_NAME).filter(this::isOwnRecord).isPresent()) {
+          nameNode.setDemotionRefused(false);
+        }
       }
     } finally {
       while (controller.isAlive()) {
@@ -138,19 +157,45 @@ final class FailoverController {
         Uninterruptibles.joinUninterruptibly(controller, STOP_TIMEOUT);
       }
     }
-    if (failover.hasTakenOver()) {
-      deleteElectionNodes();
+  }
+
+  /** HDFS fails every election while the last active NameNode's address is not a configured one. */
+  private void deleteOutdatedBreadcrumb() throws IOException {
+    if (readRecord(BREADCRUMB_NAME).filter(this::hasOutdatedAddress).isPresent()) {
+      deleteNode(BREADCRUMB_NAME);
     }
   }
 
-  /** Removes the predecessor's lock, so that the next controller keeps this NameNode active. */
-  private void deleteElectionNodes() throws IOException {
+  private boolean hasOutdatedAddress(ActiveNodeInfo node) {
+    String address =
+        DFSUtil.getNamenodeServiceAddr(
+            configuration, node.getNameserviceId(), node.getNamenodeId());
+    return address == null
+        || !NetUtils.createSocketAddr(address)
+            .equals(new InetSocketAddress(node.getHostname(), node.getPort()));
+  }
+
+  private boolean isOwnRecord(ActiveNodeInfo node) {
+    return node.getNamenodeId().equals(configuration.get("dfs.ha.namenode.id"));
+  }
+
+  private Optional<ActiveNodeInfo> readRecord(String name) throws IOException {
+    String path = ZKPaths.makePath(electionPath, name);
     try {
-      for (String name : List.of("ActiveBreadCrumb", "ActiveStandbyElectorLock")) {
-        client.delete().quietly().forPath(ZKPaths.makePath(electionPath, name));
-      }
+      return Optional.of(ActiveNodeInfo.parseFrom(client.getData().forPath(path)));
+    } catch (KeeperException.NoNodeException e) {
+      return Optional.empty();
     } catch (Exception e) {
-      throw new IOException("cannot delete the children of path=" + electionPath + ": " + e, e);
+      throw new IOException("cannot read path=" + path + " from ZooKeeper: " + e, e);
+    }
+  }
+
+  private void deleteNode(String name) throws IOException {
+    String path = ZKPaths.makePath(electionPath, name);
+    try {
+      client.delete().quietly().forPath(path);
+    } catch (Exception e) {
+      throw new IOException("cannot delete path=" + path + ": " + e, e);
     }
   }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
+import io.froe.hdfs.namenode.GuardedNameNode;
 import io.froe.runtime.Setting;
 import java.net.URI;
 import java.time.Duration;
@@ -25,6 +26,12 @@ public final class HdfsDaemonSettings {
           "Whether a rebooted JournalNode may vote after it has heard from a majority, and not from"
               + " all. An old disk can then lose writes, so turn it on only while another"
               + " JournalNode is gone for good.");
+  public static final Setting<Boolean> ACCEPT_OLD_DISK =
+      Setting.defineBoolean(
+          GuardedNameNode.ACCEPT_OLD_DISK_KEY,
+          false,
+          "Whether a single NameNode may start although its disk lacks later edits. It then deletes"
+              + " all later files, so turn it on only if those edits are gone for good.");
   public static final Setting<Map<String, String>> RACKS_BY_HOST =
       new Setting<>(
           "namenode.racks",

@@ -10,6 +10,7 @@ import io.froe.hdfs.datanode.DataNodeExtensionService;
 import io.froe.hdfs.datanode.GuardedDatasetFactory;
 import io.froe.hdfs.journalnode.JournalNodeClient;
 import io.froe.hdfs.journalnode.JournalServer;
+import io.froe.hdfs.namenode.EpochMonitor;
 import io.froe.hdfs.namenode.GuardedNameNode;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
@@ -61,8 +62,13 @@ public final class HdfsDaemons {
     nameNodes =
         HdfsDefaults.getNameNodeAddresses(settings).stream().map(HostAndPort::fromString).toList();
     journalNodes = settings.get(HdfsDaemonSettings.JOURNAL_ENDPOINTS);
-    journalClients = JournalNodeClient.createClients(settings, configuration);
+    journalClients = JournalNodeClient.createClients(journalNodes, configuration);
     directory = Path.of(settings.get(RuntimeSettings.NODE_DIRECTORY)).toAbsolutePath();
+    checkArgument(
+        !directory.toString().contains(",") && !directory.toString().contains("${"),
+        "%s=%s contains ',' or '${', which HDFS reads as a list or a variable",
+        RuntimeSettings.NODE_DIRECTORY.key(),
+        directory);
     setDefault("hadoop.tmp.dir", directory.resolve("tmp").toString());
     setDefault("hadoop.prometheus.endpoint.enabled", "true");
   }
@@ -108,6 +114,7 @@ public final class HdfsDaemons {
     DefaultMetricsSystem.setMiniClusterMode(!directories.isFormatted());
     DefaultMetricsSystem.initialize("NameNode");
     configureAccess("namenode", settings.get(RuntimeSettings.NODE_HOST));
+    boolean acceptsOldDisk = settings.get(HdfsDaemonSettings.ACCEPT_OLD_DISK);
     if (nameNodes.size() > 1) {
       configureHighAvailability(index);
       awaitPeers(
@@ -115,7 +122,10 @@ public final class HdfsDaemons {
       while (!directories.isFormatted()) {
         initializePairMember(index, directories);
       }
-    } else if (!directories.isFormatted()) {
+      directories.markSharedEdits();
+    } else if (directories.isFormatted()) {
+      directories.checkLocalEdits(acceptsOldDisk);
+    } else {
       NameNode.format(new Configuration(configuration));
       logger.info("Formatted a new file system in {}", directories.roots());
     }
@@ -124,7 +134,8 @@ public final class HdfsDaemons {
     setDefault(ExcludedHosts.FILE_KEY, directory.resolve("excluded-hosts").toString());
     ExcludedHosts excludedHosts = new ExcludedHosts(configuration);
     String initialExclusions = excludedHosts.readContent();
-    NameNode nameNode = new GuardedNameNode(new Configuration(configuration));
+    configuration.setBoolean(HdfsDaemonSettings.ACCEPT_OLD_DISK.key(), acceptsOldDisk);
+    GuardedNameNode nameNode = new GuardedNameNode(new Configuration(configuration));
     LeaseExpiry.disableExpiry(nameNode.getNamesystem());
     excludedHosts.startWatching(nameNode, initialExclusions);
     new ScheduledBlockCleaner(nameNode.getNamesystem().getBlockManager().getDatanodeManager())
@@ -134,6 +145,7 @@ public final class HdfsDaemons {
     if (nameNodes.size() > 1) {
       new FailoverController(settings, configuration, nameNode).startSupervisor();
       new JournalRejoiner(nameNode, journalClients).startRejoining();
+      journalClients.forEach(client -> new EpochMonitor(nameNode, client).startMonitoring());
     }
     return nameNode;
   }
@@ -192,7 +204,8 @@ public final class HdfsDaemons {
     setDefault(
         "dfs.datanode.hostname",
         hostName.isEmpty() ? settings.get(RuntimeSettings.NODE_HOST) : hostName);
-    setDefault("dfs.datanode.data.dir", directory.resolve("blocks").toUri().toString());
+    // Unlike the NameNode, the DataNode does not decode the escapes of a URI.
+    setDefault("dfs.datanode.data.dir", directory.resolve("blocks").toString());
     setDefault("dfs.datanode.fsdataset.factory", GuardedDatasetFactory.class.getName());
     setDefault(
         GuardedDatasetFactory.SYNCED_LENGTH_DIRECTORY,
@@ -243,6 +256,10 @@ public final class HdfsDaemons {
   }
 
   private void serveJournal() throws IOException, InterruptedException {
+    checkArgument(
+        !journalNodes.isEmpty(),
+        "%s is empty, expected the host:port of every JournalNode",
+        HdfsDaemonSettings.JOURNAL_ENDPOINTS.key());
     setDefault("dfs.journalnode.edits.dir", directory.resolve("journal").toString());
     setDefault("dfs.journalnode.rpc-address", formatAddress(0));
     setDefault("dfs.journalnode.http-address", formatAddress(RuntimeSettings.HTTP_PORT_OFFSET));
@@ -261,7 +278,14 @@ public final class HdfsDaemons {
     new MetadataSyncer(List.of(journalDirectory)).startSyncing();
     configureAccess("journalnode", settings.get(RuntimeSettings.NODE_HOST));
     String journalId = configuration.get("dfs.nameservices", HdfsDefaults.NAMESERVICE);
-    JournalServer server = new JournalServer(settings, configuration, journalDirectory, journalId);
+    JournalServer server =
+        new JournalServer(
+            configuration,
+            journalDirectory,
+            journalId,
+            Path.of(settings.get(HdfsDaemonSettings.SYNCED_LENGTH_DIRECTORY)),
+            journalClients,
+            settings.get(HdfsDaemonSettings.TRUST_UNVERIFIED_JOURNAL));
     Set<String> users = new HashSet<>(getNodeUsers());
     for (String principal : HdfsAuthorization.listPrincipals(settings, configuration)) {
       users.add(new HadoopKerberosName(principal).getShortName());

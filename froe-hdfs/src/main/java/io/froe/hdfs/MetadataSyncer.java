@@ -68,7 +68,7 @@ final class MetadataSyncer {
         syncNewPaths();
       } catch (NoSuchFileException e) {
         logger.debug("A file was deleted during the sync, which will be repeated", e);
-      } catch (IOException e) {
+      } catch (IOException | RuntimeException e) {
         logger.warn("Cannot sync the metadata under {}; retrying: {}", roots, e.toString());
       }
     }

@@ -3,7 +3,9 @@ package io.froe.hdfs;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.io.MoreFiles;
 import io.froe.runtime.process.DirectoryLocks;
+import io.froe.storage.filestore.HdfsSettings;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -24,9 +26,32 @@ import org.slf4j.LoggerFactory;
 record NameDirectories(List<Path> roots) {
   private static final Logger logger = LoggerFactory.getLogger(NameDirectories.class);
   private static final String LOCK_FILE_NAME = "in_use.lock";
+  private static final String SHARED_EDITS_MARKER = "current/froe-shared-edits";
 
   boolean isFormatted() {
     return roots.stream().anyMatch(root -> Files.exists(root.resolve("current/VERSION")));
+  }
+
+  /** Records that the edits after these images are on JournalNodes. */
+  void markSharedEdits() throws IOException {
+    for (Path root : roots) {
+      if (Files.isDirectory(root.resolve("current"))) {
+        MoreFiles.touch(root.resolve(SHARED_EDITS_MARKER));
+      }
+    }
+  }
+
+  /** Refuses to run without JournalNodes on images that need them, unless {@code acceptsLoss}. */
+  void checkLocalEdits(boolean acceptsLoss) throws IOException {
+    for (Path root : roots) {
+      if (acceptsLoss) {
+        Files.deleteIfExists(root.resolve(SHARED_EDITS_MARKER));
+      } else if (Files.exists(root.resolve(SHARED_EDITS_MARKER))) {
+        throw new IOException(
+            "directory=%s needs the edits on its JournalNodes: name all NameNodes in %s"
+                .formatted(root, HdfsSettings.NAMENODES.key()));
+      }
+    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.froe.hdfs;
 
 import com.google.common.net.HostAndPort;
+import io.froe.hdfs.namenode.GuardedNameNode;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.network.LeaderMonitor;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.hadoop.ha.HAServiceProtocol.RequestSource;
 import org.apache.hadoop.ha.HAServiceProtocol.StateChangeRequestInfo;
-import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,14 +22,13 @@ import org.slf4j.LoggerFactory;
 final class PeerFailover implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(PeerFailover.class);
 
-  private final NameNode nameNode;
+  private final GuardedNameNode nameNode;
   private final Runnable electionStopper;
   private final @Nullable LeaderMonitor monitor;
-  private boolean hasTakenOver;
   private boolean isClosed;
 
   /** {@code electionStopper} ends the failover controller, which would undo the transition. */
-  PeerFailover(Settings settings, NameNode nameNode, Runnable electionStopper) {
+  PeerFailover(Settings settings, GuardedNameNode nameNode, Runnable electionStopper) {
     this.nameNode = nameNode;
     this.electionStopper = electionStopper;
     // A NameNode would log each probe of its RPC port.
@@ -40,10 +39,6 @@ final class PeerFailover implements AutoCloseable {
             .map(peer -> peer.getHost() + ":" + (peer.getPort() + RuntimeSettings.HTTP_PORT_OFFSET))
             .toList();
     monitor = peers.size() == 1 ? new LeaderMonitor(peers.get(0), settings, this::checkPeer) : null;
-  }
-
-  synchronized boolean hasTakenOver() {
-    return hasTakenOver;
   }
 
   /** Waits for a transition in progress. */
@@ -64,11 +59,12 @@ final class PeerFailover implements AutoCloseable {
       nameNode.getRpcServer().monitorHealth();
       logger.warn("Replacing the other NameNode: {}", fault.get());
       electionStopper.run();
+      nameNode.setDemotionRefused(true);
       nameNode
           .getRpcServer()
           .transitionToActive(new StateChangeRequestInfo(RequestSource.REQUEST_BY_ZKFC));
-      hasTakenOver = true;
     } catch (IOException e) {
+      nameNode.setDemotionRefused(false);
       logger.warn("Cannot become active; ZooKeeper decides: {}", e.toString());
     }
   }

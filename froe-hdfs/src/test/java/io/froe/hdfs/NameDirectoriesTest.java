@@ -1,6 +1,7 @@
 package io.froe.hdfs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,6 +55,17 @@ class NameDirectoriesTest {
 
     assertThat(List.of(emptied, edits)).allMatch(Files::exists);
     assertThat(directories.isFormatted()).isTrue();
+  }
+
+  @Test
+  void refusesToRunWithoutTheJournalNodesThatHaveItsEdits() throws IOException {
+    directories.checkLocalEdits(/* acceptsLoss= */ false);
+
+    directories.markSharedEdits();
+
+    assertThatIOException()
+        .isThrownBy(() -> directories.checkLocalEdits(/* acceptsLoss= */ false))
+        .withMessageContaining("store.namenodes");
   }
 
   private Path writeImage(long transactionId) throws IOException {

@@ -204,6 +204,15 @@ public final class CuratorLockService implements LockService, AutoCloseable {
         "ZooKeeper connection to {} is {}",
         client.getZookeeperClient().getCurrentConnectionString(),
         state);
+    int grantedMillis = client.getZookeeperClient().getLastNegotiatedSessionTimeoutMs();
+    if (state.isConnected() && grantedMillis != sessionTimeout.toMillis()) {
+      logger.warn(
+          "ZooKeeper has granted sessionTimeout={}ms instead of {}={}ms. Change its minSessionTimeout"
+              + " or maxSessionTimeout",
+          grantedMillis,
+          RuntimeSettings.LOCK_SESSION_TIMEOUT.key(),
+          sessionTimeout.toMillis());
+    }
     if (!state.isConnected()) {
       executor.execute(() -> reconcilers.forEach(Reconciler::handleDisconnection));
     }

@@ -2,6 +2,7 @@ package io.froe.daemon.verdict;
 
 import com.google.common.net.HostAndPort;
 import io.froe.coordinator.Coordinator;
+import io.froe.hdfs.HdfsDaemonSettings;
 import io.froe.hdfs.journalnode.JournalNodeClient;
 import io.froe.protocol.ClusterProblem.Cause;
 import io.froe.protocol.ClusterVerdict;
@@ -59,7 +60,9 @@ public final class CoordinatorVerdictSource implements VerdictSource {
             MemberProbe.HADOOP_REQUEST);
     journalNodes =
         MemberProbe.startProbes(
-            JournalNodeClient.createClients(settings, HdfsDefaults.createConfiguration(settings)),
+            JournalNodeClient.createClients(
+                settings.get(HdfsDaemonSettings.JOURNAL_ENDPOINTS),
+                HdfsDefaults.createConfiguration(settings)),
             JournalNodeClient::isVoting);
     zooKeepers =
         MemberProbe.startProbes(

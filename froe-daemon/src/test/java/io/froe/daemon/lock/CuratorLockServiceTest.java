@@ -9,6 +9,7 @@ import io.froe.runtime.process.Polling;
 import io.froe.runtime.process.PortRange;
 import io.froe.runtime.process.Ports;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -22,6 +23,9 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.security.auth.login.AppConfigurationEntry;
 import javax.security.auth.login.Configuration;
+import org.apache.log4j.LogManager;
+import org.apache.log4j.SimpleLayout;
+import org.apache.log4j.WriterAppender;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
@@ -66,6 +70,23 @@ class CuratorLockServiceTest {
     first.close();
 
     awaitLastValue(reports, Optional.of(Set.of(2L)));
+  }
+
+  @Test
+  void warnsOfASessionTimeoutThatZooKeeperHasLimited() throws IOException {
+    StringWriter output = new StringWriter();
+    WriterAppender appender = new WriterAppender(new SimpleLayout(), output);
+    LogManager.getLogger(CuratorLockService.class).addAppender(appender);
+    try {
+      connectService("2h");
+
+      Polling.waitUntil(
+          "the warning is logged",
+          TIMEOUT,
+          () -> output.toString().contains("granted sessionTimeout=3600000ms instead of"));
+    } finally {
+      LogManager.getLogger(CuratorLockService.class).removeAppender(appender);
+    }
   }
 
   @Test

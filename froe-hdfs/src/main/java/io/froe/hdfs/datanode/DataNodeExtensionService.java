@@ -3,7 +3,7 @@ package io.froe.hdfs.datanode;
 import static org.apache.hadoop.fs.CommonConfigurationKeys.SECURITY_CLIENT_DATANODE_PROTOCOL_ACL;
 
 import com.google.common.collect.ImmutableMap;
-import io.froe.hdfs.ExtensionService;
+import io.froe.hdfs.extension.ExtensionService;
 import io.froe.protocol.DiskStatus;
 import io.froe.protocol.ReplicaId;
 import io.froe.storage.filestore.DataNodeExtensionProtocol;

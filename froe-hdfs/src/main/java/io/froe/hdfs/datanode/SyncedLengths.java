@@ -1,7 +1,7 @@
 package io.froe.hdfs.datanode;
 
 import com.google.common.primitives.Longs;
-import io.froe.hdfs.VolatileNotes;
+import io.froe.hdfs.extension.VolatileNotes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.OptionalLong;

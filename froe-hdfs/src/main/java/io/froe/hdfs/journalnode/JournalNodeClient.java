@@ -3,11 +3,9 @@ package io.froe.hdfs.journalnode;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
-import io.froe.hdfs.HdfsDaemonSettings;
 import io.froe.protocol.JournalChunkRequest;
 import io.froe.protocol.JournalSegment;
 import io.froe.protocol.JournalState;
-import io.froe.runtime.Settings;
 import java.io.IOException;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
@@ -41,10 +39,9 @@ public final class JournalNodeClient implements JournalSource {
         configuration, JournalNodeExtensionProtocol.class, ProtobufRpcEngine2.class);
   }
 
-  /** Returns a client for each JournalNode of the cluster. */
   public static List<JournalNodeClient> createClients(
-      Settings settings, Configuration configuration) {
-    return settings.get(HdfsDaemonSettings.JOURNAL_ENDPOINTS).stream()
+      List<HostAndPort> endpoints, Configuration configuration) {
+    return endpoints.stream()
         .map(endpoint -> new JournalNodeClient(endpoint, configuration))
         .toList();
   }

@@ -2,7 +2,7 @@ package io.froe.hdfs.journalnode;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.froe.hdfs.VolatileNotes;
+import io.froe.hdfs.extension.VolatileNotes;
 import io.froe.protocol.JournalSegment;
 import io.froe.protocol.JournalState;
 import java.io.ByteArrayInputStream;

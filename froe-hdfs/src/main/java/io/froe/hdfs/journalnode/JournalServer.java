@@ -1,6 +1,5 @@
 package io.froe.hdfs.journalnode;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static org.apache.hadoop.fs.CommonConfigurationKeys.SECURITY_QJOURNAL_SERVICE_PROTOCOL_ACL;
 import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_QJOURNAL_WRITE_TXNS_TIMEOUT_DEFAULT;
 import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_QJOURNAL_WRITE_TXNS_TIMEOUT_KEY;
@@ -9,11 +8,9 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.BytesValue;
-import io.froe.hdfs.ExtensionService;
-import io.froe.hdfs.HdfsDaemonSettings;
+import io.froe.hdfs.extension.ExtensionService;
 import io.froe.protocol.JournalChunkRequest;
 import io.froe.protocol.JournalState;
-import io.froe.runtime.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,24 +42,22 @@ public final class JournalServer {
 
   /** The journal is the child {@code journalId} of {@code parentDirectory}. */
   public JournalServer(
-      Settings settings, Configuration configuration, Path parentDirectory, String journalId)
+      Configuration configuration,
+      Path parentDirectory,
+      String journalId,
+      Path noteDirectory,
+      List<JournalNodeClient> members,
+      boolean trustsMajority)
       throws IOException {
-    List<JournalNodeClient> members = JournalNodeClient.createClients(settings, configuration);
-    checkArgument(
-        !members.isEmpty(),
-        "%s is empty, expected the host:port of every JournalNode",
-        HdfsDaemonSettings.JOURNAL_ENDPOINTS.key());
     this.journalId = journalId;
     node.setConf(configuration);
     directory = new JournalDirectory(parentDirectory.resolve(journalId));
-    note =
-        new JournalNote(
-            Path.of(settings.get(HdfsDaemonSettings.SYNCED_LENGTH_DIRECTORY)), directory);
+    note = new JournalNote(noteDirectory, directory);
     repairer =
         new JournalRepairer(
             directory,
             members,
-            settings.get(HdfsDaemonSettings.TRUST_UNVERIFIED_JOURNAL),
+            trustsMajority,
             Duration.ofMillis(
                 configuration.getInt(
                     DFS_QJOURNAL_WRITE_TXNS_TIMEOUT_KEY, DFS_QJOURNAL_WRITE_TXNS_TIMEOUT_DEFAULT)),

@@ -3,6 +3,7 @@ package io.froe.hdfs.namenode;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -13,20 +14,28 @@ import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.XAttr;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.ha.ServiceFailedException;
+import org.apache.hadoop.hdfs.AddBlockFlag;
 import org.apache.hadoop.hdfs.protocol.AlreadyBeingCreatedException;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.DirectoryListing;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
-import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.apache.hadoop.hdfs.server.namenode.NameNodeRpcServer;
+import org.apache.hadoop.hdfs.server.protocol.BlockReportContext;
+import org.apache.hadoop.hdfs.server.protocol.DatanodeCommand;
 import org.apache.hadoop.hdfs.server.protocol.DatanodeProtocol;
 import org.apache.hadoop.hdfs.server.protocol.DatanodeRegistration;
 import org.apache.hadoop.hdfs.server.protocol.HeartbeatResponse;
 import org.apache.hadoop.hdfs.server.protocol.SlowDiskReports;
 import org.apache.hadoop.hdfs.server.protocol.SlowPeerReports;
+import org.apache.hadoop.hdfs.server.protocol.StorageBlockReport;
 import org.apache.hadoop.hdfs.server.protocol.StorageReport;
 import org.apache.hadoop.hdfs.server.protocol.VolumeFailureSummary;
 import org.apache.hadoop.io.EnumSetWritable;
+import org.apache.hadoop.ipc.Server;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
 import org.apache.hadoop.util.functional.InvocationRaisingIOE;
 
@@ -39,11 +48,55 @@ import org.apache.hadoop.util.functional.InvocationRaisingIOE;
  * Thread-safe.
  */
 final class ConfirmingRpcServer extends NameNodeRpcServer {
+  private final GuardedNameNode nameNode;
   private final JournalBarrier barrier;
+  private final RollbackDetector rollbackDetector;
 
-  ConfirmingRpcServer(Configuration configuration, NameNode nameNode) throws IOException {
+  ConfirmingRpcServer(Configuration configuration, GuardedNameNode nameNode) throws IOException {
     super(configuration, nameNode);
+    this.nameNode = nameNode;
     barrier = new JournalBarrier(namesystem);
+    rollbackDetector = new RollbackDetector(configuration, namesystem);
+  }
+
+  @Override
+  public synchronized void transitionToStandby(StateChangeRequestInfo request) throws IOException {
+    if (nameNode.isDemotionRefused()) {
+      throw new ServiceFailedException("this NameNode has replaced the holder of the lock");
+    }
+    super.transitionToStandby(request);
+  }
+
+  @Override
+  public DatanodeCommand blockReport(
+      DatanodeRegistration registration,
+      String blockPoolId,
+      StorageBlockReport[] reports,
+      BlockReportContext context)
+      throws IOException {
+    if (blockPoolId.equals(namesystem.getBlockPoolId())) {
+      Arrays.stream(reports).forEach(rollbackDetector::checkReport);
+    }
+    return super.blockReport(registration, blockPoolId, reports, context);
+  }
+
+  /** HDFS answers a retry from memory. A replica of an unsynced block would imply an old disk. */
+  @Override
+  public LocatedBlock addBlock(
+      String path,
+      String clientName,
+      ExtendedBlock previousBlock,
+      DatanodeInfo[] excludedNodes,
+      long fileId,
+      String[] favoredNodes,
+      EnumSet<AddBlockFlag> flags)
+      throws IOException {
+    LocatedBlock block =
+        super.addBlock(path, clientName, previousBlock, excludedNodes, fileId, favoredNodes, flags);
+    if (Server.getCallRetryCount() > 0) {
+      barrier.confirmResponse();
+    }
+    return block;
   }
 
   /** A single NameNode confirms deletions too, since it orders them before their edit is synced. */

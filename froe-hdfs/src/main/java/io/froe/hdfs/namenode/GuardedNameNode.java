@@ -9,8 +9,24 @@ import org.apache.hadoop.metrics2.annotation.Metrics;
 /** HDFS's NameNode, with a {@link ConfirmingRpcServer}. The constructor starts it. */
 @Metrics(name = "NameNode", context = "dfs")
 public final class GuardedNameNode extends NameNode {
+  /**
+   * The name of the setting, and of the Hadoop property, that turns {@link RollbackDetector} off.
+   */
+  public static final String ACCEPT_OLD_DISK_KEY = "namenode.accept-old-disk";
+
+  private volatile boolean isDemotionRefused;
+
   public GuardedNameNode(Configuration configuration) throws IOException {
     super(configuration);
+  }
+
+  /** While set, this NameNode stays active although its controller loses ZooKeeper's election. */
+  public void setDemotionRefused(boolean isRefused) {
+    isDemotionRefused = isRefused;
+  }
+
+  public boolean isDemotionRefused() {
+    return isDemotionRefused;
   }
 
   @Override

@@ -23,7 +23,7 @@ final class DataNodeDisk {
   private static final String FORMAT_VERSION = "1";
 
   private final Path directory;
-  private final String id;
+  private String id;
   private long counter;
 
   private DataNodeDisk(Path directory, String id, long counter) {
@@ -59,6 +59,12 @@ final class DataNodeDisk {
 
   long getCounter() {
     return counter;
+  }
+
+  /** Takes a new id, because a clone of this disk may still advance the counter of the old one. */
+  void restartCounter() throws IOException {
+    id = UUID.randomUUID().toString();
+    storeCounter(0);
   }
 
   /** Returns after {@code value} is fsynced. */

@@ -43,13 +43,11 @@ public final class DiskRollbackGuard {
 
   private final DFSClient client;
   private final DataNodeDisk disk;
-  private final String counterPath;
   private boolean isFailing;
 
   private DiskRollbackGuard(DFSClient client, DataNodeDisk disk) {
     this.client = client;
     this.disk = disk;
-    counterPath = COUNTER_DIRECTORY + "/" + disk.getId();
   }
 
   /**
@@ -94,13 +92,13 @@ public final class DiskRollbackGuard {
     for (DiskRollbackGuard guard : allGuards) {
       guard.disk.replaceIdentity(dataNodeUuid);
     }
-    disk.storeCounter(publishedCounter);
+    disk.restartCounter();
   }
 
   private long readPublishedCounter() {
     while (true) {
       try {
-        byte[] value = client.getXAttrs(counterPath).get(COUNTER_ATTRIBUTE);
+        byte[] value = client.getXAttrs(getCounterPath()).get(COUNTER_ATTRIBUTE);
         return value == null ? 0 : Longs.fromByteArray(value);
       } catch (FileNotFoundException e) {
         return 0;
@@ -117,11 +115,11 @@ public final class DiskRollbackGuard {
       try {
         publishCounter();
       } catch (FileNotFoundException e) {
-        client.mkdirs(counterPath, /* permission= */ null, /* createParent= */ true);
+        client.mkdirs(getCounterPath(), /* permission= */ null, /* createParent= */ true);
         publishCounter();
       }
       isFailing = false;
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       if (!isFailing) {
         logger.warn("Cannot advance the counter of {}: {}", disk.getDirectory(), e.toString());
       }
@@ -129,9 +127,13 @@ public final class DiskRollbackGuard {
     }
   }
 
+  private String getCounterPath() {
+    return COUNTER_DIRECTORY + "/" + disk.getId();
+  }
+
   private void publishCounter() throws IOException {
     client.setXAttr(
-        counterPath,
+        getCounterPath(),
         COUNTER_ATTRIBUTE,
         Longs.toByteArray(disk.getCounter()),
         EnumSet.of(XAttrSetFlag.CREATE, XAttrSetFlag.REPLACE));

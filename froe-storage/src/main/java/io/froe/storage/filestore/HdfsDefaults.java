@@ -133,8 +133,10 @@ public final class HdfsDefaults {
     Configuration configuration = createConfiguration(settings);
     CLIENT_DEFAULTS.forEach(configuration::set);
     long retryMillis = settings.get(HdfsSettings.NAMENODE_RETRY_TIMEOUT).toMillis();
-    configuration.setLong(
-        "dfs.client.failover.max.attempts", retryMillis / MAX_FAILOVER_SLEEP_MILLIS + 2);
+    long attemptCount = retryMillis / MAX_FAILOVER_SLEEP_MILLIS + 2;
+    configuration.setLong("dfs.client.failover.max.attempts", attemptCount);
+    // A NameNode that starts, or waits for block reports, asks for retries without a failover.
+    configuration.setLong("dfs.client.retry.max.attempts", attemptCount);
     applyPassThroughSettings(configuration, settings);
     REQUIRED_CLIENT_VALUES.forEach(
         (key, required) -> {

@@ -8,12 +8,14 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.reflect.Method;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Arrays;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider;
 import org.apache.hadoop.hdfs.server.namenode.ha.HAProxyFactory;
+import org.apache.hadoop.ipc.Client;
 import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.net.NetUtils;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +39,8 @@ public final class NameNodeProxyProvider<T> extends ConfiguredFailoverProxyProvi
       ImmutableSet.of(findMethod("updateBlockForPipeline"), findMethod("getAdditionalDatanode"));
 
   private static final class NameNodeCallHandler extends ProbingCallHandler {
-    NameNodeCallHandler(Object target, String address) {
-      super(target, address);
+    NameNodeCallHandler(Object target, String address, Duration callTimeout) {
+      super(target, address, callTimeout);
     }
 
     @Override
@@ -65,9 +67,13 @@ public final class NameNodeProxyProvider<T> extends ConfiguredFailoverProxyProvi
     }
   }
 
+  /** Moves the calls off a replaced NameNode, which answers some and withholds others. */
+  private final Duration callTimeout;
+
   public NameNodeProxyProvider(
       Configuration configuration, URI uri, Class<T> protocol, HAProxyFactory<T> proxyFactory) {
     super(configuration, uri, protocol, proxyFactory);
+    callTimeout = Duration.ofMillis(proxies.size() > 1 ? Client.getRpcTimeout(configuration) : 0);
   }
 
   @Override
@@ -77,7 +83,8 @@ public final class NameNodeProxyProvider<T> extends ConfiguredFailoverProxyProvi
       info.proxy =
           Reflection.newProxy(
               xface,
-              new NameNodeCallHandler(target, NetUtils.getHostPortString(info.getAddress())));
+              new NameNodeCallHandler(
+                  target, NetUtils.getHostPortString(info.getAddress()), callTimeout));
     }
     return info;
   }

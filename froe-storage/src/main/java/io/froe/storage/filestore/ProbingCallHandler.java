@@ -6,6 +6,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.net.ConnectException;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.ipc.Client;
@@ -37,9 +38,13 @@ class ProbingCallHandler implements RpcInvocationHandler {
   private volatile long responseExpiryNanos = System.nanoTime();
 
   ProbingCallHandler(Object target, String address) {
+    this(target, address, /* callTimeout= */ Duration.ZERO);
+  }
+
+  ProbingCallHandler(Object target, String address, Duration callTimeout) {
     this.target = target;
     this.address = address;
-    guard = new SilentHostGuard(address);
+    guard = new SilentHostGuard(address, callTimeout);
   }
 
   @Override

@@ -5,16 +5,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.froe.runtime.network.PortMonitor;
 import io.froe.runtime.network.PortState;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Interrupts the calls to an HDFS daemon whose host has fallen silent, and refuses new ones until
  * it answers, so that they move to another daemon before their own timeouts. The host is probed
- * only while calls get no response. Thread-safe.
+ * only while calls get no response.
+ *
+ * <p>It also interrupts a call after {@code callTimeout}, unless that is zero. Hadoop's own timeout
+ * restarts with each response to another call. Thread-safe.
  */
 final class SilentHostGuard implements AutoCloseable {
   private static final long CHECK_INTERVAL_MILLIS = 200;
@@ -22,15 +25,21 @@ final class SilentHostGuard implements AutoCloseable {
   private static final Duration SILENCE_TIMEOUT = Duration.ofMillis(800);
 
   private final String endpoint;
-  private final Set<Thread> callers = new HashSet<>();
+  private final long maxCheckCount;
+
+  /** The number of checks since each call began, which a pause of this process does not raise. */
+  private final Map<Thread, Integer> callers = new HashMap<>();
+
   private @Nullable PortMonitor monitor;
   private boolean isCheckScheduled;
   private boolean hasResponded;
   private int checksSinceCall;
   private boolean isClosed;
 
-  SilentHostGuard(String endpoint) {
+  SilentHostGuard(String endpoint, Duration callTimeout) {
     this.endpoint = endpoint;
+    maxCheckCount =
+        callTimeout.isZero() ? Long.MAX_VALUE : callTimeout.toMillis() / CHECK_INTERVAL_MILLIS + 1;
   }
 
   /** Registers a call of this thread, or returns false if the host is silent. */
@@ -39,7 +48,7 @@ final class SilentHostGuard implements AutoCloseable {
     if (isSilent()) {
       return false;
     }
-    callers.add(Thread.currentThread());
+    callers.put(Thread.currentThread(), 0);
     scheduleCheck();
     return true;
   }
@@ -47,7 +56,7 @@ final class SilentHostGuard implements AutoCloseable {
   /** Ends the call of this thread, and returns whether this guard has interrupted it. */
   synchronized boolean finishCall(boolean hasResponse) {
     hasResponded |= hasResponse;
-    boolean isInterrupted = !callers.remove(Thread.currentThread());
+    boolean isInterrupted = callers.remove(Thread.currentThread()) == null;
     if (isInterrupted) {
       Thread.interrupted();
     }
@@ -75,6 +84,12 @@ final class SilentHostGuard implements AutoCloseable {
   private synchronized void checkCalls() {
     isCheckScheduled = false;
     checksSinceCall++;
+    for (Thread caller : List.copyOf(callers.keySet())) {
+      if (callers.merge(caller, 1, Integer::sum) > maxCheckCount) {
+        callers.remove(caller);
+        caller.interrupt();
+      }
+    }
     boolean needsMonitor =
         !isClosed
             && ((isSilent() && checksSinceCall < MAX_IDLE_CHECK_COUNT)
@@ -92,7 +107,7 @@ final class SilentHostGuard implements AutoCloseable {
 
   private synchronized void handleState(PortState state) {
     if (state == PortState.SILENT) {
-      callers.forEach(Thread::interrupt);
+      callers.keySet().forEach(Thread::interrupt);
       callers.clear();
     }
   }

@@ -37,6 +37,14 @@ class HdfsDefaultsTest {
   }
 
   @Test
+  void retriesAStartingNameNodeAsOftenAsAFailedOne() {
+    DfsClientConf client =
+        new DfsClientConf(HdfsDefaults.createClientConfiguration(Settings.DEFAULTS));
+
+    assertThat(client.getMaxRetryAttempts()).isEqualTo(client.getMaxFailoverAttempts());
+  }
+
+  @Test
   void combinesAConfDirectoryWithDefaultsAndPassThroughSettings(@TempDir Path directory)
       throws IOException {
     Configuration site = new Configuration(/* loadDefaults= */ false);

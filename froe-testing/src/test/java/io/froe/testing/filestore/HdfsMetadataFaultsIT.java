@@ -5,15 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import com.google.common.net.HostAndPort;
+import com.sun.net.httpserver.HttpServer;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.ConfigFiles;
 import io.froe.daemon.config.Role;
+import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.runtime.process.Polling;
+import io.froe.runtime.process.Ports;
+import io.froe.storage.filestore.DiskRollbackGuard;
 import io.froe.storage.filestore.HdfsDefaults;
+import io.froe.storage.filestore.HdfsSettings;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,11 +34,16 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryForever;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.qjournal.protocolPB.QJournalProtocolPB;
 import org.apache.hadoop.hdfs.qjournal.protocolPB.QJournalProtocolTranslatorPB;
+import org.apache.hadoop.hdfs.server.namenode.ha.proto.HAZKInfoProtos.ActiveNodeInfo;
 import org.apache.hadoop.ipc.ProtobufRpcEngine2;
 import org.apache.hadoop.ipc.RPC;
 import org.junit.jupiter.api.AfterAll;
@@ -49,19 +61,32 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Tag("full")
 class HdfsMetadataFaultsIT {
-  @TempDir private static Path clusterDirectory;
+  /** A loopback address on which no node listens. */
+  private static final String OTHER_HOST = "127.0.0.2";
+
+  private static Path clusterDirectory;
   private static HdfsFixture hdfs;
   private static List<Node> journalNodes;
 
   @BeforeAll
-  static void startHdfs() throws IOException {
+  static void startHdfs(@TempDir Path directory) throws IOException {
+    // Every daemon must accept such a path. The POSIX locale has no other letters than ASCII's.
+    boolean isUtf8 = System.getProperty("sun.jnu.encoding").equals("UTF-8");
+    clusterDirectory = directory.resolve(isUtf8 ? "my zürich" : "my cluster");
     hdfs = new HdfsFixture(clusterDirectory, 3, /* isHighlyAvailable= */ true);
+    FileUtils.copyDirectory(
+        clusterDirectory.resolve("conf").toFile(),
+        clusterDirectory.resolve("initial-conf").toFile());
     journalNodes = hdfs.cluster.getNodes(Role.JOURNALNODE);
     hdfs.store.createDirectories("/");
   }
 
   @BeforeEach
   void startStoppedNodes() throws IOException {
+    // Some tests start a node with other settings.
+    FileUtils.copyDirectory(
+        clusterDirectory.resolve("initial-conf").toFile(),
+        clusterDirectory.resolve("conf").toFile());
     hdfs.startNodes(hdfs.cluster.getNodes());
   }
 
@@ -168,7 +193,7 @@ class HdfsMetadataFaultsIT {
     Map<String, String> values =
         new HashMap<>(
             ConfigFiles.readProperties(clusterDirectory.resolve("conf/" + name + ".properties")));
-    values.put("node.host", "127.0.0.2");
+    values.put("node.host", OTHER_HOST);
     values.remove("logging.file");
     if (storageKey != null) {
       values.put("node.directory", directory.toString());
@@ -189,6 +214,123 @@ class HdfsMetadataFaultsIT {
     }
 
     assertThat(outputFile).content().contains("is in use by another " + node.role() + " process");
+  }
+
+  @Test
+  void electsANameNodeAfterTheLastActiveOneHasChangedItsPort() throws Exception {
+    hdfs.killNodes(hdfs.cluster.getNodes(Role.NAMENODE));
+    String path =
+        hdfs.settings.get(RuntimeSettings.ZOOKEEPER_ROOT) + "/namenodes/froe/ActiveBreadCrumb";
+    String endpoint = hdfs.cluster.getNode("zookeeper-0").getEndpoint();
+    try (CuratorFramework client =
+        CuratorFrameworkFactory.newClient(endpoint, new RetryForever(100))) {
+      client.start();
+      ActiveNodeInfo record = ActiveNodeInfo.parseFrom(client.getData().forPath(path));
+      client
+          .setData()
+          .forPath(path, record.toBuilder().setPort(record.getPort() + 1).build().toByteArray());
+    }
+
+    hdfs.startNodes(hdfs.cluster.getNodes(Role.NAMENODE));
+
+    assertThat(hdfs.store.confirmDurable("/")).isTrue();
+  }
+
+  /**
+   * Each NameNode has a wrong address for the nodes of the other's host. The predecessor then gets
+   * one acknowledgment and one rejection, and waits for the silent JournalNode.
+   */
+  @Test
+  void completesAFailoverAcrossABrokenLink() throws Exception {
+    List<Node> nameNodes = hdfs.cluster.getNodes(Role.NAMENODE);
+    Node predecessor = nameNodes.get(0);
+    Node successor = nameNodes.get(1);
+    hdfs.killNodes(nameNodes);
+    try (ServerSocket silentPort = Ports.bindPort(OTHER_HOST, journalNodes.get(1).port())) {
+      hdfs.cluster.startNode(
+          predecessor.name(),
+          Map.of(
+              "namenode.journal-endpoints", joinEndpoints(journalNodes, silentPort.getLocalPort()),
+              "hdfs.dfs.qjournal.write-txns.timeout.ms", "600000",
+              "hdfs.ipc.client.rpc-timeout.ms", "600000"));
+      Polling.waitUntil(
+          "the predecessor is active",
+          TIMEOUT,
+          () -> hdfs.cluster.findActiveNameNode().isPresent());
+      HttpServer probedPort =
+          HttpServer.create(new InetSocketAddress(OTHER_HOST, predecessor.port() + 1), 0);
+      probedPort.start();
+      try {
+        hdfs.cluster.startNode(
+            successor.name(),
+            Map.of(
+                "namenode.journal-endpoints",
+                    joinEndpoints(journalNodes, journalNodes.get(0).port()),
+                "store.namenodes", joinEndpoints(nameNodes, predecessor.port())));
+        HostAndPort controller = HostAndPort.fromParts(successor.host(), successor.port() + 2);
+        Polling.waitUntil(
+            "the standby's controller listens", TIMEOUT, () -> Ports.isListening(controller));
+        Thread.sleep(2000);
+      } finally {
+        probedPort.stop(0);
+      }
+
+      Polling.waitUntil(
+          "the predecessor exits",
+          Duration.ofMinutes(1),
+          () -> !hdfs.cluster.isRunning(predecessor.name()));
+      assertThat(hdfs.store.confirmDurable("/")).isTrue();
+    } finally {
+      hdfs.killNodes(nameNodes);
+    }
+  }
+
+  @Test
+  void repeatsAFailedDownloadOfTheFirstImage() throws IOException {
+    List<Node> nameNodes = hdfs.cluster.getNodes(Role.NAMENODE);
+    Node active = hdfs.cluster.findActiveNameNode().orElseThrow();
+    Node standby = nameNodes.get(1 - nameNodes.indexOf(active));
+    hdfs.cluster.destroyNode(standby.name());
+
+    hdfs.cluster.startNode(
+        standby.name(),
+        Map.of(
+            "hdfs.dfs.namenode.http-address.froe.nn" + nameNodes.indexOf(active),
+            OTHER_HOST + ":" + (active.port() + 1)));
+
+    Polling.waitUntil(
+        "two downloads have failed",
+        TIMEOUT,
+        () -> {
+          String[] names =
+              standby.dataDirectory().toFile().list((parent, name) -> name.contains(".damaged-"));
+          return !hdfs.cluster.isRunning(standby.name()) || (names != null && names.length >= 2);
+        });
+    assertThat(hdfs.cluster.isRunning(standby.name())).isTrue();
+    hdfs.killNodes(List.of(standby));
+  }
+
+  @Test
+  void givesTheCloneOfADataNodeDiskItsOwnCounter() throws IOException {
+    Path original =
+        hdfs.cluster.getNode("datanode-0").dataDirectory().resolve("blocks/froe-disk-counter");
+    Map<String, String> values = new HashMap<>(ConfigFiles.readProperties(original));
+    values.put("counter", "0");
+    Path clone = clusterDirectory.resolve("clone/froe-disk-counter");
+    ConfigFiles.writeProperties(clone, values);
+
+    DiskRollbackGuard.protectDirectories(
+        hdfs.settings.withValue(HdfsSettings.DISK_COUNTER_INTERVAL, "24h"),
+        List.of(clone.getParent()));
+
+    assertThat(ConfigFiles.readProperties(clone).get("id")).isNotEqualTo(values.get("id"));
+  }
+
+  /** Joins the endpoints, with {@link #OTHER_HOST} for the node at {@code redirectedPort}. */
+  private static String joinEndpoints(List<Node> nodes, int redirectedPort) {
+    return nodes.stream()
+        .map(node -> (node.port() == redirectedPort ? OTHER_HOST : node.host()) + ":" + node.port())
+        .collect(Collectors.joining(","));
   }
 
   /** Waits until the active NameNode has started its latest segment on every JournalNode. */

@@ -1,4 +1,4 @@
-package io.froe.hdfs;
+package io.froe.hdfs.extension;
 
 import static java.util.Objects.requireNonNull;
 

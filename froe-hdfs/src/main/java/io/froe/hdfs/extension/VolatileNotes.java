@@ -1,4 +1,4 @@
-package io.froe.hdfs;
+package io.froe.hdfs.extension;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;

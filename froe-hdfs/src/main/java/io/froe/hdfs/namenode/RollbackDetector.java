@@ -1,0 +1,45 @@
+package io.froe.hdfs.namenode;
+
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.protocol.Block;
+import org.apache.hadoop.hdfs.server.namenode.FSNamesystem;
+import org.apache.hadoop.hdfs.server.protocol.StorageBlockReport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends a single NameNode that has an old disk, before a block report lets it leave safe mode. The
+ * evidence is a replica whose generation stamp it has never issued. Thread-safe.
+ */
+final class RollbackDetector {
+  private static final Logger logger = LoggerFactory.getLogger(RollbackDetector.class);
+  private static final String OVERRIDE_KEY = GuardedNameNode.ACCEPT_OLD_DISK_KEY;
+
+  private final FSNamesystem namesystem;
+  private final boolean isEnabled;
+
+  RollbackDetector(Configuration configuration, FSNamesystem namesystem) {
+    this.namesystem = namesystem;
+    // One of several NameNodes loads the later edits from the JournalNodes.
+    isEnabled = !namesystem.isHaEnabled() && !configuration.getBoolean(OVERRIDE_KEY, false);
+  }
+
+  void checkReport(StorageBlockReport report) {
+    if (!isEnabled) {
+      return;
+    }
+    long lastStamp = namesystem.getBlockManager().getBlockIdManager().getGenerationStamp();
+    for (Block replica : report.getBlocks()) {
+      if (replica.getGenerationStamp() > lastStamp) {
+        logger.error(
+            "Fatal: this NameNode has an old disk: lastGenerationStamp={}, but a DataNode has"
+                + " replica={}. Start it on its current disk. If that is lost, {}=true gives up"
+                + " all later files",
+            lastStamp,
+            replica,
+            OVERRIDE_KEY);
+        Runtime.getRuntime().halt(1);
+      }
+    }
+  }
+}
