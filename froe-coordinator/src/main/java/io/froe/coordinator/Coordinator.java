@@ -87,7 +87,6 @@ public final class Coordinator {
             environment,
             process.settings(),
             process.fileStore(),
-            process.sealer(),
             () -> lockView.holders());
     eventThread = environment.createExecutor("coordinator", 1);
     storeCheckThread = environment.createExecutor("store-check", 1);

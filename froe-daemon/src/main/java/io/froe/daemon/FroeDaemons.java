@@ -43,7 +43,7 @@ final class FroeDaemons {
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     SystemEnvironment environment = SystemEnvironment.createForProcess(registry);
     GrpcTransport transport = GuardedTransports.createForServer(settings);
-    HdfsFileStore fileStore = HdfsFileStore.connect(settings);
+    HdfsFileStore fileStore = connectFileStore(environment, settings);
     LockService lockService = CuratorLockService.connect(settings);
     VerdictTracker tracker = new VerdictTracker(settings, transport);
     transport.addService(tracker.bindService());
@@ -86,11 +86,17 @@ final class FroeDaemons {
     }
   }
 
+  private static HdfsFileStore connectFileStore(SystemEnvironment environment, Settings settings) throws IOException {
+    HdfsFileStore fileStore = HdfsFileStore.connect(settings);
+    fileStore.getStockDaemonDetector().getRefusal().thenAccept(message -> environment.halt(message, /* cause= */ null));
+    return fileStore;
+  }
+
   static void runCoordinator(Settings settings) throws IOException, InterruptedException {
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     SystemEnvironment environment = SystemEnvironment.createForProcess(registry);
     GrpcTransport transport = GuardedTransports.createForCoordinator(settings);
-    HdfsFileStore fileStore = HdfsFileStore.connect(settings);
+    HdfsFileStore fileStore = connectFileStore(environment, settings);
     SealWarmUp.scheduleWarmUp(
         environment, fileStore, settings, RuntimeSettings.getNodeName(settings));
     LockService lockService = CuratorLockService.connect(settings);

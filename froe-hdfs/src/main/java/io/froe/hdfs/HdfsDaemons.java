@@ -1,5 +1,6 @@
 package io.froe.hdfs;
 
+import io.froe.storage.filestore.StockDaemonDetector;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Joiner;
@@ -97,6 +98,7 @@ public final class HdfsDaemons {
     setDefault("dfs.namenode.name.dir", nameDirectory.toUri().toString());
     setDefault("dfs.namenode.http-address", formatAddress(RuntimeSettings.HTTP_PORT_OFFSET));
     setDefault("dfs.namenode.datanode.registration.ip-hostname-check", "false");
+    StockDaemonDetector.markNameNode(configuration);
     // A format fails instead of erasing a directory or a journal that holds data.
     configuration.set("dfs.reformat.disabled", "true");
     Map<String, String> racksByHost = settings.get(HdfsDaemonSettings.RACKS_BY_HOST);

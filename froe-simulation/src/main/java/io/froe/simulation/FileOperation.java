@@ -9,7 +9,6 @@ public enum FileOperation {
   EXISTS,
   RENAME,
   DELETE,
-  RECOVER_LEASE,
   IS_CLOSED,
   GET_REPLICAS,
   FENCE_REPLICA,

@@ -5,7 +5,6 @@ import java.util.OptionalLong;
 
 /** One DataNode's copy of a prefix of a {@link StoredFile}. */
 final class Replica {
-  /** In the order in which lease recovery prefers them. */
   enum State {
     FINALIZED,
     WRITING,
@@ -27,10 +26,7 @@ final class Replica {
   /** Outlives a reboot and a truncation, but not a rollback of the disk. */
   int recordedLength;
 
-  long generationStamp;
 
-  /** Before this time, a power loss reverts the generation stamp of the last lease recovery. */
-  long stampSyncTimeNanos;
 
   boolean isFenced;
   int corruptOffset = -1;
@@ -68,7 +64,7 @@ final class Replica {
     boolean isTrusted = noted.isEmpty() && node.trustsUnverifiedReplicas();
     OptionalLong recorded =
         noted.isEmpty() ? OptionalLong.of(recordedLength) : OptionalLong.empty();
-    return new ReplicaReport(/* isFenced= */ true, length, noted, recorded, isTrusted);
+    return new ReplicaReport(length, noted, recorded, isTrusted);
   }
 
   boolean isCorruptIn(long start, long end) {

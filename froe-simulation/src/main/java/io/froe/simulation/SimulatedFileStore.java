@@ -179,22 +179,6 @@ final class SimulatedFileStore implements FileStore {
         });
   }
 
-  @Override
-  public boolean recoverLease(String path) throws IOException {
-    return calls.call(
-        FileOperation.RECOVER_LEASE,
-        path,
-        () -> {
-          StoredFile file = namespace.getFile(path);
-          if (!file.isClosed) {
-            if (file.reportedLength > 0 && file.getResponsiveReplicas().isEmpty()) {
-              throw new IOException("lease recovery of path=" + path + " is postponed");
-            }
-            hdfs.leaseRecoveries.startAttempt(file, calls.getProcess() == null);
-          }
-          return file.isClosed;
-        });
-  }
 
   @Override
   public Set<String> listClosedFiles(String path) throws IOException {

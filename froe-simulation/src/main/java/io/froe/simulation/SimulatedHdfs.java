@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A model of an HDFS cluster, and the handle through which a test injects faults into it.
  *
  * <p>As on HDFS: a rename does not stop a writer; the listed length of an open file is stale; each
- * replica has its own lengths, state and generation stamp; a lost replica is restored only if its
+ * replica has its own lengths and state; a lost replica is restored only if its
  * file is closed, and after a delay. Confined to the simulation.
  */
 public final class SimulatedHdfs {
@@ -38,7 +38,6 @@ public final class SimulatedHdfs {
   private static final long WRITE_AVOIDANCE_NANOS = Duration.ofSeconds(7).toNanos();
 
   final Simulation simulation;
-  final LeaseRecoveries leaseRecoveries;
   final Namespace namespace = new Namespace();
   final List<FileBreakpoint> breakpoints = new ArrayList<>();
   private final List<StorageNode> nodes = new ArrayList<>();
@@ -47,7 +46,7 @@ public final class SimulatedHdfs {
   private final Set<String> hostsWithoutNameNode = new HashSet<>();
   private final long[] operationCounts = new long[FileOperation.values().length];
   private boolean isNameNodeAvailable = true;
-  private boolean hasStockDataNodes;
+  private boolean reportsSlowDisks = true;
   private double faultProbability;
   private Duration maxReplicationDelay = Duration.ofSeconds(3);
 
@@ -59,7 +58,6 @@ public final class SimulatedHdfs {
   /** Creates DataNodes on the hosts {@code datanode-0} upwards, in racks by index modulo. */
   public SimulatedHdfs(Simulation simulation, int nodeCount, int rackCount) {
     this.simulation = simulation;
-    leaseRecoveries = new LeaseRecoveries(this, simulation);
     for (int index = 0; index < nodeCount; index++) {
       nodes.add(new StorageNode(this, "datanode-" + index, index % rackCount));
     }
@@ -165,14 +163,9 @@ public final class SimulatedHdfs {
     StoredFile file = namespace.getFile(path);
     return file.reportedLength == 0
         ? REPLICA_COUNT
-        : countIntact(file, file.replicas, excludedNodes);
+        : (int) file.replicas.stream().filter(replica -> !excludedNodes.contains(replica.node) && file.isIntact(replica)).count();
   }
 
-  /** Counts those that {@link #countIntactReplicas} omits only for their generation stamps. */
-  public int countStaleReplicas(String path, Set<StorageNode> excludedNodes) throws IOException {
-    StoredFile file = namespace.getFile(path);
-    return countIntact(file, file.staleReplicas, excludedNodes);
-  }
 
   /** While unavailable, only syncs of established pipelines and reads of open files succeed. */
   public void setNameNodeAvailable(boolean isAvailable) {
@@ -187,9 +180,9 @@ public final class SimulatedHdfs {
     setNameNodeAvailable(true);
   }
 
-  /** Stock DataNodes fence nothing, note no length, and serve no restarted replica. */
-  public void setStockDataNodes(boolean isStock) {
-    hasStockDataNodes = isStock;
+  /** If false, only the syncs of a pipeline reveal that one of its disks is slow. */
+  public void setReportsSlowDisks(boolean isReported) {
+    reportsSlowDisks = isReported;
   }
 
   /** While unreachable, each call of the host's processes waits for a timeout and fails. */
@@ -222,10 +215,6 @@ public final class SimulatedHdfs {
     maxReplicationDelay = delay;
   }
 
-  /** Adds {@code delay} to each lease recovery attempt. */
-  public void setLeaseRecoveryDelay(Duration delay) {
-    leaseRecoveries.extraDelayNanos = delay.toNanos();
-  }
 
   public Cancellable addFaultInjector(FaultInjector injector) {
     injectors.add(injector);
@@ -262,8 +251,8 @@ public final class SimulatedHdfs {
         && (process == null || !hostsWithoutNameNode.contains(process.getHost()));
   }
 
-  public boolean hasStockDataNodes() {
-    return hasStockDataNodes;
+  boolean reportsSlowDisks() {
+    return reportsSlowDisks;
   }
 
   boolean isHostReachable(String host) {
@@ -300,16 +289,14 @@ public final class SimulatedHdfs {
   }
 
   /**
-   * Adds replicas in distinct racks where possible, and on avoided nodes only if it must. A node
-   * that holds a stale replica refuses a new one.
+   * Adds replicas in distinct racks where possible, and on avoided nodes only if it must.
    */
   private void placeReplicas(
       StoredFile file, Set<String> avoidedNodes, Predicate<StorageNode> isEligible) {
     List<StorageNode> candidates = new ArrayList<>();
     for (StorageNode node : nodes) {
       if (isEligible.test(node)
-          && file.findReplica(node) == null
-          && file.staleReplicas.stream().noneMatch(replica -> replica.node == node)) {
+          && file.findReplica(node) == null) {
         candidates.add(simulation.getRandom().nextInt(candidates.size() + 1), node);
       }
     }
@@ -348,7 +335,6 @@ public final class SimulatedHdfs {
     for (Replica replica : file.replicas.subList(oldCount, file.replicas.size())) {
       replica.syncBytes(file.reportedLength);
       replica.finalizeAt(file.reportedLength);
-      replica.generationStamp = file.generationStamp;
     }
   }
 
@@ -361,13 +347,6 @@ public final class SimulatedHdfs {
             && simulation.drawBoolean(0.5));
   }
 
-  private static int countIntact(
-      StoredFile file, List<Replica> replicas, Set<StorageNode> excludedNodes) {
-    return (int)
-        replicas.stream()
-            .filter(replica -> !excludedNodes.contains(replica.node) && file.isIntact(replica))
-            .count();
-  }
 
   private static boolean hasReplicaInRack(StoredFile file, int rackIndex) {
     return file.replicas.stream().anyMatch(replica -> replica.node.getRackIndex() == rackIndex);

@@ -51,10 +51,6 @@ final class SimulatedLogReplica implements LogReplica {
     if (replica == null) {
       throw new ReplicaLostException(node.getHost());
     }
-    if (hdfs.hasStockDataNodes()) {
-      long length = replica.state == Replica.State.RESTARTED ? 0 : replica.syncedLength;
-      return new ReplicaReport(/* isFenced= */ false, length, OptionalLong.empty());
-    }
     replica.isFenced = true;
     return replica.createReport();
   }

@@ -102,7 +102,6 @@ final class SimulatedReadableFile implements ReadableFile {
   private List<Replica> getReplicas() {
     return file.replicas.stream()
         .filter(replica -> onlyNode == null || replica.node == onlyNode)
-        .filter(replica -> !hdfs.hasStockDataNodes() || replica.state != Replica.State.RESTARTED)
         .toList();
   }
 

@@ -135,7 +135,6 @@ final class SimulatedWritableFile implements WritableFile {
     if (file.isPipelineBroken) {
       return 0;
     }
-    file.isSyncInProgress = true;
     long maxDelayNanos = 0;
     int limit = length;
     for (Replica replica : file.replicas) {
@@ -168,8 +167,7 @@ final class SimulatedWritableFile implements WritableFile {
 
   private void allocateBlock() {
     if (file.writtenLength > 0
-        && hdfs.canReachNameNode(calls.getProcess())
-        && !file.isLeaseRevoked) {
+        && hdfs.canReachNameNode(calls.getProcess())) {
       hdfs.allocatePipeline(file, avoidedNodes);
       file.hasBlock = !file.replicas.isEmpty();
       pipelineNodes =
@@ -182,7 +180,6 @@ final class SimulatedWritableFile implements WritableFile {
   /** Returns false if a paused node or a stalled disk has not acknowledged the bytes. */
   private boolean persist(FileOperation operation, int length, Set<Replica> acknowledgers)
       throws IOException {
-    file.isSyncInProgress = hasStalledNode();
     SimulatedProcess process = calls.getProcess();
     if (process != null && !process.isAlive() && simulation.drawBoolean(0.5)) {
       throw new IOException("the writer of path=" + path + " crashed before its last packet");
@@ -218,7 +215,7 @@ final class SimulatedWritableFile implements WritableFile {
   }
 
   private void reportLength(int length) throws IOException {
-    if (file.isLeaseRevoked || file.isDeleted || !hdfs.canReachNameNode(calls.getProcess())) {
+    if (file.isDeleted || !hdfs.canReachNameNode(calls.getProcess())) {
       throw new IOException("path=" + path + " has lost its lease, or the NameNode is unavailable");
     }
     if (file.hasBlock) {

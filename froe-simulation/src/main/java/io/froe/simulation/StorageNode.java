@@ -50,7 +50,7 @@ public final class StorageNode {
   public void cutPower() {
     markFailed("cut the power of");
     kill();
-    hdfs.forEachFile(file -> file.dropUnsyncedState(this, hdfs.simulation.getNowNanos()));
+    hdfs.forEachFile(file -> file.dropUnsyncedState(this));
   }
 
   /** Kills the node and empties its disk. */
@@ -109,7 +109,7 @@ public final class StorageNode {
 
   /** Returns whether its answers to pings make clients avoid this node. */
   boolean reportsSlowDisk() {
-    return !hdfs.hasStockDataNodes() && (isDiskStalled || diskDelayNanos >= RESPONSE_TIMEOUT_NANOS);
+    return hdfs.reportsSlowDisks() && (isDiskStalled || diskDelayNanos >= RESPONSE_TIMEOUT_NANOS);
   }
 
   boolean missesPings() {

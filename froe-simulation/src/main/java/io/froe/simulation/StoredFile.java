@@ -17,11 +17,9 @@ final class StoredFile {
 
   final boolean isDirectory;
 
-  /** The replicas that have the file's generation stamp, in pipeline order. */
+  /** In pipeline order. */
   final List<Replica> replicas = new ArrayList<>();
 
-  /** The replicas with an older stamp. HDFS never reads them, although their disks are intact. */
-  final List<Replica> staleReplicas = new ArrayList<>();
 
   /** The nodes to which the file was written, whether or not they still have a replica. */
   List<StorageNode> pipeline = List.of();
@@ -35,18 +33,13 @@ final class StoredFile {
   /** The NameNode's length: that of the first sync while the file is open. */
   int reportedLength;
 
-  long generationStamp;
   boolean hasBlock;
   boolean isClosed;
   boolean isDeleted;
 
-  /** The NameNode has taken the writer's lease. Syncs still succeed until the pipeline breaks. */
-  boolean isLeaseRevoked;
 
   boolean isPipelineBroken;
-  boolean isSyncInProgress;
 
-  long recoveryAttempt;
 
   StoredFile(boolean isDirectory) {
     this.isDirectory = isDirectory;
@@ -68,30 +61,19 @@ final class StoredFile {
     }
   }
 
-  /** Drops what the node's machine held only in memory at {@code nowNanos}. */
-  void dropUnsyncedState(StorageNode node, long nowNanos) {
+  /** Drops what the node's machine held only in memory. */
+  void dropUnsyncedState(StorageNode node) {
     Replica replica = findReplica(node);
     if (replica != null) {
       replica.length = replica.syncedLength;
       replica.notedLength = OptionalLong.empty();
-      if (nowNanos < replica.stampSyncTimeNanos) {
-        replica.generationStamp = 0;
-        markStaleReplicas();
-      }
     }
   }
 
   void deleteReplica(StorageNode node) {
     replicas.removeIf(replica -> replica.node == node);
-    staleReplicas.removeIf(replica -> replica.node == node);
   }
 
-  void markStaleReplicas() {
-    replicas.stream()
-        .filter(replica -> replica.generationStamp < generationStamp)
-        .forEach(staleReplicas::add);
-    replicas.removeAll(staleReplicas);
-  }
 
   @Nullable Replica findReplica(StorageNode node) {
     return replicas.stream().filter(replica -> replica.node == node).findFirst().orElse(null);

@@ -30,44 +30,19 @@ class SimulatedHdfsTest {
     simulation.close();
   }
 
-  @Test
-  void writerSyncsUntilLeaseRecoveryReachesItsPipeline() throws IOException {
-    hdfs.setStockDataNodes(true);
-    hdfs.setLeaseRecoveryDelay(Duration.ofSeconds(1));
-    WritableFile file = createSyncedFile();
-    assertThat(store.recoverLease(PATH)).isFalse();
-    appendBatch(file);
-    assertThat(store.listDirectory("/").get(0).length()).isEqualTo(BATCH_BYTES);
-    simulation.runFor(Duration.ofSeconds(2));
-    assertThat(store.isFileClosed(PATH)).isTrue();
-    assertThatIOException().isThrownBy(() -> appendBatch(file));
-    assertThat(store.openFile(PATH).getLength()).isEqualTo(2 * BATCH_BYTES);
-  }
 
-  @Test
-  void frequentRecoveryRequestsPreemptEachOther() throws IOException {
-    hdfs.setStockDataNodes(true);
-    hdfs.setLeaseRecoveryDelay(Duration.ofSeconds(1));
-    createSyncedFile();
-    for (int attempt = 0; attempt < 20; attempt++) {
-      assertThat(store.recoverLease(PATH)).isFalse();
-      simulation.runFor(Duration.ofMillis(500));
-    }
-  }
 
   @Test
   void syncedBytesSurvivePowerLossAndTwoDestroyedDisks() throws IOException {
-    hdfs.setStockDataNodes(true);
     createSyncedFile();
     List<StorageNode> pipeline = hdfs.getReplicaNodes(PATH);
     pipeline.get(0).destroyDisk();
     pipeline.get(1).destroyDisk();
     pipeline.get(2).cutPower();
     pipeline.get(2).restart();
-    store.recoverLease(PATH);
     simulation.runFor(Duration.ofSeconds(5));
-    assertThat(store.openFile(PATH).getLength()).isEqualTo(BATCH_BYTES);
-    assertThat(hdfs.countIntactReplicas(PATH, Set.of())).isEqualTo(3);
+    assertThat(fenceReplica(2).readableLength()).isEqualTo(BATCH_BYTES);
+    assertThat(hdfs.countIntactReplicas(PATH, Set.of())).isOne();
   }
 
   @Test
@@ -108,7 +83,7 @@ class SimulatedHdfsTest {
   void oneFencedReplicaFailsEveryLaterSync() throws IOException {
     WritableFile file = createSyncedFile();
     assertThat(store.listLogReplicas(PATH).get(1).fenceReplica())
-        .isEqualTo(new ReplicaReport(true, BATCH_BYTES, OptionalLong.of(BATCH_BYTES)));
+        .isEqualTo(new ReplicaReport( BATCH_BYTES, OptionalLong.of(BATCH_BYTES)));
     assertThatIOException().isThrownBy(() -> appendBatch(file)).withMessageContaining("fenced");
     assertThat(store.isFileClosed(PATH)).isFalse();
   }
@@ -142,7 +117,6 @@ class SimulatedHdfsTest {
     assertThat(fenceReplica(1))
         .isEqualTo(
             new ReplicaReport(
-                true,
                 BATCH_BYTES,
                 OptionalLong.empty(),
                 OptionalLong.of(BATCH_BYTES),
@@ -157,27 +131,7 @@ class SimulatedHdfsTest {
     assertThat(hdfs.countIntactReplicas(PATH, Set.of())).isEqualTo(2);
   }
 
-  @Test
-  void leaseRecoveryInvalidatesRestartedAndPausedReplicas() throws IOException {
-    hdfs.setStockDataNodes(true);
-    createSyncedFile();
-    List<StorageNode> pipeline = hdfs.getReplicaNodes(PATH);
-    pipeline.get(0).kill();
-    pipeline.get(0).restart();
-    pipeline.get(1).pause();
-    assertThat(hdfs.connectDirectly().recoverLease(PATH)).isTrue();
-    assertThat(hdfs.getReplicaNodes(PATH)).containsExactly(pipeline.get(2));
-    assertThat(hdfs.countStaleReplicas(PATH, Set.of())).isEqualTo(2);
-  }
 
-  @Test
-  void powerLossRevertsTheGenerationStampOfALeaseRecovery() throws IOException {
-    hdfs.setStockDataNodes(true);
-    createSyncedFile();
-    assertThat(hdfs.connectDirectly().recoverLease(PATH)).isTrue();
-    hdfs.getNodes().forEach(StorageNode::cutPower);
-    assertThat(hdfs.countStaleReplicas(PATH, Set.of())).isEqualTo(3);
-  }
 
   private ReplicaReport fenceReplica(int index) throws IOException {
     return store.listLogReplicas(PATH).get(index).fenceReplica();

@@ -121,11 +121,10 @@ final class LogRepairer {
   private boolean fenceAnyReplica(String path) throws IOException {
     for (LogReplica replica : fileStore.listLogReplicas(path)) {
       try {
-        if (replica.fenceReplica().isFenced()) {
+        replica.fenceReplica();
           environment.reachProbe("durability.file-fenced");
           logger.warn("Fenced logFile={}, so that its writer copies it to three nodes", path);
           return true;
-        }
       } catch (IOException e) {
         logger.debug("Cannot fence logFile={} on node={}", path, replica.getNodeName(), e);
       }

@@ -26,8 +26,7 @@ public final class CatalogSettings {
       Setting.defineDuration(
           "catalog.directory-check-validity",
           "2s",
-          "Upper limit on log.directory-check-validity for the catalog's log. A takeover waits this"
-              + " long for a file that HDFS cannot close.");
+          "Upper limit on log.directory-check-validity for the catalog's log.");
 
   public static final Setting<Long> MAX_ROUTING_SIZE =
       Setting.defineSize(

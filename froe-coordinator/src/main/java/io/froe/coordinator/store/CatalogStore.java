@@ -68,7 +68,6 @@ public final class CatalogStore {
   private final Settings settings;
   private final FileStore fileStore;
   private final LogSealer sealer;
-  private final LogSealer serverLogSealer;
   private final Executor executor;
   private final Supplier<Optional<Set<Long>>> lockHolders;
   private final Executor mirrorExecutor;
@@ -79,13 +78,11 @@ public final class CatalogStore {
       Environment environment,
       Settings settings,
       FileStore fileStore,
-      LogSealer serverLogSealer,
       Supplier<Optional<Set<Long>>> lockHolders) {
     this.lockHolders = lockHolders;
     this.environment = environment;
     this.settings = CatalogSettings.createLogSettings(settings);
     this.fileStore = fileStore;
-    this.serverLogSealer = serverLogSealer;
     sealer = new LogSealer(environment, fileStore, this.settings);
     executor = environment.createExecutor("catalog-files", 4);
     mirrorExecutor =
@@ -142,9 +139,6 @@ public final class CatalogStore {
     }
     hasLoadFailed = true;
     loop.addStopListener(() -> newWriter.thenAccept(LogWriter::close));
-    CatalogDirectory.parseNumbers(entries, LOG_PREFIX)
-        .forEach(logTerm -> sealer.noteRenamed(directory.getLogDirectory(logTerm)));
-    executor.execute(this::noteRenamedServerLogs);
     LoadedSnapshot snapshot = loadSnapshot(directory, entries);
 
     long loadedIndex = snapshot.catalog.getIndex();
@@ -194,20 +188,6 @@ public final class CatalogStore {
         new MirrorWriter(environment, fileStore, mirrorExecutor, directory, unmirroredIndex));
   }
 
-  /**
-   * Lets the waits for interrupted seals of servers' logs overlap the one for the catalog's log.
-   */
-  private void noteRenamedServerLogs() {
-    try {
-      for (FileEntry entry : fileStore.listDirectory(StorePaths.LOG_ROOT)) {
-        if (entry.name().endsWith(StorePaths.SEALED_SUFFIX)) {
-          serverLogSealer.noteListedRename(StorePaths.LOG_ROOT + "/" + entry.name());
-        }
-      }
-    } catch (IOException e) {
-      logger.info("Cannot list the logs of servers: {}", e.toString());
-    }
-  }
 
   private void formatIfMissing() throws IOException {
     if (fileStore.exists(ROOT)) {

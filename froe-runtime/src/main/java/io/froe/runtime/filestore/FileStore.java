@@ -119,12 +119,6 @@ public interface FileStore {
   /** Deletes a file or a directory tree. A missing path is not an error. */
   void delete(String path) throws IOException;
 
-  /**
-   * Starts, or restarts, lease recovery, which only stock DataNodes perform. Returns whether the
-   * file is already closed. Throws instead while no reachable node holds the synced data, because
-   * recovery could then discard it.
-   */
-  boolean recoverLease(String path) throws IOException;
 
   boolean isFileClosed(String path) throws IOException;
 

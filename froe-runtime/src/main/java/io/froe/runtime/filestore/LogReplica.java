@@ -1,5 +1,6 @@
 package io.froe.runtime.filestore;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 
 /** One storage node's replica of a log file. Thread-safe. */
@@ -14,6 +15,7 @@ public interface LogReplica {
    * @throws ReplicaLostException if the node responds that it has no replica
    * @throws IOException if the node does not respond
    */
+  @CanIgnoreReturnValue
   ReplicaReport fenceReplica() throws IOException;
 
   /**

@@ -5,9 +5,7 @@ import java.util.OptionalLong;
 /**
  * A storage node's response to {@link LogReplica#fenceReplica}.
  *
- * @param isFenced false for a stock DataNode, which responds but goes on acknowledging syncs
- * @param readableLength the bytes that the replica holds, whether or not they are corrupt. It is 0
- *     for a replica that a stock DataNode has loaded after a restart.
+ * @param readableLength the bytes that the replica holds, whether or not they are corrupt.
  * @param notedLength an upper bound of the length that this node has acknowledged, which no old
  *     disk image can lower. Empty after a reboot of its machine, unless the replica is finalized.
  * @param recordedLength the length of the node's last sync according to its disk, if there is no
@@ -16,13 +14,12 @@ import java.util.OptionalLong;
  *     responds
  */
 public record ReplicaReport(
-    boolean isFenced,
     long readableLength,
     OptionalLong notedLength,
     OptionalLong recordedLength,
     boolean isTrusted) {
-  public ReplicaReport(boolean isFenced, long readableLength, OptionalLong notedLength) {
-    this(isFenced, readableLength, notedLength, OptionalLong.empty(), /* isTrusted= */ false);
+  public ReplicaReport(long readableLength, OptionalLong notedLength) {
+    this(readableLength, notedLength, OptionalLong.empty(), /* isTrusted= */ false);
   }
 
   /** Returns the length of the node's last sync, or 0 if it does not know it. */

@@ -1,5 +1,7 @@
 package io.froe.storage.filestore;
 
+import com.google.common.collect.Sets;
+import java.util.Set;
 import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -38,13 +40,10 @@ import org.apache.hadoop.thirdparty.protobuf.BytesValue;
 import org.apache.hadoop.thirdparty.protobuf.ServiceException;
 
 /**
- * Calls the IPC ports of DataNodes, Froe's and stock ones. Thread-safe; each call blocks for up to
+ * Calls the IPC ports of DataNodes. Thread-safe; each call blocks for up to
  * the socket timeout.
  */
 final class DataNodeClient implements Closeable {
-  /** A stock DataNode logs each call of a protocol that it does not know. */
-  private static final Duration STOCK_NODE_RECHECK_INTERVAL = Duration.ofMinutes(10);
-
   private interface ExtensionCall {
     BytesValue sendCall(DataNodeExtensionProtocol proxy) throws ServiceException, IOException;
   }
@@ -60,8 +59,7 @@ final class DataNodeClient implements Closeable {
   private final ReplicaLengthClient lengthClient;
   private final Cache<String, DataNodeExtensionProtocol> proxiesByAddress =
       CacheBuilder.newBuilder().build();
-  private final Cache<String, Boolean> stockNodeAddresses =
-      CacheBuilder.newBuilder().expireAfterWrite(STOCK_NODE_RECHECK_INTERVAL).build();
+  private final Set<String> extendedNodeUuids = Sets.newConcurrentHashSet();
 
   DataNodeClient(DfsClientConf clientSettings, Configuration configuration) throws IOException {
     this.configuration = new Configuration(configuration);
@@ -76,32 +74,26 @@ final class DataNodeClient implements Closeable {
   ReplicaReport fenceReplica(DatanodeInfo node, LocatedBlock block) throws IOException {
     BytesValue request = encodeReplicaId(node, block.getBlock());
     return requestReport(
-        node, block, /* isFence= */ true, proxy -> proxy.fenceReplica(null, request));
+        node, block, proxy -> proxy.fenceReplica(null, request));
   }
 
   /** Reports a replica without an effect on its writer, and without verifying its checksums. */
   ReplicaReport inspectReplica(DatanodeInfo node, LocatedBlock block) throws IOException {
     BytesValue request = encodeReplicaId(node, block.getBlock());
-    return isStockNode(node)
-        ? requestStockReport(node, block)
-        : requestReport(
-            node, block, /* isFence= */ false, proxy -> proxy.inspectReplica(null, request));
+    return requestReport(
+            node, block, proxy -> proxy.inspectReplica(null, request));
   }
 
-  /** Returns the duration of the node's slowest recent fsync; zero for a stock DataNode. */
+  /** Returns the duration of the node's slowest recent fsync. */
   Duration requestSyncDelay(DatanodeInfo node) throws IOException {
-    if (isStockNode(node)) {
-      ClientDatanodeProtocol proxy = createStockProxy(node);
-      try {
-        retryOnClosedConnection(proxy::getDatanodeInfo);
-        return Duration.ZERO;
-      } finally {
-        RPC.stopProxy(proxy);
-      }
-    }
     byte[] response =
         callExtension(node, proxy -> proxy.getDiskStatus(null, BytesValue.getDefaultInstance()));
     return Duration.ofNanos(DiskStatus.parseFrom(response).getSyncDelayNanos());
+  }
+
+  /** Returns whether the node served the last extension call that it answered. Never blocks. */
+  boolean isKnownToHaveExtension(DatanodeInfo node) {
+    return extendedNodeUuids.contains(node.getDatanodeUuid());
   }
 
   /** Returns a negative length for a replica that was open when its DataNode restarted. */
@@ -125,12 +117,11 @@ final class DataNodeClient implements Closeable {
   }
 
   private ReplicaReport requestReport(
-      DatanodeInfo node, LocatedBlock block, boolean isFence, ExtensionCall call)
+      DatanodeInfo node, LocatedBlock block, ExtensionCall call)
       throws IOException {
     try {
       ReplicaLengths lengths = ReplicaLengths.parseFrom(callExtension(node, call));
       return new ReplicaReport(
-          isFence,
           lengths.getReadableLength(),
           decodeSyncedLength(lengths.hasNotedLength(), lengths.getNotedLength(), block),
           decodeSyncedLength(lengths.hasRecordedLength(), lengths.getRecordedLength(), block),
@@ -139,10 +130,7 @@ final class DataNodeClient implements Closeable {
       if (e.getClassName().equals(ReplicaNotFoundException.class.getName())) {
         throw new ReplicaLostException(node.getXferAddr());
       }
-      if (!isUnknownProtocol(e)) {
-        throw e;
-      }
-      return requestStockReport(node, block);
+      throw e;
     }
   }
 
@@ -154,11 +142,6 @@ final class DataNodeClient implements Closeable {
         : OptionalLong.empty();
   }
 
-  private ReplicaReport requestStockReport(DatanodeInfo node, LocatedBlock block)
-      throws IOException {
-    long readableLength = Math.max(0, requestVisibleLength(node, block));
-    return new ReplicaReport(/* isFenced= */ false, readableLength, OptionalLong.empty());
-  }
 
   private byte[] callExtension(DatanodeInfo node, ExtensionCall call) throws IOException {
     String address = node.getIpcAddr(usesHostName);
@@ -167,10 +150,13 @@ final class DataNodeClient implements Closeable {
           try {
             DataNodeExtensionProtocol proxy =
                 proxiesByAddress.get(address, () -> createExtensionProxy(address));
-            return call.sendCall(proxy).getValue().toByteArray();
+            byte[] response = call.sendCall(proxy).getValue().toByteArray();
+            extendedNodeUuids.add(node.getDatanodeUuid());
+            return response;
           } catch (ServiceException | ExecutionException e) {
             if (e.getCause() instanceof RemoteException remote && isUnknownProtocol(remote)) {
-              stockNodeAddresses.put(node.getXferAddr(), true);
+              extendedNodeUuids.remove(node.getDatanodeUuid());
+throw new StockDaemonException("DataNode at node=" + node.getXferAddr(), "datanode", remote);
             }
             throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
           }
@@ -190,9 +176,6 @@ final class DataNodeClient implements Closeable {
     }
   }
 
-  private boolean isStockNode(DatanodeInfo node) {
-    return stockNodeAddresses.getIfPresent(node.getXferAddr()) != null;
-  }
 
   /** With service authorization, a DataNode rejects an unknown protocol as unauthorized. */
   private static boolean isUnknownProtocol(RemoteException failure) {

@@ -121,10 +121,10 @@ final class DataNodeProber {
   }
 
   /**
-   * Asks all replicas of an unfinished block at once, and returns the first visible length of at
-   * least {@code minLength}. A replica whose DataNode has restarted reports a negative one. Blocks.
+   * Asks all replicas of an unfinished block at once, and returns the first visible length. A
+   * replica that may be incomplete reports a negative one, which does not count. Blocks.
    */
-  OptionalLong findVisibleLength(LocatedBlock block, long minLength) {
+  OptionalLong findVisibleLength(LocatedBlock block) {
     CompletableFuture<OptionalLong> result = new CompletableFuture<>();
     List<CompletableFuture<?>> replies = new ArrayList<>();
     for (DatanodeInfo node : block.getLocations()) {
@@ -132,7 +132,7 @@ final class DataNodeProber {
           Environment.submitTask(executor, () -> client.requestVisibleLength(node, block))
               .thenAccept(
                   length -> {
-                    if (length >= minLength) {
+                    if (length >= 0) {
                       result.complete(OptionalLong.of(length));
                     }
                   }));
@@ -157,10 +157,10 @@ final class DataNodeProber {
     return lengths.getMax();
   }
 
-  /** A stock DataNode may reject the call. One that is still starting asks for a retry. */
+  /** A running DataNode may reject the call. One that is still starting asks for a retry. */
   private static boolean isFromRunningNode(Throwable failure) {
-    return failure instanceof RemoteException remote
-        && !remote.getClassName().equals(RetriableException.class.getName());
+    return failure instanceof StockDaemonException || (failure instanceof RemoteException remote
+        && !remote.getClassName().equals(RetriableException.class.getName()));
   }
 
   /** Returns the path of the block file on the machine of {@code node}. Blocks. */

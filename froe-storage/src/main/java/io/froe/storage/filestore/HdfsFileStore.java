@@ -84,6 +84,7 @@ public final class HdfsFileStore implements FileStore, Closeable {
   private final Executor writeExecutor = createPool("write");
 
   private final DataNodeClient dataNodeClient;
+  private final StockDaemonDetector stockDaemonDetector;
   private final DataNodeProber prober;
   private final ReplicaPlacer placer;
   private final HdfsReadableFile.Context readContext;
@@ -119,6 +120,7 @@ public final class HdfsFileStore implements FileStore, Closeable {
         createClient(
             configuration, Map.of("dfs.client-write-packet-size", Long.toString(packetSize)));
     dataNodeClient = closer.register(new DataNodeClient(client.getConf(), configuration));
+    stockDaemonDetector = new StockDaemonDetector(client, dataNodeClient);
     prober = new DataNodeProber(dataNodeClient, responseTimeout, probeExecutor);
     placer = new ReplicaPlacer(client, prober, responseTimeout);
     localReplicas =
@@ -173,6 +175,10 @@ public final class HdfsFileStore implements FileStore, Closeable {
     Map<String, String> hostsByName = new TreeMap<>();
     placer.listLiveNodes().forEach(node -> hostsByName.put(node.getXferAddr(), node.getHostName()));
     return hostsByName;
+  }
+
+  public StockDaemonDetector getStockDaemonDetector() {
+    return stockDaemonDetector;
   }
 
   /** Asks the active NameNode for its mode, its space and its DataNodes. */
@@ -297,6 +303,8 @@ public final class HdfsFileStore implements FileStore, Closeable {
 
   @Override
   public void rename(String source, String destination) throws IOException {
+    // A takeover starts with a rename, which the previous version could not undo.
+    stockDaemonDetector.checkNameNode();
     try {
       client.rename(resolvePath(source), resolvePath(destination), Options.Rename.NONE);
     } catch (IOException e) {
@@ -318,25 +326,6 @@ public final class HdfsFileStore implements FileStore, Closeable {
     client.delete(resolvePath(path), /* recursive= */ true);
   }
 
-  @Override
-  public boolean recoverLease(String path) throws IOException {
-    LocatedBlocks blocks = client.getLocatedBlocks(resolvePath(path), 0, 1);
-    if (!blocks.isUnderConstruction()) {
-      return true;
-    }
-    // Recovery deletes a block that its participants lack, even if another node did not answer.
-    LocatedBlock last = blocks.getLastLocatedBlock();
-    if (last != null
-        && !blocks.isLastBlockComplete()
-        && last.getBlockSize() > 0
-        && prober.findVisibleLength(last, Long.MIN_VALUE).isEmpty()) {
-      throw new IOException(
-          String.format(
-              "lease recovery of file=%s is postponed: none of nodes=%s answers with its replica",
-              resolvePath(path), Arrays.toString(last.getLocations())));
-    }
-    return client.getNamenode().recoverLease(resolvePath(path), client.getClientName());
-  }
 
   @Override
   public boolean isFileClosed(String path) throws IOException {
@@ -416,7 +405,7 @@ public final class HdfsFileStore implements FileStore, Closeable {
     }
     HdfsWritableFile file =
         new HdfsWritableFile(
-            writer, path, stream, nodes, blockSize, maxLength, prober, writeExecutor);
+            writer, path, stream, nodes, blockSize, maxLength, prober, stockDaemonDetector, writeExecutor);
     if (stream.getFileEncryptionInfo() != null) {
       file.abort();
       throw new IOException("file=" + path + " is in an encryption zone, which is not supported");

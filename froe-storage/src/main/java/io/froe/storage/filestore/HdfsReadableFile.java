@@ -148,7 +148,7 @@ final class HdfsReadableFile implements ReadableFile {
     }
     return context
         .prober()
-        .findVisibleLength(block, /* minLength= */ 0)
+        .findVisibleLength(block)
         .orElseThrow(
             () -> new IOException("file=" + path + " is open, and no replica reports a length"));
   }

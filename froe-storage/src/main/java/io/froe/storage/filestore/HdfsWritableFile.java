@@ -32,6 +32,7 @@ final class HdfsWritableFile implements WritableFile {
   private final long maxLength;
   private final Executor backgroundExecutor;
   private final DataNodeProber prober;
+  private final StockDaemonDetector stockDaemonDetector;
 
   /** No better nodes were available, so another file would have this level too. */
   private final int initialDegradationLevel;
@@ -49,6 +50,7 @@ final class HdfsWritableFile implements WritableFile {
       long blockSize,
       long maxLength,
       DataNodeProber prober,
+      StockDaemonDetector stockDaemonDetector,
       Executor backgroundExecutor) {
     this.client = client;
     this.path = path;
@@ -57,6 +59,7 @@ final class HdfsWritableFile implements WritableFile {
     this.blockSize = blockSize;
     this.maxLength = maxLength;
     this.prober = prober;
+    this.stockDaemonDetector = stockDaemonDetector;
     this.backgroundExecutor = backgroundExecutor;
     initialDegradationLevel =
         chosenNodes.stream().mapToInt(prober::getDegradationLevel).max().orElse(0);
@@ -87,6 +90,7 @@ final class HdfsWritableFile implements WritableFile {
       checkPipeline(/* isRequired= */ length % blockSize != 0);
       boolean isLogFile = maxLength < blockSize;
       if (isLogFile && syncedLength == 0 && length > 0) {
+        stockDaemonDetector.checkPipeline(getLastPipeline());
         LogPipelines.storePipeline(client, getInodePath(), getLastPipeline());
       }
       syncedLength = length;

@@ -64,13 +64,7 @@ public final class LogSettings {
       Setting.defineDuration(
           "log.directory-check-validity",
           "20s",
-          "Time for which a writer keeps acknowledging without an answer from the NameNode. It is"
-              + " also the wait before a log on stock DataNodes, which cannot fence, is sealed.");
-  public static final Setting<Duration> LEASE_RECOVERY_RETRY_DELAY =
-      Setting.defineDuration(
-          "log.lease-recovery-retry-delay",
-          "1s",
-          "First delay before a lease recovery is restarted. Only a stock HDFS needs one.");
+          "Time for which a writer keeps acknowledging without an answer from the NameNode.");
 
   private LogSettings() {}
 }

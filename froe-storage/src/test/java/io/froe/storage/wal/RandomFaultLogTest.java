@@ -39,8 +39,7 @@ class RandomFaultLogTest {
       if (Boolean.getBoolean("log.trace")) {
         log.simulation.enableTrace(System.out::println);
       }
-      log.hdfs.setStockDataNodes(seed % 80 >= 60);
-      log.hdfs.setLeaseRecoveryDelay(ofSeconds(seed % 4));
+      log.hdfs.setReportsSlowDisks(seed % 80 < 60);
       log.startWriter();
       log.hdfs.setFaultProbability(random.nextDouble(0.1));
       log.simulation.setTaskStallProbability(random.nextDouble(0.02));
@@ -99,15 +98,8 @@ class RandomFaultLogTest {
       StorageNode node = log.hdfs.getNodes().get(random.nextInt(log.hdfs.getNodes().size()));
       switch (random.nextInt(3)) {
         case 0 -> node.kill();
-        case 1 -> {
-          // Stock DataNodes do not survive a power loss just after a lease recovery.
-          if (log.hdfs.hasStockDataNodes()) {
-            node.kill();
-          } else {
-            node.cutPower();
-          }
-        }
-        default -> node.pause();
+        case 1 -> node.cutPower();
+default -> node.pause();
       }
       log.simulation.schedule(ofMillis(random.nextInt(3000)), node::restart);
     }

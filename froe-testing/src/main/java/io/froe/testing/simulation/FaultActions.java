@@ -361,7 +361,7 @@ final class FaultActions {
   private Runnable cutPower(List<String> names, List<StorageNode> dataNodes) {
     List<Runnable> isolations = names.stream().map(this::isolateNode).toList();
     List<Runnable> crashes = names.stream().map(this::crashNode).toList();
-    dataNodes.forEach(storage::cutPower);
+    dataNodes.forEach(StorageNode::cutPower);
     return () -> {
       dataNodes.forEach(StorageNode::restart);
       combineRepairs(isolations).run();

@@ -84,7 +84,7 @@ public final class RandomRun {
     cluster
         .getHdfs()
         .setMaxReplicationDelay(Duration.ofMillis(simulation.drawLogUniform(500, 15_000)));
-    cluster.getHdfs().setStockDataNodes(random.nextInt(8) == 0);
+    var unused = random.nextInt(8); // Each seed keeps its later draws.
     int slotCount = (int) simulation.drawLogUniform(8, 200);
     options =
         new WorkloadOptions(
@@ -215,9 +215,7 @@ public final class RandomRun {
   private void setBackgroundFaults(boolean isEnabled) {
     simulation.setTaskStallProbability(drawProbability(isEnabled, 0.02));
     cluster.getHdfs().setFaultProbability(drawProbability(isEnabled, 0.05));
-    cluster
-        .getHdfs()
-        .setLeaseRecoveryDelay(Duration.ofMillis((long) drawProbability(isEnabled, 4000)));
+    var unused = drawProbability(isEnabled, 1); // Each seed keeps its later draws.
     cluster
         .getNetwork()
         .setFaultProbability(

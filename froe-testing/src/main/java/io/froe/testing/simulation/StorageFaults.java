@@ -21,8 +21,7 @@ import java.util.SplittableRandom;
  * The faults of DataNodes and their disks. None blocks, and each returns its repair.
  *
  * <p>Any two disks may be damaged, whatever the state of the files. A further disk is spared only
- * if injected faults have destroyed all other copies of one of its files. A replica that the system
- * itself has made unusable still counts as a copy, so that such a deficit ends in a failed run.
+ * if injected faults have destroyed all other copies of one of its files.
  */
 final class StorageFaults {
   private static final int TOLERATED_DISK_COUNT = REPLICA_COUNT - 1;
@@ -56,20 +55,12 @@ final class StorageFaults {
     switch (random.nextInt(4)) {
       case 0 -> node.kill();
       case 1 -> node.pause();
-      case 2 -> cutPower(node);
+      case 2 -> node.cutPower();
       default -> destroyDisk(node);
     }
     return node::restart;
   }
 
-  /** Stock DataNodes are only killed: a power loss after a lease recovery loses the file. */
-  void cutPower(StorageNode node) {
-    if (hdfs.hasStockDataNodes()) {
-      node.kill();
-    } else {
-      node.cutPower();
-    }
-  }
 
   Runnable slowDisk(StorageNode node) {
     node.setDiskDelay(Duration.ofMillis(simulation.drawLogUniform(5, 2000)));
@@ -110,14 +101,14 @@ final class StorageFaults {
   /** Corrupts or truncates some replicas of one disk, of files that have three intact ones. */
   Runnable damageReplicas() {
     StorageNode node = drawTargets().get(0);
-    boolean truncates = !hdfs.hasStockDataNodes() && random.nextBoolean();
+    boolean truncates = random.nextBoolean();
     List<String> paths =
         listFiles(
             path ->
                 hdfs.getReplicaNodes(path).contains(node)
                     && hdfs.countIntactReplicas(path, Set.of(node)) == REPLICA_COUNT - 1
                     && hdfs.countIntactReplicas(path, Set.of()) == REPLICA_COUNT
-                    && (isOpen(path) ? !hdfs.hasStockDataNodes() : !truncates)
+                    && (isOpen(path) || !truncates)
                     && random.nextInt(4) > 0);
     damagedNodes.add(node);
     corruptNodes.add(node);
@@ -153,15 +144,8 @@ final class StorageFaults {
 
   /** Returns whether the promises cover the loss of {@code nodes} after the earlier damage. */
   boolean isLossTolerated(Set<StorageNode> nodes) {
-    boolean isStock = hdfs.hasStockDataNodes();
-    if (!isStock && Sets.union(damagedNodes, nodes).size() <= TOLERATED_DISK_COUNT) {
-      return true;
-    }
-    return listFiles(
-            path ->
-                hdfs.countIntactReplicas(path, nodes) == 0
-                    && (isStock || hdfs.countStaleReplicas(path, nodes) == 0))
-        .isEmpty();
+    return Sets.union(damagedNodes, nodes).size() <= TOLERATED_DISK_COUNT
+        || listFiles(path -> hdfs.countIntactReplicas(path, nodes) == 0).isEmpty();
   }
 
   private void destroyDisk(StorageNode node) {

@@ -64,9 +64,8 @@ final class ToleratedFaults {
       StorageNode node = dataNodes.remove(random.nextInt(dataNodes.size()));
       failedDataNodes.add(node);
       if (actions.storage.isLossTolerated(failedDataNodes)) {
-        // Stock DataNodes do not report a slow disk, so data files keep using it.
         repairs.add(
-            switch (random.nextInt(cluster.getHdfs().hasStockDataNodes() ? 2 : 0, 6)) {
+            switch (random.nextInt(0, 6)) {
               case 0 -> actions.storage.slowDisk(node);
               case 1 -> actions.storage.stallDisk(node);
               default -> actions.storage.failDataNode(node);

@@ -120,9 +120,8 @@ final class TakeoverTest {
   }
 
   @Test
-  void waitsOnceForAllLogsThatCannotBeClosed() {
+  void healsAfterTwoInterruptedSeals() {
     cluster.writeLog(server, 1);
-    cluster.hdfs.setStockDataNodes(true);
     var firstCrash = cluster.simulation.triggerOnProbe("wal.seal-listed", SimulatedProcess::crash);
     getProcess(server).crash();
     cluster.await(firstCrash);
@@ -133,9 +132,7 @@ final class TakeoverTest {
     interrupted.crash();
     cluster.startCoordinator("coordinator-2");
 
-    assertThat(cluster.awaitServing()).isBetween(22.0, 32.0);
-    assertThat(cluster.simulation.getProbeCount("wal.seal-timed-fallback"))
-        .isGreaterThanOrEqualTo(3);
+    assertThat(cluster.awaitServing()).isLessThan(10.0);
   }
 
   @ParameterizedTest
@@ -178,10 +175,9 @@ final class TakeoverTest {
   }
 
   @Test
-  void healsWithinAMinuteWhenMostServersGoSilentAndNoLogCloses() {
+  void healsWithinAMinuteWhenMostServersGoSilent() {
     cluster.writeLog(server, 1);
     cluster.runSeconds(11);
-    cluster.hdfs.setStockDataNodes(true);
     double start = cluster.getNowSeconds();
 
     cluster.awaitActiveCoordinator().pause();
@@ -189,7 +185,7 @@ final class TakeoverTest {
     getProcess(cluster.getServer(1)).pause();
     cluster.waitUntil(() -> cluster.getServer(2).getRanges().size() == 6);
 
-    assertThat(cluster.getNowSeconds() - start).isBetween(30.0, 40.0);
+    assertThat(cluster.getNowSeconds() - start).isLessThan(18.0);
   }
 
   /** F38. */

@@ -69,7 +69,7 @@ class BlockTokenIT {
         .hasMessageContaining("is not a node of Froe");
     output.write(new byte[512], 0, 512);
     output.sync();
-    assertThat(hdfs.store.listLogReplicas("/guarded").get(0).fenceReplica().isFenced()).isTrue();
+    assertThat(hdfs.store.listLogReplicas("/guarded").get(0).fenceReplica().notedLength()).isPresent();
     assertThatThrownBy(output::sync).isInstanceOf(IOException.class);
     output.abort();
   }

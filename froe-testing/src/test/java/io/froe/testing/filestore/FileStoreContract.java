@@ -60,7 +60,6 @@ abstract class FileStoreContract {
     output.close();
 
     assertThat(store.isFileClosed(path)).isTrue();
-    assertThat(store.recoverLease(path)).isTrue();
     try (ReadableFile file = store.openFile(path)) {
       assertThat(file.getLength()).isEqualTo(bytes.length);
       byte[] actual = new byte[bytes.length];
@@ -123,7 +122,6 @@ abstract class FileStoreContract {
     assertThatThrownBy(() -> store.listDirectory(path)).isInstanceOf(FileNotFoundException.class);
     assertThatThrownBy(() -> store.listClosedFiles(path)).isInstanceOf(FileNotFoundException.class);
     assertThatThrownBy(() -> store.isFileClosed(path)).isInstanceOf(FileNotFoundException.class);
-    assertThatThrownBy(() -> store.recoverLease(path)).isInstanceOf(FileNotFoundException.class);
     assertThatThrownBy(() -> store.getReplicaHosts(path)).isInstanceOf(FileNotFoundException.class);
     assertThatThrownBy(() -> store.rename(path, path + "2"))
         .isInstanceOf(FileNotFoundException.class);
@@ -191,7 +189,7 @@ abstract class FileStoreContract {
           .containsExactlyInAnyOrderElementsOf(file.getPipelineNodes());
 
       assertThat(replicas.get(replicaIndex).fenceReplica())
-          .isEqualTo(new ReplicaReport(/* isFenced= */ true, 1536, OptionalLong.of(1536)));
+          .isEqualTo(new ReplicaReport( 1536, OptionalLong.of(1536)));
       assertThatThrownBy(
               () -> {
                 file.write(createBytes(512), 0, 512);
@@ -251,16 +249,15 @@ abstract class FileStoreContract {
     writeLogFile(path, 1024).close();
 
     assertThat(store.listLogReplicas(path).get(0).fenceReplica())
-        .isEqualTo(new ReplicaReport(/* isFenced= */ true, 1024, OptionalLong.of(1024)));
+        .isEqualTo(new ReplicaReport( 1024, OptionalLong.of(1024)));
     assertThat(readBytes(store.openFilePrefix(path, 512)))
         .isEqualTo(Arrays.copyOf(createBytes(1024), 512));
   }
 
   @Test
-  void closesAFileWithoutABlockAtOnce() throws IOException {
+  void readsAFileWithoutABlockAsEmpty() throws IOException {
     WritableFile file = store.createLogFile(path, MAX_LENGTH, Set.of());
 
-    assertThat(store.recoverLease(path)).isTrue();
     assertThat(readFile(path)).isEmpty();
     file.abort();
   }

@@ -336,7 +336,7 @@ class HdfsFileStoreIT extends FileStoreContract {
 
   @Test
   @Tag("full")
-  void postponesLeaseRecoveryWhileOnlyAnEmptiedDataNodeAnswers() throws IOException {
+  void postponesTheSealWhileOnlyAnEmptiedDataNodeAnswers() throws IOException {
     CountingLog log = hdfs.startLog("/emptied");
     log.writeRecords(100);
     log.stopWriterTasks();
@@ -347,7 +347,6 @@ class HdfsFileStoreIT extends FileStoreContract {
     MoreFiles.deleteDirectoryContents(openReplicas, RecursiveDeleteOption.ALLOW_INSECURE);
     hdfs.startNodes(nodes.subList(0, 1));
 
-    assertThatThrownBy(() -> hdfs.store.recoverLease(path)).hasMessageContaining("postponed");
     hdfs.forceLeaseRecovery(path);
     CompletableFuture<SealedLog> seal = log.startSeal();
     hdfs.environment.sleep(Duration.ofSeconds(3));

@@ -97,7 +97,6 @@ class ReplicaFenceIT {
 
       assertThat(writer.handle((result, failure) -> failure)).succeedsWithin(TIMEOUT).isNotNull();
       file.abort();
-      assertThat(report.isFenced()).isTrue();
       assertThat(report.notedLength().orElseThrow())
           .isBetween((long) acknowledgedLength.get(), report.readableLength());
       assertContent(replica.openReplica(report.readableLength()));
@@ -165,8 +164,8 @@ class ReplicaFenceIT {
     hdfs.startNodes(hdfs.cluster.getNodes());
 
     OptionalLong notedLength = OptionalLong.of(SYNCED_LENGTH);
-    assertThat(fenceReplica(path, 0)).isEqualTo(new ReplicaReport(true, 8192, notedLength));
-    assertThat(fenceReplica(path, 1)).isEqualTo(new ReplicaReport(true, 4096, notedLength));
+    assertThat(fenceReplica(path, 0)).isEqualTo(new ReplicaReport( 8192, notedLength));
+    assertThat(fenceReplica(path, 1)).isEqualTo(new ReplicaReport( 4096, notedLength));
     assertThatThrownBy(() -> assertContent(findReplica(path, 2).openReplica(SYNCED_LENGTH)))
         .isInstanceOf(AssertionError.class);
     assertContent(hdfs.store.openFilePrefix(path, SYNCED_LENGTH));
@@ -180,12 +179,10 @@ class ReplicaFenceIT {
 
     assertThat(fenceReplica(path, 0))
         .isEqualTo(
-            new ReplicaReport(
-                true, 8192, OptionalLong.empty(), notedLength, /* isTrusted= */ true));
+            new ReplicaReport( 8192, OptionalLong.empty(), notedLength, /* isTrusted= */ true));
     assertThat(fenceReplica(path, 2))
         .isEqualTo(
-            new ReplicaReport(
-                true, 8192, OptionalLong.empty(), notedLength, /* isTrusted= */ false));
+            new ReplicaReport( 8192, OptionalLong.empty(), notedLength, /* isTrusted= */ false));
     hdfs.store.delete(path);
     awaitDeletion(blockFiles);
   }
@@ -229,7 +226,7 @@ class ReplicaFenceIT {
   @Test
   void failsAWriterWhoseFencedDataNodeRestartsForAnUpgrade() throws IOException {
     WritableFile file = writeLogFile("/upgrade");
-    assertThat(fenceReplica("/upgrade", 1).isFenced()).isTrue();
+    assertThat(fenceReplica("/upgrade", 1).notedLength()).isPresent();
     hdfs.shutDownForUpgrade(getDataNodes().get(1));
     hdfs.startNodes(getDataNodes());
 
@@ -245,7 +242,7 @@ class ReplicaFenceIT {
   void deletesTheReplicasOfADeletedOpenFile() throws IOException {
     WritableFile file = writeLogFile("/deleted");
     List<Path> blockFiles = findBlockFiles("/deleted");
-    assertThat(fenceReplica("/deleted", 0).isFenced()).isTrue();
+    assertThat(fenceReplica("/deleted", 0).notedLength()).isPresent();
     assertThatThrownBy(file::sync).isInstanceOf(IOException.class);
     file.abort();
 

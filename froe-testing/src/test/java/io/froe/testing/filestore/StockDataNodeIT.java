@@ -1,5 +1,11 @@
 package io.froe.testing.filestore;
 
+import io.froe.cli.cluster.Node;
+import io.froe.hdfs.datanode.GuardedDatasetFactory;
+import java.util.List;
+import java.util.Set;
+import io.froe.runtime.filestore.WritableFile;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Logs on DataNodes without Froe's extensions. */
 @Tag("full")
 class StockDataNodeIT {
+  private static final String FACTORY_KEY = "hdfs.dfs.datanode.fsdataset.factory";
+
   private static HdfsFixture hdfs;
 
   @BeforeAll
@@ -30,10 +38,8 @@ class StockDataNodeIT {
             3,
             /* isHighlyAvailable= */ false,
             Map.of(
-                "hdfs.dfs.datanode.fsdataset.factory",
-                FsDatasetFactory.class.getName(),
-                "log.directory-check-validity",
-                "3s"));
+                FACTORY_KEY,
+                FsDatasetFactory.class.getName()));
   }
 
   @AfterAll
@@ -42,29 +48,22 @@ class StockDataNodeIT {
   }
 
   @Test
-  void sealsARunningWriterAfterItsDirectoryCheckHasExpired() throws IOException {
-    CountingLog log = hdfs.startLog("/running");
-    log.writeRecords(100);
-    String path = log.getCurrentPath();
-    assertThat(hdfs.store.listLogReplicas(path).get(0).fenceReplica().isFenced()).isFalse();
-    assertThat(hdfs.countReplicas("/running")).containsEntry(path, 3);
-    log.writeRecords(100);
+  void refusesALogUntilFroesDataNodesRunOnTheSameDisks() throws IOException {
+    hdfs.store.createDirectories("/");
+    WritableFile file = hdfs.store.createLogFile("/refused", 1024, Set.of());
+    file.write(new byte[512], 0, 512);
 
-    CompletableFuture<SealedLog> seal = log.startSeal();
-    assertThat(seal).succeedsWithin(TIMEOUT);
-    assertThat(log.submitRecords(1)).failsWithin(TIMEOUT);
-    log.assertRecovered(seal);
-  }
+    assertThatThrownBy(file::sync).hasMessageContaining("bin/froe datanode");
+    file.abort();
+    assertThat(hdfs.store.getStockDaemonDetector().getRefusal()).isCompleted();
 
-  @Test
-  void recoversTheLeaseAfterAllDataNodesHaveRestarted() throws IOException {
-    CountingLog log = hdfs.startLog("/restarted");
+    List<Node> nodes = hdfs.cluster.getNodes(Role.DATANODE);
+    hdfs.killNodes(nodes);
+    for (Node node : nodes) {
+      hdfs.cluster.startNode(node.name(), Map.of(FACTORY_KEY, GuardedDatasetFactory.class.getName()));
+    }
+    CountingLog log = hdfs.startLog("/accepted");
     log.writeRecords(100);
-    log.stopWriterTasks();
-    hdfs.killNodes(hdfs.cluster.getNodes(Role.DATANODE));
-    hdfs.startNodes(hdfs.cluster.getNodes());
-
     log.assertRecovered(log.startSeal());
-    assertThat(hdfs.store.listClosedFiles("/restarted-sealed")).contains("0000000001.log");
   }
 }

@@ -93,7 +93,7 @@ record AccessChecks(LocalCluster cluster, UserGroupInformation otherUser) {
     List<LogReplica> replicas = store.listLogReplicas("/fence.log");
     assertThat(replicas).hasSize(3);
     for (LogReplica replica : replicas) {
-      assertThat(replica.fenceReplica().isFenced()).isTrue();
+      assertThat(replica.fenceReplica().notedLength()).isPresent();
     }
     file.write(new byte[100], 0, 100);
     assertThatThrownBy(file::sync).isInstanceOf(IOException.class);

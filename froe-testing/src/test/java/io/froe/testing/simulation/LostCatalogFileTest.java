@@ -1,5 +1,6 @@
 package io.froe.testing.simulation;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,9 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LostCatalogFileTest {
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void adminCallsNameTheFileWhileRangesKeepServing(boolean hasStockDataNodes) throws IOException {
+  @Test
+  void adminCallsNameTheFileWhileRangesKeepServing() throws IOException {
     try (SimulatedCluster cluster = SimulatedCluster.createBuilder(42).startCluster()) {
       SimulatedTable table = cluster.createTable("m");
       table.putRows("row", 10);
@@ -25,7 +25,6 @@ class LostCatalogFileTest {
         cluster.getHdfs().corruptReplica(path, replicaIndex, 20, /* isSilent= */ false);
       }
 
-      cluster.getHdfs().setStockDataNodes(hasStockDataNodes);
       cluster.awaitActiveCoordinator().crash();
       cluster.getSimulation().runFor(Duration.ofSeconds(15));
 

@@ -29,12 +29,11 @@ class SlowTakeoverTest {
   }
 
   @Test
-  void healsWithinTheLimitWhenTwoTakeoversAndOneRecoveryCannotCloseTheirLogs() throws IOException {
+  void healsWithinTheLimitAfterTwoTakeoversAndOneRecovery() throws IOException {
     try (SimulatedCluster cluster =
         SimulatedCluster.createBuilder(24).setCoordinatorCount(3).startCluster()) {
       SimulatedTable table = cluster.createTable();
       table.putRows("row", 10);
-      cluster.getHdfs().setStockDataNodes(true);
       cluster.getProcess(table.findOwner("row")).pause();
       cluster.awaitActiveCoordinator().pause();
       cluster.getSimulation().triggerOnProbe("catalog.takeover-adopted", SimulatedProcess::pause);
@@ -46,7 +45,6 @@ class SlowTakeoverTest {
       assertThat(Duration.ofNanos(cluster.getSimulation().getNowNanos() - startNanos))
           .isLessThan(CheckReport.HEAL_LIMIT);
       assertThat(cluster.getSimulation().getProbeCount("wal.seal-finished")).isGreaterThan(2);
-      assertThat(cluster.getSimulation().getProbeCount("wal.seal-timed-fallback")).isGreaterThan(2);
     }
   }
 

@@ -68,15 +68,15 @@ class ZombieServerTest {
     table.verifyRowsAcrossPowerLoss();
   }
 
-  /** HDFS never stops the writer, so only the expiry of its directory check does. */
   @Test
-  void serverWhoseLogCannotBeClosedStopsBeforeItsDeath() throws IOException {
+  void serverWhoseFenceIsDelayedStopsBeforeItsDeath() throws IOException {
     startCluster(SimulatedCluster.createBuilder(7).putSetting("log.file-size", "10MB"));
-    cluster.getHdfs().setStockDataNodes(true);
+    var fenceFailures = cluster.getHdfs().addFaultInjector((process, operation, path) -> operation == FileOperation.FENCE_REPLICA ? FileFault.FAIL_BEFORE : null);
     cluster.getHdfs().setNameNodeReachable(ZOMBIE, false);
     cluster.setControlPlaneReachable(ZOMBIE, false);
     cluster.runUntilProbe("wal.fence-file");
     viaZombie.putRow("row", "acknowledged during the seal");
+    fenceFailures.cancel();
 
     cluster.runUntilProbe("recovery.death-durable");
 

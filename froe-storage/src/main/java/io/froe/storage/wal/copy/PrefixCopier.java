@@ -58,7 +58,7 @@ public final class PrefixCopier {
   }
 
   /** Returns once the copy exists. Blocks. */
-  public void writeCopy(PrefixCopy copy) throws IOException {
+  private void writeCopy(PrefixCopy copy) throws IOException {
     if (fileStore.confirmDurable(copy.getPath())) {
       return;
     }

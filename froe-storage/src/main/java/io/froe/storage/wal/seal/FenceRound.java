@@ -105,7 +105,7 @@ final class FenceRound {
   boolean verifyReplicas(String path) {
     if (isVerified
         || getReports().stream()
-            .noneMatch(report -> report.isFenced() && report.notedLength().isEmpty())) {
+            .noneMatch(report -> report.notedLength().isEmpty())) {
       return false;
     }
     isVerified = true;

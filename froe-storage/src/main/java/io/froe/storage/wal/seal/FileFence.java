@@ -26,10 +26,6 @@ import org.slf4j.LoggerFactory;
 /**
  * Fences one open log file, and reads it from a replica that holds every acknowledged byte.
  *
- * <p>Stock DataNodes cannot fence. Their replicas count once the writer's last directory check has
- * expired. They also refuse to read a replica after a restart, and only then is the lease
- * recovered, which may discard replicas.
- *
  * <p>Not thread-safe; {@link #readFile} blocks.
  */
 final class FileFence {
@@ -45,38 +41,24 @@ final class FileFence {
   private final SealContext context;
   private final Environment environment;
   private final FencedFile file;
-  private final long renameNanos;
   private final Consumer<IOException> onDelay;
-  private final LeaseRecovery leaseRecovery;
   private CompletableFuture<FenceRound> round;
   private OptionalLong waitStartNanos = OptionalLong.empty();
-  private boolean hasStockReplica;
-  private boolean awaitsCheckExpiry;
 
   /**
    * Sends the fence requests.
    *
-   * @param renameNanos a time at or after the rename of the log's directory
    * @param onDelay gets the cause each time that no replica can be used yet
    */
-  FileFence(SealContext context, FencedFile file, long renameNanos, Consumer<IOException> onDelay) {
+  FileFence(SealContext context, FencedFile file, Consumer<IOException> onDelay) {
     this.context = context;
     this.file = file;
-    this.renameNanos = renameNanos;
     this.onDelay = onDelay;
     environment = context.environment();
-    leaseRecovery = new LeaseRecovery(context, file.getPath());
     round = startRound();
   }
 
-  boolean isClosed() {
-    return leaseRecovery.isClosed();
-  }
 
-  /** Returns whether a DataNode's restart or an expired lease could make a replica unusable. */
-  boolean hasStockReplica() {
-    return hasStockReplica;
-  }
 
   /** Waits briefly for the remaining responses, which {@link #readEachReplica} needs. */
   void awaitAllResponses() throws IOException {
@@ -117,32 +99,25 @@ final class FileFence {
    */
   <T> Optional<T> readFile(OptionalLong linkedLength, FencedFile.FileRead<T> read)
       throws IOException {
-    for (int roundCount = 0; !isClosed(); roundCount++) {
+    for (int roundCount = 0; ; roundCount++) {
       try {
         FenceRound current = awaitRound();
         if (!current.hasReplicas()) {
           return Optional.empty();
         }
-        awaitsCheckExpiry = false;
         Optional<T> result = readCompleteReplica(current, linkedLength, read);
         if (result.isPresent()) {
           return result;
         }
-        if (needsLeaseRecovery(current)) {
-          leaseRecovery.pollClosed();
-        }
-        if (!awaitsCheckExpiry) {
           reportDelay(
               "no replica is known to be complete. That takes one noted length, two recorded lengths or responses from all three DataNodes, and a replica that is not truncated: "
                   + current.describeOutcomes());
-        }
       } catch (IOException e) {
         round = startRound();
         throw e;
       }
       restartRound(roundCount);
     }
-    return Optional.of(file.readClosedFile(read));
   }
 
   private CompletableFuture<FenceRound> startRound() {
@@ -199,36 +174,13 @@ final class FileFence {
   }
 
   /** Returns a length that includes every acknowledged byte, and that some replica has. */
-  private OptionalLong findCompleteLength(FenceRound current, OptionalLong linkedLength)
-      throws IOException {
-    long longestLength = 0;
-    long stockLength = 0;
-    for (Response response : current.getResponses()) {
-      ReplicaReport report = response.report();
-      longestLength = Math.max(longestLength, report.readableLength());
-      if (!report.isFenced()) {
-        hasStockReplica = true;
-        stockLength = Math.max(stockLength, report.readableLength());
-      }
-    }
+  private OptionalLong findCompleteLength(FenceRound current, OptionalLong linkedLength) {
     OptionalLong bound = linkedLength.isPresent() ? linkedLength : findUpperBound(current);
     // The header has been synced, so a shorter replica is damaged or unreadable.
     long length = Math.max(Chunks.LENGTH, bound.orElse(Long.MAX_VALUE));
-    if (longestLength >= length) {
-      return OptionalLong.of(length);
-    }
-    if (stockLength < Chunks.LENGTH) {
-      return OptionalLong.empty();
-    }
-    Duration validity =
-        readReplicas(current.getResponses(), stockLength, file::readHeader)
-            .directoryCheckValidity();
-    if (current.getStartNanos() - renameNanos < addClockMargin(validity).toNanos()) {
-      awaitsCheckExpiry = true;
-      return OptionalLong.empty();
-    }
-    environment.reachProbe("wal.seal-timed-fallback");
-    return OptionalLong.of(stockLength);
+    return current.getResponses().stream().anyMatch(response -> response.report().readableLength() >= length)
+        ? OptionalLong.of(length)
+        : OptionalLong.empty();
   }
 
   private OptionalLong findUpperBound(FenceRound current) {
@@ -239,12 +191,6 @@ final class FileFence {
         : bound;
   }
 
-  private boolean needsLeaseRecovery(FenceRound current) {
-    return current.getResponses().stream()
-            .map(Response::report)
-            .allMatch(report -> !report.isFenced() && report.readableLength() == 0)
-        && hasWaitedForLastReplica(current);
-  }
 
   private boolean hasWaitedForLastReplica(FenceRound current) {
     if (current.getResponses().isEmpty()) {

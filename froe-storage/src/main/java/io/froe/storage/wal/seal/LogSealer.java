@@ -39,14 +39,11 @@ public final class LogSealer {
   /** Three replicas of two open files for each server of a rack, and some to spare. */
   private static final int FENCE_THREAD_COUNT = 160;
 
-  private static final int MAX_NOTED_DIRECTORY_COUNT = 10_000;
   private static final Duration RENAME_RETRY_DELAY = Duration.ofMillis(100);
 
   private final Environment environment;
   private final FileStore fileStore;
   private final SealContext context;
-  private final Cache<String, Long> renameNanosByDirectory =
-      CacheBuilder.newBuilder().maximumSize(MAX_NOTED_DIRECTORY_COUNT).build();
 
   public LogSealer(Environment environment, FileStore fileStore, Settings settings) {
     this.environment = environment;
@@ -96,26 +93,7 @@ public final class LogSealer {
     environment.reachProbe("wal.seal-renamed");
   }
 
-  /**
-   * Notes that a log directory has been durably renamed to {@code sealedDirectory}, so that the
-   * wait for a file on stock DataNodes counts from now, not from a later attempt to seal it. Never
-   * blocks.
-   *
-   * @return the time since the first such note
-   */
-  @CanIgnoreReturnValue
-  public Duration noteRenamed(String sealedDirectory) {
-    long now = environment.getMonotonicNanos();
-    Long firstNanos = renameNanosByDirectory.asMap().putIfAbsent(sealedDirectory, now);
-    return Duration.ofNanos(firstNanos == null ? 0 : now - firstNanos);
-  }
 
-  /** Notes a rename that a listing showed, unless a NameNode failover could still undo it. */
-  public void noteListedRename(String sealedDirectory) throws IOException {
-    if (fileStore.confirmDurable(sealedDirectory)) {
-      noteRenamed(sealedDirectory);
-    }
-  }
 
   /**
    * Seals a log whose directory has been renamed to {@code sealedDirectory}.
@@ -125,9 +103,7 @@ public final class LogSealer {
    */
   public SealedLog sealRenamed(String sealedDirectory, long firstFileNumber, SealListener listener)
       throws IOException {
-    Duration renameAge = noteRenamed(sealedDirectory);
-    long renameNanos = environment.getMonotonicNanos() - renameAge.toNanos();
-    return new SealAttempt(context, sealedDirectory, renameNanos, listener)
+    return new SealAttempt(context, sealedDirectory, listener)
         .sealFiles(Math.max(firstFileNumber, LogFileNames.FIRST_FILE_NUMBER));
   }
 

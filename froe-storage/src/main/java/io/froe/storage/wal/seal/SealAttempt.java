@@ -64,7 +64,6 @@ final class SealAttempt {
   private final Environment environment;
   private final FileStore fileStore;
   private final String directory;
-  private final long renameNanos;
   private final SealListener listener;
   private final long startNanos;
 
@@ -74,11 +73,9 @@ final class SealAttempt {
   private final Map<Long, Optional<LogExtent>> prefixExtentsByFileNumber =
       new ConcurrentHashMap<>();
 
-  /** {@code renameNanos} is a time at or after the durable rename to {@code directory}. */
-  SealAttempt(SealContext context, String directory, long renameNanos, SealListener listener) {
+  SealAttempt(SealContext context, String directory, SealListener listener) {
     this.context = context;
     this.directory = directory;
-    this.renameNanos = renameNanos;
     this.listener = listener;
     environment = context.environment();
     fileStore = context.fileStore();
@@ -92,7 +89,7 @@ final class SealAttempt {
       if (!hasPrefixCopy(number, 0)) {
         fencesByFileNumber.put(
             number,
-            new FileFence(context, getFile(number), renameNanos, listener::reportUnreadableFile));
+            new FileFence(context, getFile(number), listener::reportUnreadableFile));
       }
     }
     for (long number : closedNumbers) {
@@ -277,13 +274,10 @@ final class SealAttempt {
   private Optional<LogExtent> createExtent(long number, FilePrefix prefix) throws IOException {
     FencedFile file = getFile(number);
     FileFence fence = fencesByFileNumber.get(number);
-    if (fence == null || fence.isClosed() || prefix.recordBytes() == 0) {
+    if (fence == null || prefix.recordBytes() == 0) {
       return file.createExtent(prefix);
     }
     PrefixCopy copy = new PrefixCopy(file.getPath(), prefix.length());
-    if (fence.hasStockReplica()) {
-      context.prefixCopier().writeCopy(copy);
-    }
     return file.createExtent(prefix)
         .map(extent -> extent.toBuilder().setPath(copy.getPath()).build());
   }

@@ -29,23 +29,22 @@ final class SealedLength {
    */
   static OptionalLong findUpperBound(
       Collection<ReplicaReport> reports, Collection<Long> validLengths, boolean hasWaited) {
-    List<ReplicaReport> fenced = reports.stream().filter(ReplicaReport::isFenced).toList();
     OptionalLong notedBound =
-        fenced.stream().flatMapToLong(report -> report.notedLength().stream()).min();
+        reports.stream().flatMapToLong(report -> report.notedLength().stream()).min();
     List<ReplicaReport> candidates =
-        fenced.stream()
+        reports.stream()
             .filter(report -> report.notedLength().isEmpty() && !report.isTruncated())
             .toList();
     LongSummaryStatistics recordedLengths =
-        fenced.stream()
+        reports.stream()
             .flatMapToLong(report -> report.recordedLength().stream())
             .summaryStatistics();
     boolean hasIntactReplica =
-        fenced.size() + validLengths.size() >= FileStore.REPLICA_COUNT
+        reports.size() + validLengths.size() >= FileStore.REPLICA_COUNT
             ? !candidates.isEmpty()
             : hasWaited && candidates.stream().anyMatch(ReplicaReport::isTrusted);
     long bound =
-        Stream.concat(fenced.stream().map(ReplicaReport::readableLength), validLengths.stream())
+        Stream.concat(reports.stream().map(ReplicaReport::readableLength), validLengths.stream())
             .reduce(0L, Math::max);
     if (!hasIntactReplica) {
       if (!hasWaited || recordedLengths.getCount() < 2) {

@@ -105,24 +105,6 @@ class LogSealerTest {
     assertFenced(sealed);
   }
 
-  @Test
-  void sealsOnStockDataNodesOnlyAfterTheWritersCheckHasExpired() throws IOException {
-    log.hdfs.setStockDataNodes(true);
-    log.startWriter();
-    log.hdfs.addBreakpoint(FileOperation.EXISTS, DIRECTORY);
-    log.setValue(LogSettings.DIRECTORY_CHECK_VALIDITY, "2s");
-    CompletableFuture<SealedLog> seal = log.startSeal(1);
-    writeUntilDone(seal);
-    SealedLog sealed = log.simulation.await(seal);
-
-    assertThat(log.simulation.getNowNanos())
-        .isBetween(ofSeconds(20).toNanos(), ofSeconds(25).toNanos());
-    assertThat(log.directStore.isFileClosed(LogFixture.getSealedPath(1))).isFalse();
-    for (LogExtent extent : sealed.getExtentsList()) {
-      assertThat(log.directStore.isFileClosed(extent.getPath())).isTrue();
-    }
-    assertFenced(sealed);
-  }
 
   @Test
   void neverProceedsWhileAFileIsNeitherClosedNorReadable() throws IOException {
@@ -331,34 +313,6 @@ class LogSealerTest {
     assertThat(log.hdfs.listFiles("/")).isEmpty();
   }
 
-  @Test
-  void ignoresAListedRenameThatIsNotDurable() throws IOException {
-    SimulatedProcess process = log.simulation.createProcess("coordinator");
-    var store = log.hdfs.connect(process);
-    // Both directories are visible, but the NameNode has synced only one of them.
-    FileStore unsyncedStore =
-        Reflection.newProxy(
-            FileStore.class,
-            (proxy, method, arguments) ->
-                method.getName().equals("confirmDurable") && arguments[0].equals("/undone")
-                    ? false
-                    : method.invoke(store, arguments));
-    LogSealer sealer = new LogSealer(process, unsyncedStore, log.settings);
-    log.simulation.await(
-        Environment.submitTask(
-            process.createExecutor("notes", 1),
-            () -> {
-              store.createDirectories("/durable");
-              store.createDirectories("/undone");
-              sealer.noteListedRename("/durable");
-              sealer.noteListedRename("/undone");
-              return true;
-            }));
-    log.simulation.runFor(ofSeconds(10));
-
-    assertThat(sealer.noteRenamed("/durable")).isPositive();
-    assertThat(sealer.noteRenamed("/undone")).isZero();
-  }
 
   /** Leaves two closed files, the current file and a standby file of a crashed writer. */
   private void writeThreeFiles() throws IOException {

@@ -108,8 +108,8 @@ class ReplicaLossTest {
 
   @Test
   void dropsACorruptTailOnlyBesideAReplicaThatMustBeIntact() {
-    ReplicaReport truncated = new ReplicaReport(true, 512, OptionalLong.of(1536));
-    ReplicaReport rebooted = new ReplicaReport(true, 512, OptionalLong.empty());
+    ReplicaReport truncated = new ReplicaReport( 512, OptionalLong.of(1536));
+    ReplicaReport rebooted = new ReplicaReport( 512, OptionalLong.empty());
 
     assertThat(SealedLength.findUpperBound(List.of(rebooted), List.of(1024L), true)).isEmpty();
     assertThat(SealedLength.findUpperBound(List.of(truncated, rebooted), List.of(1024L), false))
@@ -259,52 +259,32 @@ class ReplicaLossTest {
     }
   }
 
-  @Test
-  void overlapsTheWaitsOfTwoFilesOnStockDataNodes() throws IOException {
-    log.hdfs.setStockDataNodes(true);
-    List<StorageNode> nodes = writeRecords();
-    log.simulation.runFor(ofSeconds(1));
-    log.writerProcess.crash();
-    nodes.forEach(StorageNode::kill);
-    nodes.get(0).restart();
-
-    CompletableFuture<SealedLog> seal = log.startSeal(1);
-    log.simulation.runUntil(seal::isDone, ofSeconds(26));
-
-    log.assertRecovered(log.simulation.await(seal));
-    assertThat(log.simulation.getProbeCount("wal.seal-timed-fallback")).isPositive();
-  }
 
   @Test
-  void recoversTheLeaseOnRestartedStockDataNodesDespiteASecondSealer() throws IOException {
-    log.hdfs.setStockDataNodes(true);
+  void sealsOnRestartedDataNodesDespiteASecondSealer() throws IOException {
     List<StorageNode> nodes = writeRecords();
     log.writerProcess.crash();
     nodes.forEach(StorageNode::kill);
     nodes.forEach(StorageNode::restart);
-    log.hdfs.setLeaseRecoveryDelay(ofSeconds(3));
     CompletableFuture<SealedLog> first = log.startSeal(1);
-    log.simulation.runFor(ofMillis(1500));
     CompletableFuture<SealedLog> second = log.startSeal(1);
 
     log.assertRecovered(log.simulation.await(first));
     log.assertRecovered(log.simulation.await(second));
-    assertThat(log.simulation.getProbeCount("hdfs.recovery-preempted")).isPositive();
   }
 
   @Test
   void boundsTheLengthOnlyByANoteOrAnIntactReplica() {
-    ReplicaReport truncated = new ReplicaReport(true, 512, OptionalLong.of(2048));
+    ReplicaReport truncated = new ReplicaReport( 512, OptionalLong.of(2048));
     ReplicaReport oldImage = createRebootedReport(1024);
     ReplicaReport rebooted = createRebootedReport(1536);
-    ReplicaReport stock = new ReplicaReport(false, 1536, OptionalLong.empty());
 
     assertThat(SealedLength.findUpperBound(List.of(truncated, oldImage), List.of(), true))
         .hasValue(2048);
     assertThat(
             SealedLength.findUpperBound(List.of(truncated, truncated, truncated), List.of(), true))
         .hasValue(2048);
-    assertThat(SealedLength.findUpperBound(List.of(oldImage, stock), List.of(), true)).isEmpty();
+    assertThat(SealedLength.findUpperBound(List.of(oldImage), List.of(), true)).isEmpty();
     assertThat(SealedLength.findUpperBound(List.of(oldImage, rebooted), List.of(), false))
         .isEmpty();
     assertThat(SealedLength.findUpperBound(List.of(oldImage, rebooted), List.of(), true))
@@ -316,7 +296,7 @@ class ReplicaLossTest {
 
   @Test
   void needsAllThreeReplicasThatHaveNoRecordedLength() {
-    ReplicaReport report = new ReplicaReport(true, 512, OptionalLong.empty());
+    ReplicaReport report = new ReplicaReport( 512, OptionalLong.empty());
 
     assertThat(
             SealedLength.findUpperBound(
@@ -410,8 +390,7 @@ class ReplicaLossTest {
   }
 
   private static ReplicaReport createRebootedReport(long length) {
-    return new ReplicaReport(
-        true, length, OptionalLong.empty(), OptionalLong.of(length), /* isTrusted= */ false);
+    return new ReplicaReport( length, OptionalLong.empty(), OptionalLong.of(length), /* isTrusted= */ false);
   }
 
   /** Returns the nodes of the file that holds the records. */

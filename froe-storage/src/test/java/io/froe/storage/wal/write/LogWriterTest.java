@@ -204,13 +204,13 @@ class LogWriterTest {
     }
   }
 
-  /** A stock DataNode does not report its disk, so only the failed pipelines reveal the nodes. */
+  /** Only the failed pipelines reveal the nodes. */
   @ParameterizedTest
   @CsvSource({"4, 2, 2", "6, 2, 5", "6, 0, 1"})
   void findsAPipelineWithoutTheStalledDisks(int nodeCount, int firstIndex, int secondIndex)
       throws IOException {
     try (LogFixture other = new LogFixture(1, nodeCount)) {
-      other.hdfs.setStockDataNodes(true);
+      other.hdfs.setReportsSlowDisks(false);
       other.startWriter();
       other.hdfs.getNodes().get(firstIndex).setDiskStalled(true);
       other.hdfs.getNodes().get(secondIndex).setDiskStalled(true);
@@ -259,7 +259,7 @@ class LogWriterTest {
   @ValueSource(booleans = {false, true})
   void trialFileSucceedsOnlyWithoutTheFaultyHostOfARack(boolean avoidsHost) throws IOException {
     try (LogFixture other = new LogFixture(1, 4)) {
-      other.hdfs.setStockDataNodes(true);
+      other.hdfs.setReportsSlowDisks(false);
       StorageNode node = other.hdfs.getNodes().get(2);
       node.setDiskStalled(true);
       Set<String> hosts = avoidsHost ? Set.of(node.getHost()) : Set.of();
@@ -293,7 +293,7 @@ class LogWriterTest {
 
   @Test
   void switchesPromptlyEachTimeARollReturnsToASlowDisk() throws IOException {
-    log.hdfs.setStockDataNodes(true);
+    log.hdfs.setReportsSlowDisks(false);
     log.setValue(LogSettings.FILE_SIZE, "2KB");
     log.startWriter();
     log.writeRecords(1, 100);
