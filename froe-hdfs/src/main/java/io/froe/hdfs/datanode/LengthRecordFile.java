@@ -23,9 +23,9 @@ import org.apache.hadoop.io.IOUtils;
  * acknowledged. A replica below it has therefore been damaged. A record that is torn, or has
  * another version, counts as absent. Has one writer at a time.
  */
-final class LengthRecordFile {
+public final class LengthRecordFile {
   /** {@code isFinal}: the replica is finalized, so that no later record can have existed. */
-  record LengthRecord(long length, boolean isFinal) {}
+  public record LengthRecord(long length, boolean isFinal) {}
 
   private static final String DIRECTORY_NAME = "froe-replica-lengths";
   private static final byte FORMAT_VERSION = 1;
@@ -35,7 +35,7 @@ final class LengthRecordFile {
   private final Path dataDirectory;
   private final Path file;
 
-  LengthRecordFile(Path dataDirectory, ExtendedBlockId blockId) {
+  public LengthRecordFile(Path dataDirectory, ExtendedBlockId blockId) {
     this.dataDirectory = dataDirectory;
     file = dataDirectory.resolve(DIRECTORY_NAME).resolve(SyncedLengths.getFileName(blockId));
   }
@@ -59,7 +59,7 @@ final class LengthRecordFile {
     }
   }
 
-  Optional<LengthRecord> findRecord() throws IOException {
+  public Optional<LengthRecord> findRecord() throws IOException {
     try {
       byte[] bytes = Files.readAllBytes(file);
       ByteBuffer fields = ByteBuffer.wrap(Arrays.copyOf(bytes, FILE_LENGTH)).position(1);

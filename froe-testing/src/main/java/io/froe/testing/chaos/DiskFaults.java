@@ -25,6 +25,7 @@ final class DiskFaults {
         new Fault("old-disk", fault -> restoreOldDisk(fault, false)),
         new Fault("old-disk-after-kill-all", fault -> restoreOldDisk(fault, true)),
         new Fault("corrupt-replicas", DiskFaults::corruptReplicas),
+        new Fault("truncate-finalized-replicas", DiskFaults::truncateFinalizedReplicas),
         new Fault("stall-disks", DiskFaults::stallDisks),
         new Fault("full-datanode-disk", DiskFaults::fillDataNodeDisk),
         new Fault("full-worker-disks", DiskFaults::fillWorkerDisks),
@@ -115,6 +116,22 @@ final class DiskFaults {
       fault.addRepair(Disks.corruptReplica(dataNode.dataDirectory(), block.fileName(), offset));
     }
     fault.killNode(server);
+  }
+
+  /** Cuts the power during the close of a server's log files, and truncates them on one disk. */
+  private static void truncateFinalizedReplicas(Injection fault) throws IOException {
+    Node server = fault.drawOwner();
+    Node dataNode = fault.drawLogReplicas(server, 1).get(0);
+    List<String> blockNames = fault.listOpenLogBlocks(server).stream().map(BlockInventory.Block::fileName).toList();
+    PowerLoss.cutPower(fault);
+    fault.damagedDisks.add(dataNode);
+    fault.addStep("finalize and truncate log replicas on " + dataNode.name());
+    for (ReplicaFile replica : ReplicaFile.listReplicas(List.of(dataNode))) {
+      if (replica.isOpen() && replica.getLength() > 0 && blockNames.contains(replica.blockName())) {
+        replica.truncateTo(fault.random.nextLong(replica.getLength()));
+        replica.moveToFinalized();
+      }
+    }
   }
 
   private static void stallDisks(Injection fault) throws IOException {

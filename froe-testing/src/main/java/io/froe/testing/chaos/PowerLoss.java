@@ -21,16 +21,14 @@ import java.util.List;
 final class PowerLoss {
   private PowerLoss() {}
 
-  /** Kills all processes, and drops the noted lengths and the open replicas' bytes beyond them. */
+  /** Kills all processes, and drops the noted lengths and the open replicas' unsynced bytes. */
   static void cutPower(Injection fault) throws IOException {
     fault.killAllNodes();
     fault.addStep("drop unsynced bytes and noted lengths");
-    List<Path> noteFiles = Disks.listFiles(fault.cluster.getSyncedLengthDirectory());
-    for (Node node : fault.cluster.getNodes(Role.DATANODE)) {
-      String uuid = Disks.findDataNodeUuid(node.dataDirectory()).orElse(null);
-      if (uuid != null) {
-        dropUnsyncedBytes(
-            node, noteFiles.stream().filter(file -> file.toString().contains(uuid)).toList());
+    for (ReplicaFile replica : ReplicaFile.listReplicas(fault.cluster.getNodes(Role.DATANODE))) {
+      long syncedLength = replica.isOpen() ? replica.readRecordedLength() : 0;
+      if (syncedLength > 0) {
+        replica.truncateTo(syncedLength);
       }
     }
     Disks.deleteDirectory(fault.cluster.getSyncedLengthDirectory());
@@ -56,23 +54,6 @@ final class PowerLoss {
     }
   }
 
-  private static void dropUnsyncedBytes(Node node, List<Path> noteFiles) throws IOException {
-    for (ReplicaFile replica : ReplicaFile.listReplicas(List.of(node))) {
-      if (replica.isOpen()) {
-        long syncedLength = 0;
-        for (Path file : noteFiles) {
-          if (file.toString().endsWith(replica.blockName().substring("blk".length()))
-              && Files.size(file) == Long.BYTES) {
-            syncedLength = Longs.fromByteArray(Files.readAllBytes(file));
-          }
-        }
-        // A replica without a note may have lost it in an earlier power loss.
-        if (syncedLength > 0) {
-          replica.truncateTo(syncedLength);
-        }
-      }
-    }
-  }
 
   /** Prefers a block that has replicas with an old generation stamp, and then an open one. */
   private static List<Node> drawHoldersOfWeakestBlock(Injection fault) {

@@ -1,5 +1,9 @@
 package io.froe.testing.chaos;
 
+import org.apache.hadoop.hdfs.server.datanode.DatanodeUtil;
+import org.apache.hadoop.hdfs.protocol.Block;
+import org.apache.hadoop.hdfs.ExtendedBlockId;
+import io.froe.hdfs.datanode.LengthRecordFile;
 import io.froe.cli.cluster.Node;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -38,6 +42,22 @@ record ReplicaFile(Node node, String blockName, long generationStamp, Path check
 
   long getLength() {
     return checksumFile.resolveSibling(blockName).toFile().length();
+  }
+
+  /** Returns the recorded length of an open replica, or 0 if there is none. */
+  long readRecordedLength() throws IOException {
+    Path poolDirectory = checksumFile.resolveSibling("../..").normalize();
+    ExtendedBlockId id = new ExtendedBlockId(Block.getBlockId(blockName), poolDirectory.getFileName().toString());
+    return new LengthRecordFile(poolDirectory.resolveSibling(".."), id).findRecord().map(LengthRecordFile.LengthRecord::length).orElse(0L);
+  }
+
+  /** Moves an open replica as its DataNode does when the writer closes the file. */
+  void moveToFinalized() throws IOException {
+    Path root = checksumFile.resolveSibling("../finalized").normalize();
+    Path directory = Files.createDirectories(DatanodeUtil.idToBlockDir(root.toFile(), Block.getBlockId(blockName)).toPath());
+    for (Path file : List.of(checksumFile, checksumFile.resolveSibling(blockName))) {
+      Files.move(file, directory.resolve(file.getFileName()));
+    }
   }
 
   /** Drops the chunks after the first {@code length} bytes, and their checksums. */

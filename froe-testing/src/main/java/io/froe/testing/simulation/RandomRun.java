@@ -1,5 +1,6 @@
 package io.froe.testing.simulation;
 
+import io.froe.simulation.StorageNode;
 import com.google.common.base.Throwables;
 import io.froe.simulation.Simulation;
 import io.froe.testing.history.CheckReport;
@@ -176,6 +177,19 @@ public final class RandomRun {
     for (String problem : cluster.getAdmin().findCatalogProblems()) {
       workload.getHistory().addViolation(Violation.Kind.CLUSTER_FAILURE, problem);
     }
+    if (random.nextInt(4) == 0) {
+      restartWithTruncatedReplicas();
+    }
+  }
+
+  private void restartWithTruncatedReplicas() throws IOException {
+    Runnable restorePower = actions.cutAllPower();
+    StorageNode lateNode = actions.storage.truncateOpenFiles();
+    restorePower.run();
+    lateNode.kill();
+    simulation.schedule(Duration.ofMillis(random.nextInt(20_000)), lateNode::restart);
+    awaitStableCluster();
+    workload.readAllRows(CheckReport.HEAL_LIMIT);
   }
 
   /** Waits for a fixed time, and never for a state of the files. Any two disks may then be lost. */

@@ -128,6 +128,30 @@ final class StorageFaults {
     return NO_REPAIR;
   }
 
+  /**
+   * Truncates the open files on two disks, some of them after a close that the NameNode has missed.
+   * Returns the node that is likely to have the intact replicas. No writer may be running.
+   */
+  StorageNode truncateOpenFiles() throws IOException {
+    List<StorageNode> nodes = drawTargets();
+    for (String path : listFiles(this::isOpen)) {
+      int length = hdfs.getFileBytes(path).length;
+      if (length > 0 && hdfs.countIntactReplicas(path, Set.of()) == REPLICA_COUNT) {
+        simulation.countProbe("fault.open-file-truncated");
+        if (random.nextBoolean()) {
+          hdfs.finalizeReplicas(path);
+        }
+        for (StorageNode node : nodes.subList(0, TOLERATED_DISK_COUNT)) {
+          int index = hdfs.getReplicaNodes(path).indexOf(node);
+          if (index >= 0) {
+            hdfs.truncateBlockFile(path, index, random.nextInt(length));
+          }
+        }
+      }
+    }
+    return nodes.get(TOLERATED_DISK_COUNT);
+  }
+
   /** Destroys up to {@code count} disks, preferably those of the file with the fewest replicas. */
   void destroyDisks(int count) {
     drawTargets().subList(0, count).forEach(this::destroyDisk);
