@@ -142,6 +142,7 @@ public final class HdfsDaemons {
     excludedHosts.startWatching(nameNode, initialExclusions);
     new ScheduledBlockCleaner(nameNode.getNamesystem().getBlockManager().getDatanodeManager())
         .startCleaning();
+    new CorruptReplicaRemover(nameNode).startRemoving();
     new CorrelatedFailureMonitor(nameNode)
         .startMonitoring(settings.get(HdfsDaemonSettings.CORRELATED_FAILURE_TIMEOUT));
     if (nameNodes.size() > 1) {

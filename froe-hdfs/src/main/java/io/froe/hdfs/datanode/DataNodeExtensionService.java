@@ -44,7 +44,7 @@ public final class DataNodeExtensionService {
         "fenceReplica",
         request -> getDataset().getFence().fenceReplica(parseBlock(request)),
         "inspectReplica",
-        request -> getDataset().getFence().inspectReplica(parseBlock(request)),
+        request -> getDataset().getFence().verifyReplica(parseBlock(request)),
         "getDiskStatus",
         request ->
             DiskStatus.newBuilder()

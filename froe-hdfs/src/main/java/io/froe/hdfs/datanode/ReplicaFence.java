@@ -30,6 +30,7 @@ final class ReplicaFence {
 
   private final FsDatasetSpi<?> dataset;
   private final SyncedLengths syncedLengths;
+  private final OpenReplicaScanner scanner = new OpenReplicaScanner();
   private final boolean trustsUnverifiedReplicas;
   private final Map<ExtendedBlockId, SyncGate> gates = new ConcurrentHashMap<>();
 
@@ -51,6 +52,14 @@ final class ReplicaFence {
     }
     ReplicaLengths.Builder lengths = inspectReplica(block).toBuilder();
     return lengths.setIsTrusted(trustsUnverifiedReplicas && !lengths.hasNotedLength()).build();
+  }
+
+  /** Like {@link #inspectReplica}, but verifies a part of the replica, and throws if it is corrupt. */
+  ReplicaLengths verifyReplica(ExtendedBlock block) throws IOException {
+    ReplicaLengths lengths = inspectReplica(block);
+    long syncedLength = Math.max(lengths.getNotedLength(), lengths.getRecordedLength());
+    scanner.verifyNextPart(findReplica(block), Math.min(syncedLength, lengths.getReadableLength()));
+    return lengths;
   }
 
   ReplicaLengths inspectReplica(ExtendedBlock block) throws IOException {

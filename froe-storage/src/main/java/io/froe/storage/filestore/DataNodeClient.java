@@ -77,7 +77,7 @@ final class DataNodeClient implements Closeable {
         node, block, proxy -> proxy.fenceReplica(null, request));
   }
 
-  /** Reports a replica without an effect on its writer, and without verifying its checksums. */
+  /** Reports a replica without an effect on its writer. Throws if its node finds it corrupt. */
   ReplicaReport inspectReplica(DatanodeInfo node, LocatedBlock block) throws IOException {
     BytesValue request = encodeReplicaId(node, block.getBlock());
     return requestReport(

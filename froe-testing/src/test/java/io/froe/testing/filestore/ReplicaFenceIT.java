@@ -1,5 +1,6 @@
 package io.froe.testing.filestore;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -224,6 +225,49 @@ class ReplicaFenceIT {
   }
 
   @Test
+  void countsNoCorruptReplicaOfAnOpenFile() throws IOException {
+    String path = "/corrupt-open/file";
+    hdfs.store.createDirectories("/corrupt-open");
+    WritableFile file = writeLogFile(path);
+    assertThat(hdfs.countReplicas("/corrupt-open")).containsEntry(path, 3);
+
+    corruptBlockFile(findBlockFiles(path).get(0));
+
+    assertThat(hdfs.countReplicas("/corrupt-open")).containsEntry(path, 2);
+    file.abort();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-unread-corrupt-replica-counts.md", withExceptions = AssertionError.class)
+  void countsNoCorruptReplicaOfAClosedFile() throws IOException {
+    String path = "/corrupt-closed/file";
+    hdfs.store.createDirectories("/corrupt-closed");
+    writeLogFile(path).close();
+    Polling.waitUntil("the replicas are reported", TIMEOUT, () -> hdfs.findReplicaNodes(path).size() == 3);
+
+    corruptBlockFile(findBlockFiles(path).get(0));
+
+    assertThat(hdfs.countReplicas("/corrupt-closed")).containsEntry(path, 2);
+  }
+
+  @Test
+  void replacesTruncatedReplicasWithoutASpareDataNode() throws IOException {
+    String path = "/replaced";
+    writeLogFile(path).close();
+    List<Path> blockFiles = findBlockFiles(path).subList(0, 2);
+    hdfs.killNodes(getDataNodes().subList(0, 2));
+    for (Path blockFile : blockFiles) {
+      Files.write(blockFile, Arrays.copyOf(CONTENT, 512));
+    }
+    hdfs.startNodes(getDataNodes());
+
+    for (Path blockFile : blockFiles) {
+      Polling.waitUntil("the replica is replaced", TIMEOUT, () -> blockFile.toFile().length() == SYNCED_LENGTH);
+      assertThat(blockFile).hasBinaryContent(Arrays.copyOf(CONTENT, SYNCED_LENGTH));
+    }
+  }
+
+  @Test
   void failsAWriterWhoseFencedDataNodeRestartsForAnUpgrade() throws IOException {
     WritableFile file = writeLogFile("/upgrade");
     assertThat(fenceReplica("/upgrade", 1).notedLength()).isPresent();
@@ -268,6 +312,12 @@ class ReplicaFenceIT {
     file.write(CONTENT, 512, SYNCED_LENGTH - 512);
     file.sync();
     return file;
+  }
+
+  private static void corruptBlockFile(Path blockFile) throws IOException {
+    try (FileChannel channel = FileChannel.open(blockFile, WRITE)) {
+      channel.write(ByteBuffer.allocate(100), 2048);
+    }
   }
 
   private static List<Node> getDataNodes() {

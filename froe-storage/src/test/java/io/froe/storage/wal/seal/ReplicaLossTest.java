@@ -1,5 +1,6 @@
 package io.froe.storage.wal.seal;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -387,6 +388,37 @@ class ReplicaLossTest {
     log.simulation.runFor(ofSeconds(5));
 
     assertThat(log.directStore.exists(copy.getPath())).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-two-recent-disk-images.md", withExceptions = AssertionError.class)
+  void waitsForTheIntactReplicaBesideTwoRolledBackRebootedOnes() throws IOException {
+    List<StorageNode> nodes = writeRecords();
+    log.writerProcess.crash();
+    log.hdfs.truncateReplica(LogFixture.getPath(1), 0, 2 * Chunks.LENGTH);
+    log.hdfs.truncateReplica(LogFixture.getPath(1), 1, 2 * Chunks.LENGTH);
+    nodes.forEach(StorageNode::cutPower);
+    nodes.subList(0, 2).forEach(StorageNode::restart);
+
+    CompletableFuture<SealedLog> seal = log.startSeal(1);
+    log.simulation.runFor(ofSeconds(100));
+
+    assertThat(seal).isNotDone();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-k29-lone-rebooted-replica.md", withExceptions = AssertionError.class)
+  void sealsFromOneRebootedReplicaWhileTheOtherHostsStayDown() throws IOException {
+    List<StorageNode> nodes = writeRecords();
+    log.writerProcess.crash();
+    nodes.forEach(StorageNode::cutPower);
+    nodes.remove(0).restart();
+    nodes.forEach(StorageNode::destroyDisk);
+
+    CompletableFuture<SealedLog> seal = log.startSeal(1);
+    log.simulation.runFor(ofSeconds(60));
+
+    assertThat(seal).isDone();
   }
 
   private static ReplicaReport createRebootedReport(long length) {
