@@ -117,14 +117,6 @@ final class Disks {
     }
   }
 
-  /** Returns nothing for a disk that no DataNode has formatted yet. */
-  static Optional<String> findDataNodeUuid(Path directory) throws IOException {
-    Path versionFile = directory.resolve("blocks/current/VERSION");
-    return Files.exists(versionFile)
-        ? Optional.ofNullable(
-            StorageInfo.readPropertiesFile(versionFile.toFile()).getProperty("datanodeUuid"))
-        : Optional.empty();
-  }
 
   /** Adds {@code delay} to every fsync of the process, and returns the step that releases them. */
   static Injection.Step delayFsyncs(long pid, Duration delay) throws IOException {

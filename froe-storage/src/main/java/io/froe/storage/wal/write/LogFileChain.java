@@ -255,7 +255,7 @@ final class LogFileChain {
     long endPosition =
         batches.isEmpty() ? syncedPosition : batches.get(batches.size() - 1).getEndPosition();
     long nowNanos = environment.getMonotonicNanos();
-    long deadlineNanos = syncTimeout.computeDeadline(nowNanos, endPosition - syncedPosition);
+    long deadlineNanos = syncTimeout.computeDeadline(nowNanos, endPosition - syncedPosition, supplier.getOverloadDetector().getMinTimeout());
     Sync sync =
         new Sync(
             file, nextOrdinal++, endPosition, nowNanos, deadlineNanos, new CompletableFuture<>());
@@ -277,8 +277,11 @@ final class LogFileChain {
       environment.reachProbe("wal.sync");
       file.syncBatches();
       isSynced = true;
-      syncTimer.record(Duration.ofNanos(environment.getMonotonicNanos() - sync.startNanos()));
-      storedBytes.increment((double) (file.getWrittenPrefix().length() - oldLength));
+      long durationNanos = environment.getMonotonicNanos() - sync.startNanos();
+      long byteCount = file.getWrittenPrefix().length() - oldLength;
+      syncTimer.record(Duration.ofNanos(durationNanos));
+      storedBytes.increment((double) byteCount);
+      supplier.getOverloadDetector().recordSync(file.getNumber(), durationNanos, byteCount);
       sync.result().complete(file.getWrittenPrefix());
     } catch (IOException e) {
       logger.warn(
@@ -365,7 +368,7 @@ final class LogFileChain {
     if (environment.getMonotonicNanos() - sync.startNanos() >= NODE_CHECK_NANOS
         && sync.file().getOutput().hasUnresponsiveNode()) {
       synchronized (lock) {
-        if (syncTimeout.allowsEarlySwitch()) {
+        if (syncTimeout.allowsEarlySwitch() && supplier.getOverloadDetector().getMinTimeout().isZero()) {
           blockedOrdinal = sync.ordinal();
         }
       }

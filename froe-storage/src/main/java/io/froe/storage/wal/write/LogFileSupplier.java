@@ -57,6 +57,7 @@ final class LogFileSupplier {
   private final Settings settings;
   private final String directory;
   private final SyncRecorder syncRecorder;
+  private final OverloadDetector overloadDetector;
   private final long maxFileLength;
   private final Duration headerSyncTimeout;
   private final Executor syncExecutor;
@@ -74,6 +75,7 @@ final class LogFileSupplier {
     this.settings = settings;
     this.directory = directory;
     syncRecorder = new SyncRecorder(environment);
+    overloadDetector = new OverloadDetector(settings.get(LogSettings.SLOW_SYNC_TIMEOUT));
     maxFileLength = computeMaxFileLength(settings);
     headerSyncTimeout = settings.get(LogSettings.SLOW_SYNC_TIMEOUT).multipliedBy(2);
     syncExecutor = environment.createExecutor("log-header", MAX_ABANDONED_SYNC_COUNT + 1);
@@ -90,6 +92,10 @@ final class LogFileSupplier {
 
   SyncRecorder getSyncRecorder() {
     return syncRecorder;
+  }
+
+  OverloadDetector getOverloadDetector() {
+    return overloadDetector;
   }
 
   long getMaxFileLength() {
@@ -239,11 +245,13 @@ final class LogFileSupplier {
               if (file.getWrittenPrefix().length() == 0) {
                 file.writeFileHeader(settings);
               }
+              long startNanos = environment.getMonotonicNanos();
               file.syncBatches();
+              overloadDetector.recordSync(file.getNumber(), environment.getMonotonicNanos() - startNanos, /* byteCount= */ 0);
               return null;
             });
     try {
-      awaitHeaderSync(file, sync, timeout);
+      awaitHeaderSync(file, sync, Comparators.max(timeout, overloadDetector.getMinTimeout()));
       if (sync.isDone() || !canAbandonSync()) {
         environment.await(sync);
         return true;

@@ -17,7 +17,7 @@ final class SyncTimeout {
   /** The standby file may share the slow node, so the second switch is as quick as the first. */
   private static final int UNDOUBLED_SWITCH_COUNT = 1;
 
-  private static final int MAX_DOUBLING_COUNT = 5;
+  static final int MAX_DOUBLING_COUNT = 5;
   private static final int RESET_PERIOD_IN_TIMEOUTS = 10;
 
   private final long baseNanos;
@@ -33,11 +33,11 @@ final class SyncTimeout {
     return recentSwitchCount <= UNDOUBLED_SWITCH_COUNT;
   }
 
-  long computeDeadline(long nowNanos, long recordBytes) {
+  long computeDeadline(long nowNanos, long recordBytes, Duration minTimeout) {
     if (nowNanos - lastSlowSyncNanos > RESET_PERIOD_IN_TIMEOUTS * baseNanos) {
       recentSwitchCount = 0;
     }
-    return nowNanos + getTimeoutNanos() + recordBytes * NANOS_PER_BYTE;
+    return nowNanos + Math.max(getTimeoutNanos(), minTimeout.toNanos()) + recordBytes * NANOS_PER_BYTE;
   }
 
   void recordSwitch(long nowNanos) {

@@ -332,6 +332,23 @@ class LogWriterTest {
     log.assertRecovered(log.crashAndSeal());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4, 30})
+  void stopsReplacingFilesWhileEveryDataNodeIsOverloaded(int writeIntervalSeconds) throws IOException {
+    log.startWriter();
+    log.writerProcess.scheduleRepeatedly(
+        ofMillis(500),
+        () -> log.hdfs.getNodes().forEach(node -> node.setDiskDelay(ofMillis(log.simulation.drawLogUniform(700, 3000)))));
+
+    while (log.simulation.getNowNanos() < ofSeconds(180).toNanos()) {
+      log.writeRecords(1, 100);
+      log.simulation.runFor(ofSeconds(writeIntervalSeconds));
+    }
+
+    assertThat(log.simulation.getProbeCount("wal.create-file")).isLessThanOrEqualTo(12);
+    log.assertRecovered(log.crashAndSeal());
+  }
+
   @Test
   void leavesAnIdleFileThatHasLostAReplica() throws IOException {
     log.startWriter();
