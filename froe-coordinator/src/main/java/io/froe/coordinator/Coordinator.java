@@ -84,10 +84,7 @@ public final class Coordinator {
     environment = process.environment();
     store =
         new CatalogStore(
-            environment,
-            process.settings(),
-            process.fileStore(),
-            () -> lockView.holders());
+            environment, process.settings(), process.fileStore(), () -> lockView.holders());
     eventThread = environment.createExecutor("coordinator", 1);
     storeCheckThread = environment.createExecutor("store-check", 1);
     storeThread = environment.createExecutor("catalog-load", 1);

@@ -86,9 +86,13 @@ final class FroeDaemons {
     }
   }
 
-  private static HdfsFileStore connectFileStore(SystemEnvironment environment, Settings settings) throws IOException {
+  private static HdfsFileStore connectFileStore(SystemEnvironment environment, Settings settings)
+      throws IOException {
     HdfsFileStore fileStore = HdfsFileStore.connect(settings);
-    fileStore.getStockDaemonDetector().getRefusal().thenAccept(message -> environment.halt(message, /* cause= */ null));
+    fileStore
+        .getStockDaemonDetector()
+        .getRefusal()
+        .thenAccept(message -> environment.halt(message, /* cause= */ null));
     return fileStore;
   }
 

@@ -1,9 +1,8 @@
 package io.froe.hdfs;
 
-import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
-import java.lang.reflect.Method;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.runtime.process.DaemonThreads;
+import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -12,6 +11,7 @@ import java.util.Set;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.commons.lang3.reflect.MethodUtils;
 import org.apache.hadoop.hdfs.protocol.Block;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.server.blockmanagement.BlockInfo;
 import org.apache.hadoop.hdfs.server.blockmanagement.BlockManager;
 import org.apache.hadoop.hdfs.server.blockmanagement.DatanodeDescriptor;
@@ -81,7 +81,9 @@ final class CorruptReplicaRemover {
     nameNode.getNamesystem().readLock(RwLockMode.GLOBAL);
     try {
       Object map = FieldUtils.readField(manager, "corruptReplicas", /* forceAccess= */ true);
-      var blocks = (Collection<?>) MethodUtils.invokeMethod(map, /* forceAccess= */ true, "getCorruptBlocksSet");
+      var blocks =
+          (Collection<?>)
+              MethodUtils.invokeMethod(map, /* forceAccess= */ true, "getCorruptBlocksSet");
       return blocks.stream().map(Block.class::cast).toList();
     } finally {
       nameNode.getNamesystem().readUnlock(RwLockMode.GLOBAL, "listCorruptBlocks");
@@ -102,7 +104,8 @@ final class CorruptReplicaRemover {
   private boolean hasResponsiveSource(BlockInfo block) {
     for (DatanodeStorageInfo storage : manager.getStorages(block)) {
       DatanodeDescriptor node = storage.getDatanodeDescriptor();
-      if (!manager.getCorruptReplicas(block).contains(node) && !node.isStale(CHECK_INTERVAL.toMillis())) {
+      if (!manager.getCorruptReplicas(block).contains(node)
+          && !node.isStale(CHECK_INTERVAL.toMillis())) {
         return true;
       }
     }
@@ -111,8 +114,12 @@ final class CorruptReplicaRemover {
 
   private void removeCorruptReplica(BlockInfo block) throws ReflectiveOperationException {
     DatanodeDescriptor node = manager.getCorruptReplicas(block).iterator().next();
-    logger.warn("Deleting the corrupt replica of block={} on node={}, so that HDFS replaces it", block, node);
-    Method invalidate = BlockManager.class.getDeclaredMethod("addToInvalidates", Block.class, DatanodeInfo.class);
+    logger.warn(
+        "Deleting the corrupt replica of block={} on node={}, so that HDFS replaces it",
+        block,
+        node);
+    Method invalidate =
+        BlockManager.class.getDeclaredMethod("addToInvalidates", Block.class, DatanodeInfo.class);
     invalidate.setAccessible(true);
     invalidate.invoke(manager, new Block(block), node);
     manager.removeStoredBlock(block, node);

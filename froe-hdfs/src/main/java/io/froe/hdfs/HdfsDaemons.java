@@ -1,6 +1,5 @@
 package io.froe.hdfs;
 
-import io.froe.storage.filestore.StockDaemonDetector;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Joiner;
@@ -21,6 +20,7 @@ import io.froe.runtime.process.Ports;
 import io.froe.storage.filestore.DiskRollbackGuard;
 import io.froe.storage.filestore.HdfsDefaults;
 import io.froe.storage.filestore.HdfsSettings;
+import io.froe.storage.filestore.StockDaemonDetector;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

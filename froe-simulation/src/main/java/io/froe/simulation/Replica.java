@@ -26,8 +26,6 @@ final class Replica {
   /** Outlives a reboot and a truncation, but not a rollback of the disk. */
   int recordedLength;
 
-
-
   boolean isFenced;
   int corruptOffset = -1;
   boolean isCorruptionSilent;

@@ -179,7 +179,6 @@ final class SimulatedFileStore implements FileStore {
         });
   }
 
-
   @Override
   public Set<String> listClosedFiles(String path) throws IOException {
     return calls.call(FileOperation.IS_CLOSED, path, () -> namespace.listClosedFiles(path));

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * A model of an HDFS cluster, and the handle through which a test injects faults into it.
  *
  * <p>As on HDFS: a rename does not stop a writer; the listed length of an open file is stale; each
- * replica has its own lengths and state; a lost replica is restored only if its
- * file is closed, and after a delay. Confined to the simulation.
+ * replica has its own lengths and state; a lost replica is restored only if its file is closed, and
+ * after a delay. Confined to the simulation.
  */
 public final class SimulatedHdfs {
   /** Chooses the fault of each call. It may also crash or pause the calling process. */
@@ -163,9 +163,11 @@ public final class SimulatedHdfs {
     StoredFile file = namespace.getFile(path);
     return file.reportedLength == 0
         ? REPLICA_COUNT
-        : (int) file.replicas.stream().filter(replica -> !excludedNodes.contains(replica.node) && file.isIntact(replica)).count();
+        : (int)
+            file.replicas.stream()
+                .filter(replica -> !excludedNodes.contains(replica.node) && file.isIntact(replica))
+                .count();
   }
-
 
   /** While unavailable, only syncs of established pipelines and reads of open files succeed. */
   public void setNameNodeAvailable(boolean isAvailable) {
@@ -214,7 +216,6 @@ public final class SimulatedHdfs {
   public void setMaxReplicationDelay(Duration delay) {
     maxReplicationDelay = delay;
   }
-
 
   public Cancellable addFaultInjector(FaultInjector injector) {
     injectors.add(injector);
@@ -288,15 +289,12 @@ public final class SimulatedHdfs {
     file.pipeline = file.replicas.stream().map(replica -> replica.node).toList();
   }
 
-  /**
-   * Adds replicas in distinct racks where possible, and on avoided nodes only if it must.
-   */
+  /** Adds replicas in distinct racks where possible, and on avoided nodes only if it must. */
   private void placeReplicas(
       StoredFile file, Set<String> avoidedNodes, Predicate<StorageNode> isEligible) {
     List<StorageNode> candidates = new ArrayList<>();
     for (StorageNode node : nodes) {
-      if (isEligible.test(node)
-          && file.findReplica(node) == null) {
+      if (isEligible.test(node) && file.findReplica(node) == null) {
         candidates.add(simulation.getRandom().nextInt(candidates.size() + 1), node);
       }
     }
@@ -346,7 +344,6 @@ public final class SimulatedHdfs {
             && faultProbability > 0
             && simulation.drawBoolean(0.5));
   }
-
 
   private static boolean hasReplicaInRack(StoredFile file, int rackIndex) {
     return file.replicas.stream().anyMatch(replica -> replica.node.getRackIndex() == rackIndex);

@@ -5,7 +5,6 @@ import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.ReplicaLostException;
 import io.froe.runtime.filestore.ReplicaReport;
 import java.io.IOException;
-import java.util.OptionalLong;
 
 /** One client's handle of the replica that the NameNode has listed on one DataNode. */
 final class SimulatedLogReplica implements LogReplica {

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedReadableFile implements ReadableFile {
   private static final long HEDGE_DELAY_NANOS = 180_000_000;
 
-  private final SimulatedHdfs hdfs;
   private final FileCalls calls;
   private final String path;
   private final StoredFile file;
@@ -28,7 +27,6 @@ final class SimulatedReadableFile implements ReadableFile {
       StoredFile file,
       long visibleLength,
       @Nullable StorageNode onlyNode) {
-    this.hdfs = hdfs;
     this.calls = calls;
     this.path = path;
     this.file = file;

@@ -166,8 +166,7 @@ final class SimulatedWritableFile implements WritableFile {
   }
 
   private void allocateBlock() {
-    if (file.writtenLength > 0
-        && hdfs.canReachNameNode(calls.getProcess())) {
+    if (file.writtenLength > 0 && hdfs.canReachNameNode(calls.getProcess())) {
       hdfs.allocatePipeline(file, avoidedNodes);
       file.hasBlock = !file.replicas.isEmpty();
       pipelineNodes =

@@ -20,7 +20,6 @@ final class StoredFile {
   /** In pipeline order. */
   final List<Replica> replicas = new ArrayList<>();
 
-
   /** The nodes to which the file was written, whether or not they still have a replica. */
   List<StorageNode> pipeline = List.of();
 
@@ -37,9 +36,7 @@ final class StoredFile {
   boolean isClosed;
   boolean isDeleted;
 
-
   boolean isPipelineBroken;
-
 
   StoredFile(boolean isDirectory) {
     this.isDirectory = isDirectory;
@@ -73,7 +70,6 @@ final class StoredFile {
   void deleteReplica(StorageNode node) {
     replicas.removeIf(replica -> replica.node == node);
   }
-
 
   @Nullable Replica findReplica(StorageNode node) {
     return replicas.stream().filter(replica -> replica.node == node).findFirst().orElse(null);

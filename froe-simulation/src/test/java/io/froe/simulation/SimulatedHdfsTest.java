@@ -30,8 +30,6 @@ class SimulatedHdfsTest {
     simulation.close();
   }
 
-
-
   @Test
   void syncedBytesSurvivePowerLossAndTwoDestroyedDisks() throws IOException {
     createSyncedFile();
@@ -83,7 +81,7 @@ class SimulatedHdfsTest {
   void oneFencedReplicaFailsEveryLaterSync() throws IOException {
     WritableFile file = createSyncedFile();
     assertThat(store.listLogReplicas(PATH).get(1).fenceReplica())
-        .isEqualTo(new ReplicaReport( BATCH_BYTES, OptionalLong.of(BATCH_BYTES)));
+        .isEqualTo(new ReplicaReport(BATCH_BYTES, OptionalLong.of(BATCH_BYTES)));
     assertThatIOException().isThrownBy(() -> appendBatch(file)).withMessageContaining("fenced");
     assertThat(store.isFileClosed(PATH)).isFalse();
   }
@@ -130,8 +128,6 @@ class SimulatedHdfsTest {
     simulation.runFor(Duration.ofMinutes(5));
     assertThat(hdfs.countIntactReplicas(PATH, Set.of())).isEqualTo(2);
   }
-
-
 
   private ReplicaReport fenceReplica(int index) throws IOException {
     return store.listLogReplicas(PATH).get(index).fenceReplica();

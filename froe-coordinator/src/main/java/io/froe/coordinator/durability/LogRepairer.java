@@ -122,9 +122,9 @@ final class LogRepairer {
     for (LogReplica replica : fileStore.listLogReplicas(path)) {
       try {
         replica.fenceReplica();
-          environment.reachProbe("durability.file-fenced");
-          logger.warn("Fenced logFile={}, so that its writer copies it to three nodes", path);
-          return true;
+        environment.reachProbe("durability.file-fenced");
+        logger.warn("Fenced logFile={}, so that its writer copies it to three nodes", path);
+        return true;
       } catch (IOException e) {
         logger.debug("Cannot fence logFile={} on node={}", path, replica.getNodeName(), e);
       }

@@ -188,7 +188,6 @@ public final class CatalogStore {
         new MirrorWriter(environment, fileStore, mirrorExecutor, directory, unmirroredIndex));
   }
 
-
   private void formatIfMissing() throws IOException {
     if (fileStore.exists(ROOT)) {
       return;

@@ -1,8 +1,8 @@
 package io.froe.hdfs.datanode;
 
-import com.google.common.io.ByteStreams;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.io.ByteStreams;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,8 +20,8 @@ final class OpenReplicaScanner {
       CacheBuilder.newBuilder().expireAfterAccess(Duration.ofHours(1)).build();
 
   /**
-   * Verifies the next part of the first {@code syncedLength} bytes, and starts over at their end. It
-   * throws at a corrupt part, and does not advance past it.
+   * Verifies the next part of the first {@code syncedLength} bytes, and starts over at their end.
+   * It throws at a corrupt part, and does not advance past it.
    */
   void verifyNextPart(ReplicaInfo replica, long syncedLength) throws IOException {
     long offset = offsetsByBlockId.asMap().getOrDefault(replica.getBlockId(), 0L);

@@ -54,7 +54,9 @@ final class ReplicaFence {
     return lengths.setIsTrusted(trustsUnverifiedReplicas && !lengths.hasNotedLength()).build();
   }
 
-  /** Like {@link #inspectReplica}, but verifies a part of the replica, and throws if it is corrupt. */
+  /**
+   * Like {@link #inspectReplica}, but verifies a part of the replica, and throws if it is corrupt.
+   */
   ReplicaLengths verifyReplica(ExtendedBlock block) throws IOException {
     ReplicaLengths lengths = inspectReplica(block);
     long syncedLength = Math.max(lengths.getNotedLength(), lengths.getRecordedLength());

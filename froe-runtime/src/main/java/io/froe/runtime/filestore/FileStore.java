@@ -119,7 +119,6 @@ public interface FileStore {
   /** Deletes a file or a directory tree. A missing path is not an error. */
   void delete(String path) throws IOException;
 
-
   boolean isFileClosed(String path) throws IOException;
 
   /** Returns the names of the closed files in a directory, at about the cost of one call. */

@@ -14,10 +14,7 @@ import java.util.OptionalLong;
  *     responds
  */
 public record ReplicaReport(
-    long readableLength,
-    OptionalLong notedLength,
-    OptionalLong recordedLength,
-    boolean isTrusted) {
+    long readableLength, OptionalLong notedLength, OptionalLong recordedLength, boolean isTrusted) {
   public ReplicaReport(long readableLength, OptionalLong notedLength) {
     this(readableLength, notedLength, OptionalLong.empty(), /* isTrusted= */ false);
   }

@@ -1,10 +1,9 @@
 package io.froe.storage.filestore;
 
-import com.google.common.collect.Sets;
-import java.util.Set;
 import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Sets;
 import com.google.common.reflect.Reflection;
 import io.froe.protocol.DiskStatus;
 import io.froe.protocol.ReplicaId;
@@ -19,6 +18,7 @@ import java.net.ConnectException;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSUtilClient;
@@ -39,10 +39,7 @@ import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.BytesValue;
 import org.apache.hadoop.thirdparty.protobuf.ServiceException;
 
-/**
- * Calls the IPC ports of DataNodes. Thread-safe; each call blocks for up to
- * the socket timeout.
- */
+/** Calls the IPC ports of DataNodes. Thread-safe; each call blocks for up to the socket timeout. */
 final class DataNodeClient implements Closeable {
   private interface ExtensionCall {
     BytesValue sendCall(DataNodeExtensionProtocol proxy) throws ServiceException, IOException;
@@ -73,15 +70,13 @@ final class DataNodeClient implements Closeable {
 
   ReplicaReport fenceReplica(DatanodeInfo node, LocatedBlock block) throws IOException {
     BytesValue request = encodeReplicaId(node, block.getBlock());
-    return requestReport(
-        node, block, proxy -> proxy.fenceReplica(null, request));
+    return requestReport(node, block, proxy -> proxy.fenceReplica(null, request));
   }
 
   /** Reports a replica without an effect on its writer. Throws if its node finds it corrupt. */
   ReplicaReport inspectReplica(DatanodeInfo node, LocatedBlock block) throws IOException {
     BytesValue request = encodeReplicaId(node, block.getBlock());
-    return requestReport(
-            node, block, proxy -> proxy.inspectReplica(null, request));
+    return requestReport(node, block, proxy -> proxy.inspectReplica(null, request));
   }
 
   /** Returns the duration of the node's slowest recent fsync. */
@@ -116,8 +111,7 @@ final class DataNodeClient implements Closeable {
     proxiesByAddress.asMap().values().forEach(RPC::stopProxy);
   }
 
-  private ReplicaReport requestReport(
-      DatanodeInfo node, LocatedBlock block, ExtensionCall call)
+  private ReplicaReport requestReport(DatanodeInfo node, LocatedBlock block, ExtensionCall call)
       throws IOException {
     try {
       ReplicaLengths lengths = ReplicaLengths.parseFrom(callExtension(node, call));
@@ -142,7 +136,6 @@ final class DataNodeClient implements Closeable {
         : OptionalLong.empty();
   }
 
-
   private byte[] callExtension(DatanodeInfo node, ExtensionCall call) throws IOException {
     String address = node.getIpcAddr(usesHostName);
     return retryOnClosedConnection(
@@ -156,7 +149,8 @@ final class DataNodeClient implements Closeable {
           } catch (ServiceException | ExecutionException e) {
             if (e.getCause() instanceof RemoteException remote && isUnknownProtocol(remote)) {
               extendedNodeUuids.remove(node.getDatanodeUuid());
-throw new StockDaemonException("DataNode at node=" + node.getXferAddr(), "datanode", remote);
+              throw new StockDaemonException(
+                  "DataNode at node=" + node.getXferAddr(), "datanode", remote);
             }
             throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
           }
@@ -175,7 +169,6 @@ throw new StockDaemonException("DataNode at node=" + node.getXferAddr(), "datano
       return call.sendCall();
     }
   }
-
 
   /** With service authorization, a DataNode rejects an unknown protocol as unauthorized. */
   private static boolean isUnknownProtocol(RemoteException failure) {

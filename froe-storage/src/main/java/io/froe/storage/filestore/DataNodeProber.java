@@ -159,8 +159,9 @@ final class DataNodeProber {
 
   /** A running DataNode may reject the call. One that is still starting asks for a retry. */
   private static boolean isFromRunningNode(Throwable failure) {
-    return failure instanceof StockDaemonException || (failure instanceof RemoteException remote
-        && !remote.getClassName().equals(RetriableException.class.getName()));
+    return failure instanceof StockDaemonException
+        || (failure instanceof RemoteException remote
+            && !remote.getClassName().equals(RetriableException.class.getName()));
   }
 
   /** Returns the path of the block file on the machine of {@code node}. Blocks. */

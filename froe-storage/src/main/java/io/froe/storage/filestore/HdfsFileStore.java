@@ -326,7 +326,6 @@ public final class HdfsFileStore implements FileStore, Closeable {
     client.delete(resolvePath(path), /* recursive= */ true);
   }
 
-
   @Override
   public boolean isFileClosed(String path) throws IOException {
     return client.isFileClosed(resolvePath(path));
@@ -405,7 +404,15 @@ public final class HdfsFileStore implements FileStore, Closeable {
     }
     HdfsWritableFile file =
         new HdfsWritableFile(
-            writer, path, stream, nodes, blockSize, maxLength, prober, stockDaemonDetector, writeExecutor);
+            writer,
+            path,
+            stream,
+            nodes,
+            blockSize,
+            maxLength,
+            prober,
+            stockDaemonDetector,
+            writeExecutor);
     if (stream.getFileEncryptionInfo() != null) {
       file.abort();
       throw new IOException("file=" + path + " is in an encryption zone, which is not supported");

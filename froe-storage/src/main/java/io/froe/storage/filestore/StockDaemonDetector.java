@@ -1,9 +1,7 @@
 package io.froe.storage.filestore;
 
-import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;

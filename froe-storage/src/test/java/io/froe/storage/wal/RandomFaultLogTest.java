@@ -99,7 +99,7 @@ class RandomFaultLogTest {
       switch (random.nextInt(3)) {
         case 0 -> node.kill();
         case 1 -> node.cutPower();
-default -> node.pause();
+        default -> node.pause();
       }
       log.simulation.schedule(ofMillis(random.nextInt(3000)), node::restart);
     }

@@ -122,7 +122,8 @@ final class DiskFaults {
   private static void truncateFinalizedReplicas(Injection fault) throws IOException {
     Node server = fault.drawOwner();
     Node dataNode = fault.drawLogReplicas(server, 1).get(0);
-    List<String> blockNames = fault.listOpenLogBlocks(server).stream().map(BlockInventory.Block::fileName).toList();
+    List<String> blockNames =
+        fault.listOpenLogBlocks(server).stream().map(BlockInventory.Block::fileName).toList();
     PowerLoss.cutPower(fault);
     fault.damagedDisks.add(dataNode);
     fault.addStep("finalize and truncate log replicas on " + dataNode.name());

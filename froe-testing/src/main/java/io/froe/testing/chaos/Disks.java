@@ -17,9 +17,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
-import org.apache.hadoop.hdfs.server.common.StorageInfo;
 
 /** Edits the data directories of a local cluster, as failing disks would. */
 final class Disks {
@@ -116,7 +114,6 @@ final class Disks {
       channel.write(ByteBuffer.wrap(new byte[] {(byte) ~buffer.get(0)}), offset);
     }
   }
-
 
   /** Adds {@code delay} to every fsync of the process, and returns the step that releases them. */
   static Injection.Step delayFsyncs(long pid, Duration delay) throws IOException {

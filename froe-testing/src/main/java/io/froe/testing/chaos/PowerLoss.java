@@ -3,12 +3,9 @@ package io.froe.testing.chaos;
 import static io.froe.runtime.filestore.FileStore.REPLICA_COUNT;
 
 import com.google.common.collect.Multimaps;
-import com.google.common.primitives.Longs;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.Role;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -53,7 +50,6 @@ final class PowerLoss {
       fault.destroyDisk(node);
     }
   }
-
 
   /** Prefers a block that has replicas with an old generation stamp, and then an open one. */
   private static List<Node> drawHoldersOfWeakestBlock(Injection fault) {

@@ -1,10 +1,7 @@
 package io.froe.testing.chaos;
 
-import org.apache.hadoop.hdfs.server.datanode.DatanodeUtil;
-import org.apache.hadoop.hdfs.protocol.Block;
-import org.apache.hadoop.hdfs.ExtendedBlockId;
-import io.froe.hdfs.datanode.LengthRecordFile;
 import io.froe.cli.cluster.Node;
+import io.froe.hdfs.datanode.LengthRecordFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -14,7 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.hadoop.hdfs.ExtendedBlockId;
+import org.apache.hadoop.hdfs.protocol.Block;
 import org.apache.hadoop.hdfs.server.datanode.BlockMetadataHeader;
+import org.apache.hadoop.hdfs.server.datanode.DatanodeUtil;
 
 /** One replica as a DataNode's disk holds it, whatever the NameNode believes. */
 record ReplicaFile(Node node, String blockName, long generationStamp, Path checksumFile) {
@@ -47,14 +47,20 @@ record ReplicaFile(Node node, String blockName, long generationStamp, Path check
   /** Returns the recorded length of an open replica, or 0 if there is none. */
   long readRecordedLength() throws IOException {
     Path poolDirectory = checksumFile.resolveSibling("../..").normalize();
-    ExtendedBlockId id = new ExtendedBlockId(Block.getBlockId(blockName), poolDirectory.getFileName().toString());
-    return new LengthRecordFile(poolDirectory.resolveSibling(".."), id).findRecord().map(LengthRecordFile.LengthRecord::length).orElse(0L);
+    ExtendedBlockId id =
+        new ExtendedBlockId(Block.getBlockId(blockName), poolDirectory.getFileName().toString());
+    return new LengthRecordFile(poolDirectory.resolveSibling(".."), id)
+        .findRecord()
+        .map(LengthRecordFile.LengthRecord::length)
+        .orElse(0L);
   }
 
   /** Moves an open replica as its DataNode does when the writer closes the file. */
   void moveToFinalized() throws IOException {
     Path root = checksumFile.resolveSibling("../finalized").normalize();
-    Path directory = Files.createDirectories(DatanodeUtil.idToBlockDir(root.toFile(), Block.getBlockId(blockName)).toPath());
+    Path directory =
+        Files.createDirectories(
+            DatanodeUtil.idToBlockDir(root.toFile(), Block.getBlockId(blockName)).toPath());
     for (Path file : List.of(checksumFile, checksumFile.resolveSibling(blockName))) {
       Files.move(file, directory.resolve(file.getFileName()));
     }

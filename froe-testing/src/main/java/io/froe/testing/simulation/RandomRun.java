@@ -1,8 +1,8 @@
 package io.froe.testing.simulation;
 
-import io.froe.simulation.StorageNode;
 import com.google.common.base.Throwables;
 import io.froe.simulation.Simulation;
+import io.froe.simulation.StorageNode;
 import io.froe.testing.history.CheckReport;
 import io.froe.testing.history.FaultInterval;
 import io.froe.testing.history.Violation;

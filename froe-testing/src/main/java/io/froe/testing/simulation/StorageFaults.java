@@ -61,7 +61,6 @@ final class StorageFaults {
     return node::restart;
   }
 
-
   Runnable slowDisk(StorageNode node) {
     node.setDiskDelay(Duration.ofMillis(simulation.drawLogUniform(5, 2000)));
     return () -> node.setDiskDelay(Duration.ZERO);

@@ -69,7 +69,8 @@ class BlockTokenIT {
         .hasMessageContaining("is not a node of Froe");
     output.write(new byte[512], 0, 512);
     output.sync();
-    assertThat(hdfs.store.listLogReplicas("/guarded").get(0).fenceReplica().notedLength()).isPresent();
+    assertThat(hdfs.store.listLogReplicas("/guarded").get(0).fenceReplica().notedLength())
+        .isPresent();
     assertThatThrownBy(output::sync).isInstanceOf(IOException.class);
     output.abort();
   }

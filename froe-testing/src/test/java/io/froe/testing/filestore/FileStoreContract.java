@@ -189,7 +189,7 @@ abstract class FileStoreContract {
           .containsExactlyInAnyOrderElementsOf(file.getPipelineNodes());
 
       assertThat(replicas.get(replicaIndex).fenceReplica())
-          .isEqualTo(new ReplicaReport( 1536, OptionalLong.of(1536)));
+          .isEqualTo(new ReplicaReport(1536, OptionalLong.of(1536)));
       assertThatThrownBy(
               () -> {
                 file.write(createBytes(512), 0, 512);
@@ -249,7 +249,7 @@ abstract class FileStoreContract {
     writeLogFile(path, 1024).close();
 
     assertThat(store.listLogReplicas(path).get(0).fenceReplica())
-        .isEqualTo(new ReplicaReport( 1024, OptionalLong.of(1024)));
+        .isEqualTo(new ReplicaReport(1024, OptionalLong.of(1024)));
     assertThat(readBytes(store.openFilePrefix(path, 512)))
         .isEqualTo(Arrays.copyOf(createBytes(1024), 512));
   }

@@ -1,6 +1,5 @@
 package io.froe.testing.filestore;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,6 +37,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fence and the reads of open files on three DataNodes, below the level of the sealer. */
 @Tag("full")
@@ -165,8 +165,8 @@ class ReplicaFenceIT {
     hdfs.startNodes(hdfs.cluster.getNodes());
 
     OptionalLong notedLength = OptionalLong.of(SYNCED_LENGTH);
-    assertThat(fenceReplica(path, 0)).isEqualTo(new ReplicaReport( 8192, notedLength));
-    assertThat(fenceReplica(path, 1)).isEqualTo(new ReplicaReport( 4096, notedLength));
+    assertThat(fenceReplica(path, 0)).isEqualTo(new ReplicaReport(8192, notedLength));
+    assertThat(fenceReplica(path, 1)).isEqualTo(new ReplicaReport(4096, notedLength));
     assertThatThrownBy(() -> assertContent(findReplica(path, 2).openReplica(SYNCED_LENGTH)))
         .isInstanceOf(AssertionError.class);
     assertContent(hdfs.store.openFilePrefix(path, SYNCED_LENGTH));
@@ -180,10 +180,10 @@ class ReplicaFenceIT {
 
     assertThat(fenceReplica(path, 0))
         .isEqualTo(
-            new ReplicaReport( 8192, OptionalLong.empty(), notedLength, /* isTrusted= */ true));
+            new ReplicaReport(8192, OptionalLong.empty(), notedLength, /* isTrusted= */ true));
     assertThat(fenceReplica(path, 2))
         .isEqualTo(
-            new ReplicaReport( 8192, OptionalLong.empty(), notedLength, /* isTrusted= */ false));
+            new ReplicaReport(8192, OptionalLong.empty(), notedLength, /* isTrusted= */ false));
     hdfs.store.delete(path);
     awaitDeletion(blockFiles);
   }
@@ -238,12 +238,15 @@ class ReplicaFenceIT {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-unread-corrupt-replica-counts.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-unread-corrupt-replica-counts.md",
+      withExceptions = AssertionError.class)
   void countsNoCorruptReplicaOfAClosedFile() throws IOException {
     String path = "/corrupt-closed/file";
     hdfs.store.createDirectories("/corrupt-closed");
     writeLogFile(path).close();
-    Polling.waitUntil("the replicas are reported", TIMEOUT, () -> hdfs.findReplicaNodes(path).size() == 3);
+    Polling.waitUntil(
+        "the replicas are reported", TIMEOUT, () -> hdfs.findReplicaNodes(path).size() == 3);
 
     corruptBlockFile(findBlockFiles(path).get(0));
 
@@ -262,7 +265,8 @@ class ReplicaFenceIT {
     hdfs.startNodes(getDataNodes());
 
     for (Path blockFile : blockFiles) {
-      Polling.waitUntil("the replica is replaced", TIMEOUT, () -> blockFile.toFile().length() == SYNCED_LENGTH);
+      Polling.waitUntil(
+          "the replica is replaced", TIMEOUT, () -> blockFile.toFile().length() == SYNCED_LENGTH);
       assertThat(blockFile).hasBinaryContent(Arrays.copyOf(CONTENT, SYNCED_LENGTH));
     }
   }

@@ -1,21 +1,18 @@
 package io.froe.testing.filestore;
 
-import io.froe.cli.cluster.Node;
-import io.froe.hdfs.datanode.GuardedDatasetFactory;
-import java.util.List;
-import java.util.Set;
-import io.froe.runtime.filestore.WritableFile;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.Role;
-import io.froe.protocol.SealedLog;
+import io.froe.hdfs.datanode.GuardedDatasetFactory;
+import io.froe.runtime.filestore.WritableFile;
 import io.froe.testing.filestore.HdfsFixture.CountingLog;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
 import org.apache.hadoop.hdfs.server.datanode.fsdataset.impl.FsDatasetFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -37,9 +34,7 @@ class StockDataNodeIT {
             directory,
             3,
             /* isHighlyAvailable= */ false,
-            Map.of(
-                FACTORY_KEY,
-                FsDatasetFactory.class.getName()));
+            Map.of(FACTORY_KEY, FsDatasetFactory.class.getName()));
   }
 
   @AfterAll
@@ -60,7 +55,8 @@ class StockDataNodeIT {
     List<Node> nodes = hdfs.cluster.getNodes(Role.DATANODE);
     hdfs.killNodes(nodes);
     for (Node node : nodes) {
-      hdfs.cluster.startNode(node.name(), Map.of(FACTORY_KEY, GuardedDatasetFactory.class.getName()));
+      hdfs.cluster.startNode(
+          node.name(), Map.of(FACTORY_KEY, GuardedDatasetFactory.class.getName()));
     }
     CountingLog log = hdfs.startLog("/accepted");
     log.writeRecords(100);

@@ -1,6 +1,5 @@
 package io.froe.testing.simulation;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,8 +10,7 @@ import io.froe.transport.Transport;
 import io.froe.transport.UnaryCalls;
 import java.io.IOException;
 import java.time.Duration;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 class LostCatalogFileTest {
   @Test

@@ -71,7 +71,12 @@ class ZombieServerTest {
   @Test
   void serverWhoseFenceIsDelayedStopsBeforeItsDeath() throws IOException {
     startCluster(SimulatedCluster.createBuilder(7).putSetting("log.file-size", "10MB"));
-    var fenceFailures = cluster.getHdfs().addFaultInjector((process, operation, path) -> operation == FileOperation.FENCE_REPLICA ? FileFault.FAIL_BEFORE : null);
+    var fenceFailures =
+        cluster
+            .getHdfs()
+            .addFaultInjector(
+                (process, operation, path) ->
+                    operation == FileOperation.FENCE_REPLICA ? FileFault.FAIL_BEFORE : null);
     cluster.getHdfs().setNameNodeReachable(ZOMBIE, false);
     cluster.setControlPlaneReachable(ZOMBIE, false);
     cluster.runUntilProbe("wal.fence-file");

@@ -103,9 +103,7 @@ final class FenceRound {
    * @return whether it has read them, which it does once
    */
   boolean verifyReplicas(String path) {
-    if (isVerified
-        || getReports().stream()
-            .noneMatch(report -> report.notedLength().isEmpty())) {
+    if (isVerified || getReports().stream().noneMatch(report -> report.notedLength().isEmpty())) {
       return false;
     }
     isVerified = true;

@@ -1,12 +1,9 @@
 package io.froe.storage.wal.seal;
 
-import static io.froe.storage.wal.seal.LogSealer.addClockMargin;
-
 import io.froe.runtime.Backoff;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReadableFile;
-import io.froe.runtime.filestore.ReplicaReport;
 import io.froe.storage.wal.CorruptLogException;
 import io.froe.storage.wal.format.BatchReader;
 import io.froe.storage.wal.format.Chunks;
@@ -58,8 +55,6 @@ final class FileFence {
     round = startRound();
   }
 
-
-
   /** Waits briefly for the remaining responses, which {@link #readEachReplica} needs. */
   void awaitAllResponses() throws IOException {
     awaitRound().awaitAllOutcomes(ALL_RESPONSES_TIMEOUT);
@@ -109,9 +104,9 @@ final class FileFence {
         if (result.isPresent()) {
           return result;
         }
-          reportDelay(
-              "no replica is known to be complete. That takes one noted length, two recorded lengths or responses from all three DataNodes, and a replica that is not truncated: "
-                  + current.describeOutcomes());
+        reportDelay(
+            "no replica is known to be complete. That takes one noted length, two recorded lengths or responses from all three DataNodes, and a replica that is not truncated: "
+                + current.describeOutcomes());
       } catch (IOException e) {
         round = startRound();
         throw e;
@@ -178,7 +173,8 @@ final class FileFence {
     OptionalLong bound = linkedLength.isPresent() ? linkedLength : findUpperBound(current);
     // The header has been synced, so a shorter replica is damaged or unreadable.
     long length = Math.max(Chunks.LENGTH, bound.orElse(Long.MAX_VALUE));
-    return current.getResponses().stream().anyMatch(response -> response.report().readableLength() >= length)
+    return current.getResponses().stream()
+            .anyMatch(response -> response.report().readableLength() >= length)
         ? OptionalLong.of(length)
         : OptionalLong.empty();
   }
@@ -190,7 +186,6 @@ final class FileFence {
         ? boundAfterWait
         : bound;
   }
-
 
   private boolean hasWaitedForLastReplica(FenceRound current) {
     if (current.getResponses().isEmpty()) {

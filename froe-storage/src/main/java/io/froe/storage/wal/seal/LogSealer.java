@@ -1,8 +1,5 @@
 package io.froe.storage.wal.seal;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
@@ -92,8 +89,6 @@ public final class LogSealer {
     }
     environment.reachProbe("wal.seal-renamed");
   }
-
-
 
   /**
    * Seals a log whose directory has been renamed to {@code sealedDirectory}.

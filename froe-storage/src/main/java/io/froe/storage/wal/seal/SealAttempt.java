@@ -88,8 +88,7 @@ final class SealAttempt {
     for (long number : Sets.difference(numbers.descendingSet(), closedNumbers)) {
       if (!hasPrefixCopy(number, 0)) {
         fencesByFileNumber.put(
-            number,
-            new FileFence(context, getFile(number), listener::reportUnreadableFile));
+            number, new FileFence(context, getFile(number), listener::reportUnreadableFile));
       }
     }
     for (long number : closedNumbers) {

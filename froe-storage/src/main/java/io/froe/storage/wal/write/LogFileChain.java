@@ -255,7 +255,9 @@ final class LogFileChain {
     long endPosition =
         batches.isEmpty() ? syncedPosition : batches.get(batches.size() - 1).getEndPosition();
     long nowNanos = environment.getMonotonicNanos();
-    long deadlineNanos = syncTimeout.computeDeadline(nowNanos, endPosition - syncedPosition, supplier.getOverloadDetector().getMinTimeout());
+    long deadlineNanos =
+        syncTimeout.computeDeadline(
+            nowNanos, endPosition - syncedPosition, supplier.getOverloadDetector().getMinTimeout());
     Sync sync =
         new Sync(
             file, nextOrdinal++, endPosition, nowNanos, deadlineNanos, new CompletableFuture<>());
@@ -368,7 +370,8 @@ final class LogFileChain {
     if (environment.getMonotonicNanos() - sync.startNanos() >= NODE_CHECK_NANOS
         && sync.file().getOutput().hasUnresponsiveNode()) {
       synchronized (lock) {
-        if (syncTimeout.allowsEarlySwitch() && supplier.getOverloadDetector().getMinTimeout().isZero()) {
+        if (syncTimeout.allowsEarlySwitch()
+            && supplier.getOverloadDetector().getMinTimeout().isZero()) {
           blockedOrdinal = sync.ordinal();
         }
       }

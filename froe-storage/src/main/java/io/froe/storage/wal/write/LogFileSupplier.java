@@ -247,7 +247,10 @@ final class LogFileSupplier {
               }
               long startNanos = environment.getMonotonicNanos();
               file.syncBatches();
-              overloadDetector.recordSync(file.getNumber(), environment.getMonotonicNanos() - startNanos, /* byteCount= */ 0);
+              overloadDetector.recordSync(
+                  file.getNumber(),
+                  environment.getMonotonicNanos() - startNanos,
+                  /* byteCount= */ 0);
               return null;
             });
     try {

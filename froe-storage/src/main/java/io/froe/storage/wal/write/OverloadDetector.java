@@ -37,6 +37,9 @@ final class OverloadDetector {
   synchronized Duration getMinTimeout() {
     return lastSyncNanosByFileNumber.size() < FILE_COUNT
         ? Duration.ZERO
-        : Duration.ofNanos(Math.min(TIMEOUT_FACTOR * Collections.min(lastSyncNanosByFileNumber.values()), slowSyncNanos << SyncTimeout.MAX_DOUBLING_COUNT));
+        : Duration.ofNanos(
+            Math.min(
+                TIMEOUT_FACTOR * Collections.min(lastSyncNanosByFileNumber.values()),
+                slowSyncNanos << SyncTimeout.MAX_DOUBLING_COUNT));
   }
 }

@@ -37,7 +37,9 @@ final class SyncTimeout {
     if (nowNanos - lastSlowSyncNanos > RESET_PERIOD_IN_TIMEOUTS * baseNanos) {
       recentSwitchCount = 0;
     }
-    return nowNanos + Math.max(getTimeoutNanos(), minTimeout.toNanos()) + recordBytes * NANOS_PER_BYTE;
+    return nowNanos
+        + Math.max(getTimeoutNanos(), minTimeout.toNanos())
+        + recordBytes * NANOS_PER_BYTE;
   }
 
   void recordSwitch(long nowNanos) {

@@ -8,11 +8,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.reflect.Reflection;
-import io.froe.protocol.LogExtent;
 import io.froe.protocol.SealedLog;
-import io.froe.runtime.Environment;
-import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileFault;
@@ -104,7 +100,6 @@ class LogSealerTest {
 
     assertFenced(sealed);
   }
-
 
   @Test
   void neverProceedsWhileAFileIsNeitherClosedNorReadable() throws IOException {
@@ -312,7 +307,6 @@ class LogSealerTest {
 
     assertThat(log.hdfs.listFiles("/")).isEmpty();
   }
-
 
   /** Leaves two closed files, the current file and a standby file of a crashed writer. */
   private void writeThreeFiles() throws IOException {

@@ -1,6 +1,5 @@
 package io.froe.storage.wal.seal;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** I11 for one log: any one disk of three holds every acknowledged record. Times are virtual. */
 class ReplicaLossTest {
@@ -109,8 +109,8 @@ class ReplicaLossTest {
 
   @Test
   void dropsACorruptTailOnlyBesideAReplicaThatMustBeIntact() {
-    ReplicaReport truncated = new ReplicaReport( 512, OptionalLong.of(1536));
-    ReplicaReport rebooted = new ReplicaReport( 512, OptionalLong.empty());
+    ReplicaReport truncated = new ReplicaReport(512, OptionalLong.of(1536));
+    ReplicaReport rebooted = new ReplicaReport(512, OptionalLong.empty());
 
     assertThat(SealedLength.findUpperBound(List.of(rebooted), List.of(1024L), true)).isEmpty();
     assertThat(SealedLength.findUpperBound(List.of(truncated, rebooted), List.of(1024L), false))
@@ -260,7 +260,6 @@ class ReplicaLossTest {
     }
   }
 
-
   @Test
   void sealsOnRestartedDataNodesDespiteASecondSealer() throws IOException {
     List<StorageNode> nodes = writeRecords();
@@ -276,7 +275,7 @@ class ReplicaLossTest {
 
   @Test
   void boundsTheLengthOnlyByANoteOrAnIntactReplica() {
-    ReplicaReport truncated = new ReplicaReport( 512, OptionalLong.of(2048));
+    ReplicaReport truncated = new ReplicaReport(512, OptionalLong.of(2048));
     ReplicaReport oldImage = createRebootedReport(1024);
     ReplicaReport rebooted = createRebootedReport(1536);
 
@@ -297,7 +296,7 @@ class ReplicaLossTest {
 
   @Test
   void needsAllThreeReplicasThatHaveNoRecordedLength() {
-    ReplicaReport report = new ReplicaReport( 512, OptionalLong.empty());
+    ReplicaReport report = new ReplicaReport(512, OptionalLong.empty());
 
     assertThat(
             SealedLength.findUpperBound(
@@ -391,7 +390,9 @@ class ReplicaLossTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-two-recent-disk-images.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-two-recent-disk-images.md",
+      withExceptions = AssertionError.class)
   void waitsForTheIntactReplicaBesideTwoRolledBackRebootedOnes() throws IOException {
     List<StorageNode> nodes = writeRecords();
     log.writerProcess.crash();
@@ -407,7 +408,9 @@ class ReplicaLossTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-k29-lone-rebooted-replica.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-k29-lone-rebooted-replica.md",
+      withExceptions = AssertionError.class)
   void sealsFromOneRebootedReplicaWhileTheOtherHostsStayDown() throws IOException {
     List<StorageNode> nodes = writeRecords();
     log.writerProcess.crash();
@@ -422,7 +425,8 @@ class ReplicaLossTest {
   }
 
   private static ReplicaReport createRebootedReport(long length) {
-    return new ReplicaReport( length, OptionalLong.empty(), OptionalLong.of(length), /* isTrusted= */ false);
+    return new ReplicaReport(
+        length, OptionalLong.empty(), OptionalLong.of(length), /* isTrusted= */ false);
   }
 
   /** Returns the nodes of the file that holds the records. */

@@ -334,13 +334,18 @@ class LogWriterTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 4, 30})
-  void stopsReplacingFilesWhileEveryDataNodeIsOverloaded(int writeIntervalSeconds) throws IOException {
+  void stopsReplacingFilesWhileEveryDataNodeIsOverloaded(int writeIntervalSeconds)
+      throws IOException {
     log.startWriter();
     log.writerProcess.scheduleRepeatedly(
         ofMillis(500),
-        () -> log.hdfs.getNodes().forEach(node -> node.setDiskDelay(ofMillis(log.simulation.drawLogUniform(700, 3000)))));
+        () ->
+            log.hdfs
+                .getNodes()
+                .forEach(
+                    node -> node.setDiskDelay(ofMillis(log.simulation.drawLogUniform(700, 3000)))));
 
-    while (log.simulation.getNowNanos() < ofSeconds(180).toNanos()) {
+    while (log.simulation.getNowNanos() < Duration.ofMinutes(3).toNanos()) {
       log.writeRecords(1, 100);
       log.simulation.runFor(ofSeconds(writeIntervalSeconds));
     }
