@@ -57,6 +57,11 @@ public final class CallerLease {
     return expiryNanos;
   }
 
+  /** Returns whether half of the lease remains. Otherwise a new call waits for a ping. */
+  public boolean isFresh() {
+    return isConfirmedSince(confirmedNanos, connection.getMonotonicNanos());
+  }
+
   /** Keeps the lease renewed until {@link #removeCall}. */
   synchronized void addCall() {
     openCallCount++;

@@ -28,6 +28,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Timestamp;
 import io.froe.client.routing.RoutingTable;
 import io.froe.protocol.RoutingUpdate;
+import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemoryUse;
 import io.froe.server.api.bigtable.RowDropper;
 import io.froe.simulation.NetworkFault;
 import io.grpc.CallOptions;
@@ -291,6 +293,30 @@ final class BigtableServiceTest {
     assertThat(stalledCalls.get(0).awaitStatus().getCode()).isEqualTo(Status.Code.UNAVAILABLE);
     assertThat(stalledCalls.get(2).awaitStatus().isOk()).isTrue();
     assertThat(countCells()).isEqualTo(20);
+  }
+
+  @Test
+  void freesTheRequestsOfStalledReadsOfManyKeys() {
+    ReadRowsRequest.Builder request = FULL_SCAN.toBuilder();
+    for (int index = 0; index < 4000; index++) {
+      request.getRowsBuilder().addRowKeys(toBytes("a".repeat(1000) + index));
+    }
+    for (int index : List.of(0, 999)) {
+      writeRow(
+          createWrite("a".repeat(1000) + index).toBuilder()
+              .setMutations(0, createSetCell("f", "q", 0, ByteString.copyFrom(new byte[20_000])))
+              .build());
+    }
+    MemoryBudget budget =
+        cluster.servers.get(0).context.getMemoryPool().getBudget(MemoryUse.REQUESTS);
+    for (int count = 0; count < 3; count++) {
+      startCall(BigtableGrpc.getReadRowsMethod(), request.build(), 0);
+    }
+    cluster.simulation.runUntil(
+        () -> budget.getUsedBytes() > budget.getMaxBytes() / 4, ofSeconds(1));
+    cluster.simulation.runFor(ofSeconds(3));
+
+    assertThat(budget.getUsedBytes()).isLessThanOrEqualTo(budget.getMaxBytes() / 4);
   }
 
   @Test

@@ -2,7 +2,11 @@ package io.froe.server.api.admission;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.MoreExecutors;
+import com.google.protobuf.MessageLite;
 import io.froe.runtime.Environment;
+import io.froe.runtime.memory.MemoryBudget;
+import io.froe.transport.CallerConfirmer;
+import io.froe.transport.CallerLease;
 import io.froe.transport.Refusals;
 import io.grpc.Context;
 import io.grpc.Metadata;
@@ -26,11 +30,15 @@ import org.slf4j.LoggerFactory;
 final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
   private static final Logger logger = LoggerFactory.getLogger(AdmittingListener.class);
 
+  /** The heap size of a request of small cells, relative to its serialized size. */
+  private static final int PARSED_SIZE_FACTOR = 12;
+
   /** The threads for requests that exceed a network thread's time slice, and its size limit. */
   record Pools(Executor overflow, Executor large) {}
 
   private final Environment environment;
   private final Pools pools;
+  private final MemoryBudget waitBudget;
   private final ServerCall<?, ?> call;
   private final PrototypeMarshaller<Q> marshaller;
   private final ServerCall.Listener<Q> service;
@@ -40,16 +48,19 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
 
   // Confined to the events.
   private @Nullable LargeRequest admittedRequest;
+  private long waitBytes;
   private boolean isClosed;
 
   AdmittingListener(
       Environment environment,
       Pools pools,
+      MemoryBudget waitBudget,
       ServerCall<?, ?> call,
       PrototypeMarshaller<Q> marshaller,
       ServerCall.Listener<Q> service) {
     this.environment = environment;
     this.pools = pools;
+    this.waitBudget = waitBudget;
     this.call = call;
     this.marshaller = marshaller;
     this.service = service;
@@ -141,6 +152,10 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
       deliverLargeRequest(request);
     } else if (message instanceof Exception refusal) {
       refuseRequest(refusal);
+    } else if (!reserveWaitMemory((MessageLite) message)) {
+      refuseRequest(
+          Refusals.createOverloaded("requests that await a ping exceed " + waitBudget)
+              .asException());
     } else if (!isClosed) {
       service.onMessage(marshaller.getMessageClass().cast(message));
     }
@@ -164,9 +179,17 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
 
   /** The handler of a call with one request runs here. */
   private void deliverHalfClose() {
-    if (!isClosed) {
-      service.onHalfClose();
+    // The event of a cancellation may be queued behind this one.
+    if (!isClosed && !Context.current().isCancelled()) {
+      if (admittedRequest == null) {
+        service.onHalfClose();
+      } else {
+        Context.current()
+            .withValue(RequestReservation.CONTEXT_KEY, admittedRequest)
+            .run(service::onHalfClose);
+      }
     }
+    releaseWaitMemory();
     if (admittedRequest != null && admittedRequest.isOrdinaryBatch()) {
       releaseMemory();
     }
@@ -189,7 +212,32 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
     }
   }
 
+  /** Counts a request whose handler must wait for its client's lease, or returns false. */
+  private boolean reserveWaitMemory(MessageLite request) {
+    CallerLease lease = CallerConfirmer.findLease();
+    if (lease == null || lease.isFresh()) {
+      return true;
+    }
+    if (admittedRequest != null) {
+      return admittedRequest.tryReserveForQueue();
+    }
+    long byteCount = (long) PARSED_SIZE_FACTOR * request.getSerializedSize();
+    if (!waitBudget.tryReserveBytes(byteCount)) {
+      return false;
+    }
+    waitBytes += byteCount;
+    return true;
+  }
+
+  private void releaseWaitMemory() {
+    if (waitBytes > 0) {
+      waitBudget.releaseBytes(waitBytes);
+      waitBytes = 0;
+    }
+  }
+
   private void releaseMemory() {
+    releaseWaitMemory();
     if (admittedRequest != null) {
       admittedRequest.releaseMemory();
     }

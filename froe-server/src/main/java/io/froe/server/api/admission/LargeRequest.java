@@ -27,7 +27,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The unparsed bytes of one request, and the memory that is reserved for it. Not thread-safe. */
-final class LargeRequest implements Closeable {
+final class LargeRequest implements Closeable, RequestReservation {
   /** A larger request would occupy a network thread for over 10 ms. */
   private static final int MAX_INLINE_BYTES = 1 << 20;
 
@@ -183,7 +183,13 @@ final class LargeRequest implements Closeable {
     content = InputStream.nullInputStream();
   }
 
-  void releaseMemory() {
+  @Override
+  public synchronized long getReservedBytes() {
+    return reservedBytes;
+  }
+
+  @Override
+  public synchronized void releaseMemory() {
     budget.releaseBytes(reservedBytes);
     reservedBytes = 0;
   }

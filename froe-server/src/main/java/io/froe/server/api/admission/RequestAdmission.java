@@ -2,6 +2,7 @@ package io.froe.server.api.admission;
 
 import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryPool;
+import io.froe.runtime.memory.MemoryUse;
 import io.froe.transport.security.AccessPolicy;
 import io.froe.transport.security.AnonymousConnections;
 import io.grpc.KnownLength;
@@ -107,6 +108,7 @@ public final class RequestAdmission {
             new AdmittingListener<>(
                 environment,
                 pools,
+                memory.getBudget(MemoryUse.BATCHES),
                 call,
                 marshaller,
                 definition.getServerCallHandler().startCall((ServerCall<Q, R>) call, headers)));

@@ -1,5 +1,6 @@
 package io.froe.server.api.stream;
 
+import io.froe.server.api.admission.RequestReservation;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.util.ArrayDeque;
@@ -36,6 +37,7 @@ public final class PacedStream<T> {
 
   private final ServerCallStreamObserver<T> observer;
   private final StalledScans stalledScans;
+  private final @Nullable RequestReservation reservation = RequestReservation.CONTEXT_KEY.get();
   private final AtomicInteger eventCount = new AtomicInteger();
   private volatile boolean isFetching;
   private volatile @Nullable Batch<T> fetchedBatch;
@@ -125,7 +127,10 @@ public final class PacedStream<T> {
     if (!isStalled) {
       isStalled = true;
       isRegistered = true;
-      stalledScans.recordStall(this, memoryBytes + BUFFERED_BYTES);
+      stalledScans.recordStall(
+          this,
+          memoryBytes + BUFFERED_BYTES,
+          reservation == null ? 0 : reservation.getReservedBytes());
     }
   }
 
@@ -139,6 +144,9 @@ public final class PacedStream<T> {
   private void endStream(@Nullable Status status) {
     releaseMemory();
     source = null;
+    if (reservation != null) {
+      reservation.releaseMemory();
+    }
     unsentMessages.clear();
     fetchedBatch = null;
     if (status == null) {

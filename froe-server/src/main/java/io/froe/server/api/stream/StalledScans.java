@@ -28,17 +28,22 @@ public final class StalledScans {
   private final MemoryBudget budget;
   private final long limitBytes;
 
+  /** What the requests of stalled streams may keep reserved, so that others are admitted. */
+  private final long maxRequestBytes;
+
   // Guarded by this.
   private final Map<PacedStream<?>, Stall> stallsByStream = new LinkedHashMap<>();
 
+  private long totalRequestBytes;
   private boolean isCheckScheduled;
 
-  private record Stall(long bytes, long startNanos) {}
+  private record Stall(long bytes, long requestBytes, long startNanos) {}
 
   public StalledScans(Environment environment, MemoryPool memory) {
     this.environment = environment;
     budget = memory.getBudget(MemoryUse.UNSENT_PAGES);
     limitBytes = budget.getMaxBytes();
+    maxRequestBytes = memory.getBudget(MemoryUse.REQUESTS).getMaxBytes() / 4;
   }
 
   /**
@@ -54,18 +59,21 @@ public final class StalledScans {
   }
 
   /** Starts a stall of {@code stream}, which replaces its previous one. */
-  void recordStall(PacedStream<?> stream, long bytes) {
+  void recordStall(PacedStream<?> stream, long bytes, long requestBytes) {
     synchronized (this) {
       removeStream(stream);
-      stallsByStream.put(stream, new Stall(bytes, environment.getMonotonicNanos()));
+      stallsByStream.put(stream, new Stall(bytes, requestBytes, environment.getMonotonicNanos()));
       budget.addUsedBytes(bytes);
+      totalRequestBytes += requestBytes;
     }
     evictStreams();
   }
 
   synchronized void removeStream(PacedStream<?> stream) {
     Stall stall = stallsByStream.remove(stream);
-    budget.releaseBytes(stall == null ? 0 : stall.bytes);
+    if (stall != null) {
+      releaseStall(stall);
+    }
   }
 
   public long getTotalBytes() {
@@ -79,6 +87,8 @@ public final class StalledScans {
           Status.UNAVAILABLE.withDescription(
               "this scan waited longest for its client when unsent rows exceeded limitBytes="
                   + limitBytes
+                  + ", or their requests maxRequestBytes="
+                  + maxRequestBytes
                   + "; resume after the last complete row"));
     }
   }
@@ -94,10 +104,32 @@ public final class StalledScans {
         break;
       }
       streams.add(oldest.getKey());
-      budget.releaseBytes(oldest.getValue().bytes);
+      releaseStall(oldest.getValue());
       oldestFirst.remove();
     }
+    takeStreamsWithLargeRequests(streams);
     return streams;
+  }
+
+  private void takeStreamsWithLargeRequests(List<PacedStream<?>> streams) {
+    Iterator<Map.Entry<PacedStream<?>, Stall>> oldestFirst = stallsByStream.entrySet().iterator();
+    while (totalRequestBytes > maxRequestBytes) {
+      Map.Entry<PacedStream<?>, Stall> oldest = oldestFirst.next();
+      if (environment.getMonotonicNanos() - oldest.getValue().startNanos < MIN_STALL.toNanos()) {
+        scheduleCheck();
+        return;
+      }
+      if (oldest.getValue().requestBytes > 0) {
+        streams.add(oldest.getKey());
+        releaseStall(oldest.getValue());
+        oldestFirst.remove();
+      }
+    }
+  }
+
+  private void releaseStall(Stall stall) {
+    budget.releaseBytes(stall.bytes);
+    totalRequestBytes -= stall.requestBytes;
   }
 
   private void scheduleCheck() {

@@ -1,0 +1,14 @@
+package io.froe.server.api.admission;
+
+import io.grpc.Context;
+
+/** The memory that is reserved for the request of a call. Thread-safe once its handler runs. */
+public interface RequestReservation {
+  /** Set while the handler of a call with a large request runs. */
+  Context.Key<RequestReservation> CONTEXT_KEY = Context.key("request-reservation");
+
+  long getReservedBytes();
+
+  /** Frees the memory before the call completes, which waits for a client that does not read. */
+  void releaseMemory();
+}
