@@ -1,11 +1,11 @@
 package io.froe.client;
 
 import com.google.rpc.Code;
-import io.froe.client.dispatch.RemoteConnection;
 import io.froe.client.routing.RoutingPoller;
 import io.froe.client.status.FroeException;
 import io.froe.runtime.CancellableFutures;
 import io.froe.runtime.Environment;
+import io.froe.transport.Refusals;
 import io.froe.transport.Transport;
 import io.froe.transport.UnaryCalls;
 import io.grpc.MethodDescriptor;
@@ -93,7 +93,7 @@ final class AnyServerCaller {
 
   private static FroeException convertFailure(
       String endpoint, Throwable failure, boolean isIdempotent) {
-    if (RemoteConnection.isConnectFailure(failure)) {
+    if (Refusals.isConnectFailure(failure)) {
       return new FroeException(Code.UNAVAILABLE, "cannot connect to endpoint=" + endpoint);
     }
     Status status = Status.fromThrowable(failure);
@@ -101,7 +101,7 @@ final class AnyServerCaller {
     return switch (status.getCode()) {
       case UNAVAILABLE, DEADLINE_EXCEEDED, CANCELLED, INTERNAL, UNKNOWN ->
           new FroeException(
-              isIdempotent ? Code.UNAVAILABLE : Code.UNKNOWN,
+              isIdempotent || Refusals.isRefusal(failure) ? Code.UNAVAILABLE : Code.UNKNOWN,
               "endpoint=" + endpoint + " failed with " + status.getCode() + ": " + description);
       default -> new FroeException(Code.forNumber(status.getCode().value()), description);
     };

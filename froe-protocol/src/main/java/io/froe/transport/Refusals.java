@@ -1,9 +1,13 @@
 package io.froe.transport;
 
+import com.google.common.base.Throwables;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.net.ConnectException;
+import java.net.NoRouteToHostException;
+import java.net.UnknownHostException;
 
 /** The ends of calls whose request the service never saw. */
 public final class Refusals {
@@ -49,6 +53,23 @@ public final class Refusals {
       trailers.put(NOT_EXECUTED_KEY, "true");
     }
     return trailers;
+  }
+
+  /** Returns whether {@code failure} proves that its request never left this process. */
+  public static boolean isConnectFailure(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(
+            cause ->
+                cause instanceof ConnectException
+                    || cause instanceof NoRouteToHostException
+                    || cause instanceof UnknownHostException);
+  }
+
+  /** Returns {@code status} with the statement that its call changed nothing. */
+  public static StatusRuntimeException createRefusal(Status status) {
+    Metadata trailers = new Metadata();
+    trailers.put(NOT_EXECUTED_KEY, "true");
+    return status.asRuntimeException(trailers);
   }
 
   /** Returns whether the server stated that it did not execute the call that failed. */

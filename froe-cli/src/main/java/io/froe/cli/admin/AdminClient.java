@@ -15,21 +15,25 @@ import io.froe.protocol.AdminServiceGrpc.AdminServiceBlockingStub;
 import io.froe.protocol.ClusterProblem;
 import io.froe.protocol.ClusterVerdict;
 import io.froe.protocol.CoordinatorQuery;
+import io.froe.protocol.FenceServerRequest;
 import io.froe.protocol.RangeQuery;
 import io.froe.protocol.RangeStatus;
 import io.froe.protocol.RecoveryQuery;
 import io.froe.protocol.RecoveryStatus;
 import io.froe.protocol.ServerQuery;
+import io.froe.protocol.ServerState;
 import io.froe.protocol.ServerStatus;
 import io.froe.protocol.VerdictQuery;
 import io.froe.protocol.VerdictServiceGrpc;
 import io.froe.runtime.Settings;
+import io.froe.transport.ChangeOutcomes;
 import io.froe.transport.GrpcTransport;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 
@@ -85,7 +89,8 @@ public final class AdminClient implements AutoCloseable {
 
   /**
    * Makes {@code call}, and repeats it after UNAVAILABLE until {@code timeout}, or until every
-   * endpoint has refused connections for {@link #DEFAULT_TIMEOUT}.
+   * endpoint has refused connections for {@link #DEFAULT_TIMEOUT}. A change that may have been
+   * applied is repeated only if it is idempotent.
    */
   @CanIgnoreReturnValue
   public <T> T callAdmin(Duration timeout, Function<AdminServiceBlockingStub, T> call) {
@@ -93,11 +98,15 @@ public final class AdminClient implements AutoCloseable {
     Duration limit = REFUSAL_TIMEOUT;
     for (int index = preferredIndex; ; index = (index + 1) % endpoints.size()) {
       String endpoint = endpoints.get(index);
+      ChangeDetector detector = new ChangeDetector();
       try {
         if (endpoints.size() > 1) {
           checkResponding(endpoint);
         }
-        T response = call.apply(createStub(endpoint, timeout.minus(stopwatch.elapsed())));
+        T response =
+            call.apply(
+                createStub(endpoint, timeout.minus(stopwatch.elapsed()))
+                    .withInterceptors(detector));
         preferredIndex = index;
         return response;
       } catch (StatusRuntimeException e) {
@@ -109,9 +118,15 @@ public final class AdminClient implements AutoCloseable {
         if (!(cause instanceof ConnectException)) {
           limit = Comparators.min(timeout, stopwatch.elapsed().plus(DEFAULT_TIMEOUT));
         }
-        if (stopwatch.elapsed().plus(RETRY_DELAY).compareTo(limit) >= 0) {
+        boolean isOutcomeUnknown = detector.hasSentChange() && !ChangeOutcomes.isUnapplied(e);
+        if (isOutcomeUnknown || stopwatch.elapsed().plus(RETRY_DELAY).compareTo(limit) >= 0) {
           throw Status.fromCode(code)
-              .withDescription("no answer from " + endpoint + ": " + cause.getMessage())
+              .withDescription(
+                  "no answer from "
+                      + endpoint
+                      + ": "
+                      + cause.getMessage()
+                      + (isOutcomeUnknown ? "; " + ChangeOutcomes.UNKNOWN_OUTCOME_MESSAGE : ""))
               .withCause(e)
               .asRuntimeException();
         }
@@ -166,6 +181,22 @@ public final class AdminClient implements AutoCloseable {
   /** Returns the live incarnations and the recently dead ones. */
   public List<ServerStatus> listServers() {
     return callAdmin(stub -> stub.listServers(ServerQuery.getDefaultInstance())).getServersList();
+  }
+
+  /** Returns a request for the latest incarnation with a name or an endpoint, and no later one. */
+  public static FenceServerRequest createFenceRequest(List<ServerStatus> servers, String name) {
+    long incarnation =
+        servers.stream()
+            .filter(
+                server ->
+                    server.getAddress().getName().equals(name)
+                        || server.getAddress().getEndpoint().equals(name))
+            .max(
+                Comparator.comparing((ServerStatus server) -> server.getState() == ServerState.LIVE)
+                    .thenComparingLong(server -> server.getAddress().getIncarnation()))
+            .map(server -> server.getAddress().getIncarnation())
+            .orElse(0L);
+    return FenceServerRequest.newBuilder().setServer(name).setIncarnation(incarnation).build();
   }
 
   public List<RecoveryStatus> listRecoveries() {

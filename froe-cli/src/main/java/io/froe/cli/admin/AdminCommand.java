@@ -232,12 +232,13 @@ public final class AdminCommand {
       @Mixin ConnectionOptions connection,
       @Parameters(paramLabel = "SERVER", description = SERVER_DESCRIPTION) String server)
       throws IOException {
-    FenceServerRequest request = FenceServerRequest.newBuilder().setServer(server).build();
+    List<ServerStatus> servers =
+        queryCluster(connection, stub -> stub.listServers(ServerQuery.getDefaultInstance()))
+            .getServersList();
+    FenceServerRequest request = AdminClient.createFenceRequest(servers, server);
     // The fenced server exits before it can forward the answer, so the others are tried first.
     Stream<String> otherEndpoints =
-        queryCluster(connection, stub -> stub.listServers(ServerQuery.getDefaultInstance()))
-            .getServersList()
-            .stream()
+        servers.stream()
             .filter(
                 status -> status.getIsConnected() && !status.getAddress().getName().equals(server))
             .map(status -> status.getAddress().getEndpoint())

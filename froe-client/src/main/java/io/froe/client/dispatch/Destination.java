@@ -1,6 +1,7 @@
 package io.froe.client.dispatch;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import com.google.rpc.Code;
 import io.froe.protocol.AttemptValidity;
 import io.froe.protocol.AwaitRangeRequest;
@@ -11,6 +12,7 @@ import io.froe.protocol.Rejection;
 import io.froe.protocol.ServerAddress;
 import io.froe.protocol.WriteRowsResponse;
 import io.froe.runtime.Environment;
+import io.froe.transport.ChangeOutcomes;
 import io.froe.transport.Refusals;
 import io.grpc.Status;
 import java.io.IOException;
@@ -61,6 +63,7 @@ final class Destination {
   private final Map<CompletableFuture<?>, Long> expiryNanosByRpc = new LinkedHashMap<>();
   private long queuedPayloadBytes;
   private long memoryBytes;
+  private long readBytes;
 
   // One large call can fill the buffer alone. Small calls then have this much beside it.
   private long maxBypassBytes;
@@ -133,10 +136,15 @@ final class Destination {
 
   void submitRequest(RangeCall.Request request) {
     List<RangeCall.Request> operations = List.of(request);
-    if (!reserveMemory(operations, request.getMemoryBytes())) {
+    long requestReadBytes = request.isWrite() ? 0 : request.getMemoryBytes();
+    if (!request.isWrite() && hasReadReserve()) {
+      addMemory(requestReadBytes);
+    } else if (!reserveMemory(operations, request.getMemoryBytes())) {
       return;
     }
+    addReadBytes(requestReadBytes);
     if (!request.startAttempt()) {
+      addReadBytes(-requestReadBytes);
       releaseMemory(request.getMemoryBytes());
       return;
     }
@@ -153,6 +161,7 @@ final class Destination {
             attemptTimeoutNanos << doublingCount)
         .whenComplete(
             (response, failure) -> {
+              addReadBytes(-requestReadBytes);
               releaseMemory(request.getMemoryBytes());
               completeRequest(request, response, failure);
             });
@@ -193,9 +202,8 @@ final class Destination {
         return true;
       }
       if (bytes <= MAX_BYPASSING_CALL_BYTES && bypassBytes < maxBypassBytes) {
-        dispatcher.addMemory(bytes);
+        addMemory(bytes);
         bypassBytes += bytes;
-        memoryBytes += bytes;
         return true;
       }
     }
@@ -209,6 +217,19 @@ final class Destination {
             + " exceed its share of bufferSize="
             + options.bufferBytes());
     return false;
+  }
+
+  private synchronized boolean hasReadReserve() {
+    return readBytes < dispatcher.getReadReserveBytes();
+  }
+
+  private synchronized void addReadBytes(long bytes) {
+    readBytes += bytes;
+  }
+
+  private synchronized void addMemory(long bytes) {
+    memoryBytes += bytes;
+    dispatcher.addMemory(bytes);
   }
 
   private synchronized void releaseMemory(long bytes) {
@@ -317,7 +338,12 @@ final class Destination {
   private void completeBatch(
       List<WriteCall.Entry> entries, WriteRowsResponse response, @Nullable Throwable failure) {
     if (failure != null) {
-      dispatcher.handleRejection(entries, createRejection(failure));
+      Rejection rejection = createRejection(failure);
+      if (rejection.getCode() == Code.INVALID_ARGUMENT_VALUE && entries.size() > 1) {
+        resendHalves(entries);
+      } else {
+        dispatcher.handleRejection(entries, rejection);
+      }
       return;
     }
     boolean[] isRejected = new boolean[entries.size()];
@@ -337,6 +363,15 @@ final class Destination {
     Dispatcher.flushResults(entries);
   }
 
+  /** Separates the valid entries of a refused batch from the one that caused the refusal. */
+  private void resendHalves(List<WriteCall.Entry> entries) {
+    entries.forEach(entry -> entry.endAttempt(/* isOutcomeUnknown= */ false));
+    for (List<WriteCall.Entry> half : Lists.partition(entries, (entries.size() + 1) / 2)) {
+      addMemory(half.stream().mapToLong(Operation::getMemoryBytes).sum());
+      sendBatch(half, /* isCounted= */ false);
+    }
+  }
+
   private void completeRequest(
       RangeCall.Request request, RangeResponse response, @Nullable Throwable failure) {
     if (failure != null) {
@@ -347,6 +382,10 @@ final class Destination {
       dispatcher.handleRejection(List.of(request), createRejection(failure));
     } else if (response.hasRejection()) {
       dispatcher.handleRejection(List.of(request), response.getRejection());
+    } else if (response.getResponseCase() == RangeResponse.ResponseCase.RESPONSE_NOT_SET) {
+      // Its default values would read as "no row" or "not matched".
+      dispatcher.handleRejection(
+          List.of(request), createRejection(new IOException("the response has no result")));
     } else {
       request.succeed(response);
     }
@@ -369,7 +408,7 @@ final class Destination {
     }
     return rejection
         .setReason(
-            RemoteConnection.isConnectFailure(failure) || Refusals.isRefusal(failure)
+            ChangeOutcomes.isUnapplied(failure)
                 ? Rejection.Reason.UNAVAILABLE
                 : Rejection.Reason.OUTCOME_UNKNOWN)
         .build();

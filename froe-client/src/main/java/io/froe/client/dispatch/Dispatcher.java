@@ -276,6 +276,12 @@ public final class Dispatcher implements AutoCloseable {
           "requestBytes=" + operation.payloadBytes + " exceeds limit=" + MAX_PAYLOAD_BYTES);
       return null;
     }
+    if (operation.exceedsDepthLimit()) {
+      operation.fail(
+          Code.INVALID_ARGUMENT_VALUE,
+          "a value or an unknown field is nested deeper than limit=" + MessageDepth.MAX_DEPTH);
+      return null;
+    }
     RangeRoute route = table == null ? null : operation.findRoute(table);
     if (route == null) {
       handleMissingTable(operation);
@@ -430,6 +436,11 @@ public final class Dispatcher implements AutoCloseable {
     }
     bufferedBytes.addAndGet(bytes);
     return true;
+  }
+
+  /** Returns what each destination's reads may use beside a buffer that writes have filled. */
+  long getReadReserveBytes() {
+    return options.bufferBytes() / 8 / Math.max(1, routingTable.getServers().size());
   }
 
   void addMemory(long bytes) {

@@ -27,6 +27,13 @@ final class HoldQueue {
   private static final Duration MAX_BACKOFF = Duration.ofMillis(250);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(3);
   private static final int RETRY_THREADS = 4;
+
+  /**
+   * Reads, and writes to a moving range, each have one part in this many beside a full queue, which
+   * the writes to a dead server can fill.
+   */
+  private static final int RESERVE_DIVISOR = 8;
+
   private static final int MAX_OPERATIONS_PER_RETRY_TASK = 8192;
 
   /** What a group waits for, besides a change of its route. */
@@ -60,6 +67,8 @@ final class HoldQueue {
   // Guarded by this.
   private final Map<GroupKey, Group> groupsByKey = new LinkedHashMap<>();
   private long heldBytes;
+  private long heldReadBytes;
+  private long heldMovingWriteBytes;
 
   HoldQueue(Dispatcher dispatcher, Environment environment, long limitBytes) {
     this.dispatcher = dispatcher;
@@ -82,9 +91,11 @@ final class HoldQueue {
     boolean isFull;
     synchronized (this) {
       // Writes of unknown outcome get more room, because their failure is not retryable.
-      isFull = heldBytes >= (operation.hasUnknownAttempt() ? 2 * limitBytes : limitBytes);
+      isFull =
+          heldBytes >= (operation.hasUnknownAttempt() ? 2 * limitBytes : limitBytes)
+              && !hasReserve(operation, trigger);
       if (!isFull) {
-        heldBytes += operation.getMemoryBytes();
+        addBytes(operation, trigger, operation.getMemoryBytes());
         Group group = groupsByKey.get(key);
         if (group == null) {
           group = new Group(key, new ArrayList<>());
@@ -122,6 +133,21 @@ final class HoldQueue {
     releaseGroups(rerouted);
   }
 
+  private boolean hasReserve(Operation operation, Trigger trigger) {
+    return operation.isWrite()
+        ? trigger == Trigger.BACKOFF && heldMovingWriteBytes < limitBytes / RESERVE_DIVISOR
+        : heldReadBytes < limitBytes / RESERVE_DIVISOR;
+  }
+
+  private void addBytes(Operation operation, Trigger trigger, long bytes) {
+    heldBytes += bytes;
+    if (!operation.isWrite()) {
+      heldReadBytes += bytes;
+    } else if (trigger == Trigger.BACKOFF) {
+      heldMovingWriteBytes += bytes;
+    }
+  }
+
   private CompletableFuture<?> startTrigger(
       Trigger trigger, RangeRoute route, int retryCount, boolean isRouteStale) {
     if (isRouteStale) {
@@ -154,7 +180,8 @@ final class HoldQueue {
         @Nullable Group current = groupsByKey.get(group.key);
         if (current == group) {
           groupsByKey.remove(group.key);
-          group.operations.forEach(operation -> heldBytes -= operation.getMemoryBytes());
+          group.operations.forEach(
+              operation -> addBytes(operation, group.key.trigger, -operation.getMemoryBytes()));
           operationsByTable
               .computeIfAbsent(group.key.tableName, name -> new ArrayList<>())
               .addAll(group.operations);

@@ -64,6 +64,8 @@ abstract class Operation {
 
   abstract boolean isWrite();
 
+  abstract boolean exceedsDepthLimit();
+
   /** Returns whether the write depends on the content of its row. */
   boolean isConditional() {
     return false;

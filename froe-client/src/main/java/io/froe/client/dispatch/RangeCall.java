@@ -120,6 +120,11 @@ final class RangeCall extends Call {
     }
 
     @Override
+    boolean exceedsDepthLimit() {
+      return MessageDepth.exceedsLimit(message);
+    }
+
+    @Override
     boolean isWrite() {
       return !message.hasScan();
     }

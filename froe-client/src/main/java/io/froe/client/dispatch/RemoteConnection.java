@@ -1,6 +1,5 @@
 package io.froe.client.dispatch;
 
-import com.google.common.base.Throwables;
 import io.froe.protocol.AwaitRangeRequest;
 import io.froe.protocol.AwaitRangeResponse;
 import io.froe.protocol.DirectServiceGrpc;
@@ -19,9 +18,6 @@ import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import java.net.ConnectException;
-import java.net.NoRouteToHostException;
-import java.net.UnknownHostException;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -60,16 +56,6 @@ public final class RemoteConnection implements OwnerConnection {
                     DirectServiceGrpc.getGetClockMethod(),
                     GetClockRequest.getDefaultInstance(),
                     transport.createDeadline(options.attemptTimeout())));
-  }
-
-  /** Returns whether {@code failure} proves that its request never left this process. */
-  public static boolean isConnectFailure(Throwable failure) {
-    return Throwables.getCausalChain(failure).stream()
-        .anyMatch(
-            cause ->
-                cause instanceof ConnectException
-                    || cause instanceof NoRouteToHostException
-                    || cause instanceof UnknownHostException);
   }
 
   /** Returns the method that carries {@code request}. */

@@ -95,6 +95,11 @@ final class WriteCall extends Call {
     }
 
     @Override
+    boolean exceedsDepthLimit() {
+      return MessageDepth.exceedsLimit(message);
+    }
+
+    @Override
     boolean isWrite() {
       return true;
     }

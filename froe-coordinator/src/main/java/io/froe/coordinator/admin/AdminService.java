@@ -48,6 +48,7 @@ import io.froe.protocol.TableUsageList;
 import io.froe.protocol.TimeReport;
 import io.froe.runtime.Environment;
 import io.froe.transport.CallerConfirmer;
+import io.froe.transport.Refusals;
 import io.froe.transport.UnaryCalls;
 import io.grpc.Context;
 import io.grpc.Deadline;
@@ -361,9 +362,26 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
     UnaryCalls.sendResponse(
         activeHandlers
             .get()
-            .map(call)
-            .orElseGet(() -> CompletableFuture.failedFuture(createInactiveError())),
+            .map(
+                term ->
+                    call.apply(term)
+                        .exceptionallyCompose(
+                            failure -> CompletableFuture.failedFuture(markRefusal(term, failure))))
+            .orElseGet(
+                () ->
+                    CompletableFuture.failedFuture(
+                        Refusals.createRefusal(createInactiveError().getStatus()))),
         observer);
+  }
+
+  /** Only the end of its term fails a call with UNAVAILABLE after its change is recorded. */
+  private static Throwable markRefusal(AdminHandlers term, Throwable failure) {
+    Status status = Status.fromThrowable(failure);
+    return status.getCode() != Status.Code.UNAVAILABLE
+            || Refusals.isRefusal(failure)
+            || term.log().getLoop().isStopped()
+        ? failure
+        : Refusals.createRefusal(status);
   }
 
   private StatusRuntimeException createInactiveError() {

@@ -96,7 +96,13 @@ public final class OperatorCommands {
   }
 
   CompletableFuture<Void> fenceServer(FenceServerRequest request) {
-    CatalogServer server = resolveServer(request.getServer());
+    CatalogServer server =
+        request.getIncarnation() == 0
+            ? resolveServer(request.getServer())
+            : catalog.findServer(request.getIncarnation());
+    if (server == null) {
+      return CompletableFuture.completedFuture(null); // It is dead, and its log is retired.
+    }
     recoveries.fenceServer(server, "an operator fenced it", /* hasExternalCause= */ true);
     return waitUntil(server::isDead, SERVER_TIMEOUT, "the log of " + server + " is not sealed");
   }

@@ -4,12 +4,14 @@ import io.froe.protocol.AdminServiceGrpc;
 import io.froe.server.hosting.CoordinatorLocator;
 import io.froe.transport.CallRelay;
 import io.froe.transport.CallerConfirmer;
+import io.froe.transport.ChangeOutcomes;
 import io.froe.transport.Refusals;
 import io.froe.transport.UnaryCalls;
 import io.grpc.Context;
 import io.grpc.Deadline;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
 import io.grpc.stub.ServerCalls;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +53,24 @@ public final class AdminProxy {
             failure ->
                 Refusals.isOutOfOrder(failure)
                     ? relayChange(method, request, deadline, relay)
-                    : CompletableFuture.failedFuture(failure));
+                    : CompletableFuture.failedFuture(
+                        ChangeOutcomes.isIdempotent(method, request)
+                            ? failure
+                            : convertFailure(failure)));
+  }
+
+  /** Clients repeat a call after UNAVAILABLE, so that must mean "not applied". */
+  private static Throwable convertFailure(Throwable failure) {
+    Status status = Status.fromThrowable(failure);
+    if (status.getCode() != Status.Code.UNAVAILABLE) {
+      return failure;
+    }
+    return ChangeOutcomes.isUnapplied(failure)
+        ? Refusals.createRefusal(status)
+        : Status.UNKNOWN
+            .withDescription(
+                ChangeOutcomes.UNKNOWN_OUTCOME_MESSAGE + ": " + status.getDescription())
+            .asRuntimeException();
   }
 
   private static Duration computeTimeout(@Nullable Deadline deadline) {

@@ -5,6 +5,7 @@ import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.lock.LockService;
+import io.froe.transport.Refusals;
 import io.froe.transport.Transport;
 import io.froe.transport.UnaryCalls;
 import io.grpc.Channel;
@@ -84,7 +85,7 @@ public final class CoordinatorLocator {
       @Nullable Channel channel, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
     if (channel == null) {
       return CompletableFuture.failedFuture(
-          Status.UNAVAILABLE.withDescription("no coordinator is elected").asRuntimeException());
+          Refusals.createRefusal(Status.UNAVAILABLE.withDescription("no coordinator is elected")));
     }
     CompletableFuture<R> call =
         UnaryCalls.startCall(channel, method, request, transport.createDeadline(timeout));

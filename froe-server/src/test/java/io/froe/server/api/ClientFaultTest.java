@@ -15,6 +15,8 @@ import com.google.bigtable.v2.Cell;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.Row;
+import com.google.bigtable.v2.Value;
+import com.google.protobuf.UnknownFieldSet;
 import com.google.rpc.Code;
 import com.google.rpc.Status;
 import io.froe.client.FroeClient;
@@ -29,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -243,6 +246,60 @@ final class ClientFaultTest {
   }
 
   @Test
+  void readsWhileWaitingWritesFillTheBuffer() throws IOException {
+    startCluster(Map.of("client.buffer-size", "72KB"));
+    cluster.servers.get(0).capacity = new CompletableFuture<>();
+    fillBuffersWithWrites("a");
+
+    assertThat(await(client.readRow(TABLE, toBytes("a")))).isEmpty();
+  }
+
+  @Test
+  void holdsReadAndWriteToMovingRangeBesideFullHoldBuffer() throws IOException {
+    startCluster(Map.of("client.hold-buffer-size", "72KB"));
+    cluster.assignRange(1, 1, /* isRecovering= */ true);
+    fillBuffersWithWrites("h");
+    CompletableFuture<Optional<Row>> read = client.readRow(TABLE, toBytes("i"));
+    cluster.servers.get(1).receivesRoutes = false;
+    cluster.assignRange(0, 2, /* isRecovering= */ false);
+
+    await(client.mutateRow(createWrite("a")));
+    cluster.completeReplay(1);
+    assertThat(await(read)).isEmpty();
+  }
+
+  @Test
+  void failsOnlyTheEntryThatIsTooDeepToParse() throws IOException {
+    startCluster(Map.of());
+    MutateRowsRequest.Builder request = createBatch(List.of("a", "b", "c")).toBuilder();
+    Value.Builder value =
+        request.getEntriesBuilder(1).addMutationsBuilder().getAddToCellBuilder().getInputBuilder();
+    for (int depth = 0; depth < 48; depth++) {
+      value = value.getArrayValueBuilder().addValuesBuilder();
+    }
+
+    assertThat(await(client.withTimeout(ofSeconds(1)).mutateRows(request.build())))
+        .extracting(Status::getCode)
+        .containsExactly(0, Code.INVALID_ARGUMENT_VALUE, 0);
+  }
+
+  @Test
+  void failsOnlyTheEntryForWhichTheOwnerRefusesABatch() throws IOException {
+    startCluster(Map.of());
+    MutateRowsRequest.Builder request = createBatch(List.of("a", "b", "c")).toBuilder();
+    UnknownFieldSet.Field group =
+        UnknownFieldSet.Field.newBuilder().addGroup(UnknownFieldSet.getDefaultInstance()).build();
+    request
+        .getEntriesBuilder(1)
+        .addMutations(ApiCluster.createSetCell("f", "", 0, toBytes("x".repeat(20_000))))
+        .setUnknownFields(UnknownFieldSet.newBuilder().addField(99, group).build());
+
+    assertThat(await(client.mutateRows(request.build())))
+        .extracting(Status::getCode)
+        .containsExactly(0, Code.INVALID_ARGUMENT_VALUE, 0);
+  }
+
+  @Test
   void appliesWritesOnceWhenTheirResponsesAreLost() throws IOException {
     startCluster(Map.of());
     cluster.network.injectFault("WriteRows", NetworkFault.DROP_RESPONSE);
@@ -374,6 +431,13 @@ final class ClientFaultTest {
     MutateRowsRequest request = createBatch(rowKeys);
     client.mutateRows(request, (index, status) -> {});
     return new WeakReference<>(request.getEntries(0));
+  }
+
+  private void fillBuffersWithWrites(String rowKey) {
+    List<CompletableFuture<Void>> writes =
+        Stream.generate(() -> client.mutateRow(createWrite(rowKey))).limit(100).toList();
+    cluster.simulation.runFor(ofMillis(100));
+    assertThat(writes).anyMatch(CompletableFuture::isCompletedExceptionally);
   }
 
   private <T> T await(CompletableFuture<T> future) throws IOException {

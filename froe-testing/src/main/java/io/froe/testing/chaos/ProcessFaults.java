@@ -1,6 +1,7 @@
 package io.froe.testing.chaos;
 
 import com.google.protobuf.ByteString;
+import io.froe.cli.admin.AdminClient;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.Role;
 import io.froe.protocol.FenceServerRequest;
@@ -84,7 +85,8 @@ final class ProcessFaults {
   private static void fenceLiveServer(Injection fault) {
     Node server = fault.drawOwner();
     fault.markAffected(server);
-    FenceServerRequest request = FenceServerRequest.newBuilder().setServer(server.name()).build();
+    FenceServerRequest request =
+        AdminClient.createFenceRequest(fault.cluster.getAdminClient().listServers(), server.name());
     fault.addStep("fence " + server.name());
     fault.cluster.getAdminClient().callAdmin(stub -> stub.fenceServer(request));
   }

@@ -1,5 +1,6 @@
 package io.froe.testing.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.froe.testing.simulation.AgedTable.FAMILY;
 import static io.froe.testing.simulation.AgedTable.NAME;
 import static io.froe.testing.simulation.AgedTable.TIMEOUT;
@@ -21,6 +22,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import io.froe.client.FroeClient;
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.FenceServerRequest;
 import io.froe.simulation.NetworkFault;
 import io.froe.simulation.SimulatedNetwork;
 import io.froe.simulation.SimulatedProcess;
@@ -33,6 +36,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
@@ -40,6 +44,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request arrives after its call has ended. Server-0 owns row "a". */
 final class LateRequestTest {
@@ -124,6 +130,48 @@ final class LateRequestTest {
     cluster.getAdmin().awaitDeath(incarnation);
 
     assertLaterWriteSurvives(network::healAllLinks);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-write-follows-closed-connection.md",
+      withExceptions = AssertionError.class)
+  void ignoresWriteThatIsRepeatedBeforeItsAttemptExpires() throws IOException {
+    network.blockLink("server-1", "server-0");
+    var unused = startDeletion(Deletion.MUTATE_ROW, "server-1", TIMEOUT);
+    simulation.runFor(SHORT_DELAY);
+    network.resetConnections(CLIENT_HOST);
+    simulation.await(startDeletion(Deletion.MUTATE_ROW, "server-2", TIMEOUT));
+
+    assertLaterWriteSurvives(network::healAllLinks);
+  }
+
+  @Test
+  void reportsUnknownOutcomeOnlyAfterItsAttemptHasExpired() throws IOException {
+    network.injectFault("DropRows", NetworkFault.DROP_RESPONSE);
+    CompletableFuture<?> drop = startDeletion(Deletion.DROP_ROW_RANGE, "server-1", TIMEOUT);
+    simulation.runFor(Duration.ofMillis(700));
+
+    assertThat(drop).isNotDone();
+    assertThat(table.awaitCode(drop)).isEqualTo(Code.UNKNOWN);
+  }
+
+  @Test
+  void fencesNoLaterIncarnationWhenAFenceIsRepeated() {
+    FenceServerRequest fence =
+        FenceServerRequest.newBuilder()
+            .setServer("server-1")
+            .setIncarnation(cluster.getAdmin().findIncarnation("server-1"))
+            .build();
+    cluster.getAdmin().call(AdminServiceGrpc.getFenceServerMethod(), fence);
+    cluster.runUntil(() -> !cluster.getProcess("server-1").isAlive());
+    SimulatedProcess successor = cluster.startNode("server-1");
+    cluster.getAdmin().awaitServing();
+
+    cluster.getAdmin().call(AdminServiceGrpc.getFenceServerMethod(), fence);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(successor.isAlive()).isTrue();
   }
 
   @Test
@@ -221,6 +269,34 @@ final class LateRequestTest {
     assertThat(countRelayedModifications()).isEqualTo(4);
   }
 
+  /** Each round blocks one random link at a random point of a call, and opens it after the call. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void keepsEachWriteThatFollowsAnEndedCall(long seed) throws IOException {
+    Random random = new Random(seed);
+    List<String> hosts = List.of(CLIENT_HOST, "server-0", "server-1");
+    int failedCallCount = 0;
+    for (int round = 0; round < 60; round++) {
+      Deletion deletion = Deletion.values()[random.nextInt(Deletion.values().length)];
+      CompletableFuture<?> call =
+          startDeletion(
+              deletion, "server-" + random.nextInt(2), Duration.ofMillis(random.nextInt(20, 400)));
+      simulation.runFor(Duration.ofNanos(random.nextInt(1_500_000)));
+      int sourceIndex = random.nextInt(hosts.size());
+      network.blockLink(
+          hosts.get(sourceIndex), hosts.get((sourceIndex + 1 + random.nextInt(2)) % hosts.size()));
+      failedCallCount += table.awaitCode(call) == Code.OK ? 0 : 1;
+
+      writeRow("server-2");
+      network.healAllLinks();
+      simulation.runFor(Duration.ofMillis(200));
+      assertThat(table.readPresence("server-2", "a"))
+          .as("round=%d %s", round, deletion)
+          .contains(true);
+    }
+    assertThat(failedCallCount).isGreaterThan(10);
+  }
+
   @CanIgnoreReturnValue
   private CompletableFuture<?> startFamilyDropAndCutOffForwarder() {
     network.injectFault("AdminService/ModifyColumnFamilies", NetworkFault.DELAY_REQUEST);
@@ -283,7 +359,8 @@ final class LateRequestTest {
   }
 
   private void writeRow(String server) throws IOException {
-    assertThat(table.writeCell(server, "a", FAMILY)).isEqualTo(Code.OK);
+    Code code = table.writeCell(server, "a", FAMILY);
+    checkState(code == Code.OK, "the write failed with code=%s", code);
   }
 
   private void assertLaterWriteSurvives(Runnable delivery) throws IOException {

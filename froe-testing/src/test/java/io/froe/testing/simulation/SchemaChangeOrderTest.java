@@ -157,8 +157,7 @@ final class SchemaChangeOrderTest {
     table.createWithRows(LONG_AGE);
     simulation.triggerOnProbe("schema.suspended", SimulatedProcess::crash);
 
-    assertThat(table.awaitCode(table.startDeletion(Duration.ofMinutes(1))))
-        .isEqualTo(Code.UNAVAILABLE);
+    assertThat(table.awaitCode(table.startDeletion(Duration.ofMinutes(1)))).isEqualTo(Code.UNKNOWN);
     cluster.getAdmin().awaitServing();
 
     assertThat(table.readPresence("server-0", "a")).contains(true);

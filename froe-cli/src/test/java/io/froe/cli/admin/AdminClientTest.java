@@ -1,0 +1,92 @@
+package io.froe.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.froe.protocol.AdminResponse;
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.AdminServiceGrpc.AdminServiceBlockingStub;
+import io.froe.protocol.FenceServerRequest;
+import io.froe.protocol.MoveRangeRequest;
+import io.froe.protocol.ServerStatus;
+import io.froe.runtime.Settings;
+import io.froe.runtime.process.PortRange;
+import io.froe.transport.GrpcTransport;
+import io.froe.transport.Refusals;
+import io.froe.transport.UnaryCalls;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** The first call fails with UNAVAILABLE, and each later one succeeds. */
+final class AdminClientTest {
+  private static final MoveRangeRequest MOVE = MoveRangeRequest.getDefaultInstance();
+
+  private final List<Object> requests = new CopyOnWriteArrayList<>();
+
+  @Test
+  void repeatsNoChangeThatMayHaveBeenApplied() {
+    assertThatThrownBy(
+            () -> callAdmin(Status.UNAVAILABLE.asException(), stub -> stub.moveRange(MOVE)))
+        .hasMessageContaining("may have been applied");
+    assertThat(requests).hasSize(1);
+  }
+
+  @Test
+  void repeatsChangeThatWasRefused() throws IOException {
+    callAdmin(Refusals.createRefusal(Status.UNAVAILABLE), stub -> stub.moveRange(MOVE));
+
+    assertThat(requests).hasSize(2);
+  }
+
+  @Test
+  void repeatsFenceForTheSameIncarnation() throws IOException {
+    ServerStatus.Builder server = ServerStatus.newBuilder();
+    server.getAddressBuilder().setName("server-0").setIncarnation(7);
+    FenceServerRequest fence = AdminClient.createFenceRequest(List.of(server.build()), "server-0");
+
+    callAdmin(Status.UNAVAILABLE.asException(), stub -> stub.fenceServer(fence));
+
+    assertThat(fence.getIncarnation()).isEqualTo(7);
+    assertThat(requests).containsExactly(fence, fence);
+  }
+
+  private void callAdmin(Throwable firstFailure, Function<AdminServiceBlockingStub, ?> call)
+      throws IOException {
+    AdminServiceGrpc.AdminServiceImplBase service =
+        new AdminServiceGrpc.AdminServiceImplBase() {
+          @Override
+          public void moveRange(MoveRangeRequest request, StreamObserver<AdminResponse> observer) {
+            answerCall(request, observer);
+          }
+
+          @Override
+          public void fenceServer(
+              FenceServerRequest request, StreamObserver<AdminResponse> observer) {
+            answerCall(request, observer);
+          }
+
+          private void answerCall(Object request, StreamObserver<AdminResponse> observer) {
+            requests.add(request);
+            UnaryCalls.sendResponse(
+                requests.size() == 1
+                    ? CompletableFuture.failedFuture(firstFailure)
+                    : CompletableFuture.completedFuture(AdminResponse.getDefaultInstance()),
+                observer);
+          }
+        };
+    try (PortRange ports = PortRange.reservePorts(1);
+        GrpcTransport transport = GrpcTransport.create(Settings.DEFAULTS)) {
+      String endpoint = "127.0.0.1:" + ports.getFirstPort();
+      transport.listen(endpoint, List.of(service.bindService()));
+      try (AdminClient client = AdminClient.create(List.of(endpoint), Settings.DEFAULTS)) {
+        client.callAdmin(call);
+      }
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package io.froe.transport;
+
+import io.froe.protocol.FenceServerRequest;
+import io.froe.protocol.MoveRangeRequest;
+import io.grpc.MethodDescriptor;
+import java.util.Set;
+
+/** Tells whether an administrative call that failed with UNAVAILABLE may be sent again. */
+public final class ChangeOutcomes {
+  public static final String UNKNOWN_OUTCOME_MESSAGE =
+      "the change may have been applied; check before you repeat it";
+
+  private static final Set<String> IDEMPOTENT_METHODS =
+      Set.of(
+          "CheckCatalog",
+          "CheckReplicas",
+          "CompactRanges",
+          "DrainServer",
+          "ExportBackup",
+          "FlushRanges",
+          "SplitRange");
+
+  private ChangeOutcomes() {}
+
+  /** Returns whether a second execution has the effect and the answer of the first. */
+  public static boolean isIdempotent(MethodDescriptor<?, ?> method, Object request) {
+    return !CallerConfirmer.isAdministrativeChange(method)
+        || IDEMPOTENT_METHODS.contains(method.getBareMethodName())
+        || (request instanceof FenceServerRequest fence && fence.getIncarnation() != 0)
+        || (request instanceof MoveRangeRequest move && !move.getServer().isEmpty());
+  }
+
+  /** Returns whether {@code failure} proves that its call changed nothing. */
+  public static boolean isUnapplied(Throwable failure) {
+    return Refusals.isRefusal(failure) || Refusals.isConnectFailure(failure);
+  }
+}
