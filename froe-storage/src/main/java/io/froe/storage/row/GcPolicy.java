@@ -1,5 +1,6 @@
 package io.froe.storage.row;
 
+import java.util.stream.LongStream;
 import com.google.bigtable.admin.v2.GcRule;
 import com.google.common.math.LongMath;
 import java.util.List;
@@ -25,10 +26,18 @@ public sealed interface GcPolicy {
   }
 
   default boolean hasMaxAge() {
-    return this instanceof MaxAge
-        || (this instanceof Union union && union.policies.stream().anyMatch(GcPolicy::hasMaxAge))
-        || (this instanceof Intersection intersection
-            && intersection.policies.stream().anyMatch(GcPolicy::hasMaxAge));
+    return streamMaxAgeMicros().findAny().isPresent();
+  }
+
+  /** Returns the age of each max-age rule within this one. */
+  default LongStream streamMaxAgeMicros() {
+    if (this instanceof Union union) {
+      return union.policies.stream().flatMapToLong(GcPolicy::streamMaxAgeMicros);
+    }
+    if (this instanceof Intersection intersection) {
+      return intersection.policies.stream().flatMapToLong(GcPolicy::streamMaxAgeMicros);
+    }
+    return this instanceof MaxAge maxAge ? LongStream.of(maxAge.ageMicros) : LongStream.empty();
   }
 
   static GcPolicy compile(GcRule rule) {

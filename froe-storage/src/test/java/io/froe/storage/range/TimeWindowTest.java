@@ -1,5 +1,8 @@
 package io.froe.storage.range;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import com.google.bigtable.v2.Mutation;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.froe.storage.range.RangeFixture.addToSum;
 import static io.froe.storage.range.RangeFixture.readCells;
 import static io.froe.storage.range.RangeFixture.scanValues;
@@ -122,10 +125,53 @@ class TimeWindowTest extends RangeTestBase {
     assertThat(readCells(range, "a").get(0).value().toByteArray()).isEqualTo(Longs.toByteArray(24));
   }
 
-  private Range createRangeWithMaxAge(int seconds) throws IOException {
+  @Test
+  void freesOldVersionsOfAnIntersectionRule() throws Exception {
+    fixture.setSetting(RangeSettings.COMPACTION_MAX_INTERVAL, "2h");
+    GcRule.Builder rule = GcRule.newBuilder();
+    rule.getIntersectionBuilder().addRules(createMaxAgeRule(100)).addRulesBuilder().setMaxNumVersions(1);
+    fixture.changeGcRule(rule.build());
+    Range range = fixture.createRange();
+    fixture.mutateRow(range, "a", setCell(getNowMicros() - 1000, "old"), setCell(getNowMicros(), "new"));
+
+    assertOneRewriteLeaves(range, /* cellCount= */ 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 0", "25, 31536000"})
+  void freesASmallPartWithAShorterMaxAge(int expiringCount, int otherMaxAgeSeconds) throws Exception {
+    fixture.setSetting(RangeSettings.COMPACTION_MAX_INTERVAL, "2h");
+    if (otherMaxAgeSeconds > 0) {
+      fixture.changeGcRule(/* familyIndex= */ 1, createMaxAgeRule(otherMaxAgeSeconds));
+    }
+    Range range = createRangeWithMaxAge(100);
+    Mutation.Builder lastingCell = addToSum(1).toBuilder();
+    lastingCell.getAddToCellBuilder().getTimestampBuilder().setRawTimestampMicros(getNowMicros());
+    for (int index = 0; index < 100; index++) {
+      fixture.mutateRow(range, "row" + index, index < expiringCount ? setCell(getNowMicros(), "value") : lastingCell.build());
+    }
+
+    assertOneRewriteLeaves(range, 100 - expiringCount);
+  }
+
+  private void assertOneRewriteLeaves(Range range, long cellCount) throws IOException {
+    range.compact(/* isFull= */ true);
+    simulation.runFor(Duration.ofMinutes(121));
+    runCompactions(range);
+    assertThat(getFiles()).extracting(file -> file.getStatistics().getCellCount()).containsExactly(cellCount);
+
+    simulation.runFor(Duration.ofMinutes(121));
+    assertThat(range.needsCompaction()).isFalse();
+  }
+
+  private static GcRule createMaxAgeRule(int seconds) {
     GcRule.Builder rule = GcRule.newBuilder();
     rule.getMaxAgeBuilder().setSeconds(seconds);
-    fixture.changeGcRule(rule.build());
+    return rule.build();
+  }
+
+  private Range createRangeWithMaxAge(int seconds) throws IOException {
+    fixture.changeGcRule(createMaxAgeRule(seconds));
     return fixture.createRange();
   }
 

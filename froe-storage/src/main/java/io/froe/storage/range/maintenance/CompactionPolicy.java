@@ -61,6 +61,7 @@ public final class CompactionPolicy {
     Selection selection = expiry.selectExpiredFiles();
     if (selection == null && getAgeMicros(files.get(0), nowMicros) >= minIntervalMicros) {
       if (files.stream().anyMatch(file -> file.isOutdated(schema))
+          || hasOverdueExpiry(files, schema, nowMicros, windows)
           || (windows == null
               ? hasGarbageInTiers(files, nowMicros, isIdle)
               : hasGarbageInWindows(files, nowMicros))) {
@@ -157,6 +158,16 @@ public final class CompactionPolicy {
       }
     }
     return null;
+  }
+
+  /** Returns whether an old file may hold expired cells that no drop of a window frees soon. */
+  private boolean hasOverdueExpiry(
+      List<FileSummary> files, TableSchema schema, long nowMicros, @Nullable TimeWindows windows) {
+    long ageLimitMicros = windows == null ? Long.MAX_VALUE : windows.lifetimeMicros() - windows.widthMicros();
+    return files.stream()
+        .filter(file -> getAgeMicros(file, nowMicros) >= maxIntervalMicros)
+        .flatMapToLong(file -> file.streamPassedAgeMicros(schema, nowMicros, maxIntervalMicros / 2))
+        .anyMatch(ageMicros -> ageMicros < ageLimitMicros);
   }
 
   private boolean hasGarbageInTiers(List<FileSummary> files, long nowMicros, boolean isIdle) {

@@ -1,5 +1,8 @@
 package io.froe.storage.range.maintenance;
 
+import com.google.common.math.LongMath;
+import java.util.stream.LongStream;
+import java.util.Objects;
 import io.froe.protocol.DataFile;
 import io.froe.protocol.FileStatistics;
 import io.froe.storage.range.file.FileReference;
@@ -83,6 +86,26 @@ public record FileSummary(long bytes, DataFile descriptor) {
   boolean mayHaveExpiredCell(TableSchema schema, long timeMicros) {
     return getStatistics().getFamilyIdsList().stream()
         .anyMatch(id -> schema.isExpired(id, getStatistics().getMinTimestampMicros(), timeMicros));
+  }
+
+  /**
+   * Returns the max-ages that a cell may have passed by {@code timeMicros}, and after the last
+   * compaction that removed cells. Unlike the quantiles, they cover small parts and intersections.
+   *
+   * @param slackMicros how far that compaction's time may have been before the file's creation
+   */
+  LongStream streamPassedAgeMicros(TableSchema schema, long timeMicros, long slackMicros) {
+    FileStatistics statistics = getStatistics();
+    long maxAgeMicros = LongMath.saturatedSubtract(timeMicros, statistics.getMinTimestampMicros());
+    long minAgeMicros =
+        statistics.getIsFullCompaction()
+            ? LongMath.saturatedSubtract(statistics.getCreatedMicros() - slackMicros, statistics.getMaxTimestampMicros())
+            : 0;
+    return statistics.getFamilyIdsList().stream()
+        .map(schema::findFamily)
+        .filter(Objects::nonNull)
+        .flatMapToLong(family -> family.gcPolicy().streamMaxAgeMicros())
+        .filter(ageMicros -> ageMicros >= minAgeMicros && ageMicros < maxAgeMicros);
   }
 
   /**
