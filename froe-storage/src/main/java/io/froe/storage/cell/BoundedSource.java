@@ -130,6 +130,11 @@ public final class BoundedSource implements CellSource {
       cursor.setBufferLimit(byteCount);
     }
 
+  @Override
+  public void setMemoryMeter(MemoryMeter meter) {
+    cursor.setMemoryMeter(meter);
+  }
+
     @Override
     public void close() {
       cursor.close();

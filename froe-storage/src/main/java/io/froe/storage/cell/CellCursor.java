@@ -41,4 +41,7 @@ public interface CellCursor extends EntryStream {
    * DeferredValue}, which only {@link Entry#moveTo} and {@link Entry#duplicate} pass on.
    */
   default void setBufferLimit(int byteCount) {}
+
+  /** Makes the cursor count its large index blocks, which the buffer limit cannot cover. */
+  default void setMemoryMeter(MemoryMeter meter) {}
 }

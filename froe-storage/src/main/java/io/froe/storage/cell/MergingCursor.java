@@ -152,6 +152,11 @@ public final class MergingCursor implements CellCursor {
   }
 
   @Override
+  public void setMemoryMeter(MemoryMeter meter) {
+    for (Input input : inputs) { input.cursor.setMemoryMeter(meter); }
+  }
+
+  @Override
   public void close() {
     for (Input input : inputs) {
       input.cursor.close();

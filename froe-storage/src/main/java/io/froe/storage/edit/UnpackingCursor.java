@@ -1,5 +1,6 @@
 package io.froe.storage.edit;
 
+import io.froe.storage.cell.MemoryMeter;
 import com.google.common.primitives.Ints;
 import io.froe.storage.cell.CellCursor;
 import io.froe.storage.cell.Entries;
@@ -87,6 +88,11 @@ final class UnpackingCursor implements CellCursor {
   @Override
   public void setBufferLimit(int byteCount) {
     cursor.setBufferLimit(byteCount);
+  }
+
+  @Override
+  public void setMemoryMeter(MemoryMeter meter) {
+    cursor.setMemoryMeter(meter);
   }
 
   @Override

@@ -23,9 +23,16 @@ import org.jspecify.annotations.Nullable;
 final class ColumnHistory {
   private static final int STEPS_PER_TREE_UPDATE = 2;
 
+  /** An event, its sequence, and its slots in a list and a queue. */
+  private static final int EVENT_BYTES = 112;
+
+  /** Also its nodes in the tree, and the sequence of the one write that can follow it. */
+  private static final int RANKED_EVENT_BYTES = 208;
+
   private final ReadBudget budget;
   private final List<Event> events = new ArrayList<>();
   private boolean dependsOnRank;
+  private long heldBytes;
 
   /** Used if a rank matters: how many more versions each event lets survive, in sequence order. */
   private @Nullable MinimumTree remainingCounts;
@@ -97,6 +104,9 @@ final class ColumnHistory {
       throw new IOException("entry=(" + tombstone + ") lacks the start or the time of its delete");
     }
     dependsOnRank |= policy.dependsOnRank();
+    int eventBytes = dependsOnRank ? RANKED_EVENT_BYTES : EVENT_BYTES;
+    heldBytes += eventBytes;
+    budget.holdCursorBytes(eventBytes);
     events.add(
         new Event(
             tombstone.getSequence(),
@@ -112,6 +122,11 @@ final class ColumnHistory {
     dependsOnRank |= policy.dependsOnRank();
     long cutoffMicros = policy.getCutoffMicros(0, change.timeMicros());
     events.add(new Event(sequence, policy, change.timeMicros(), Long.MIN_VALUE, cutoffMicros));
+  }
+
+  /** Call it once, when the history is no longer referenced. */
+  void releaseMemory() {
+    budget.releaseCursorBytes(heldBytes);
   }
 
   /** Returns whether {@link #countSurvivingWrites} must see every timestamp. */

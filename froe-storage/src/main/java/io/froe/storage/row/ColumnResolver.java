@@ -56,7 +56,10 @@ final class ColumnResolver {
     column.moveTo(first);
     family = columnFamily;
     mask = familyMask;
-    history = null;
+    if (history != null) {
+      history.releaseMemory();
+      history = null;
+    }
     hasVersion = false;
     aliveCount = 0;
     returnedCount = 0;

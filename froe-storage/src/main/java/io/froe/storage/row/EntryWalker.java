@@ -7,7 +7,7 @@ import io.froe.storage.cell.Sequence;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** A cursor with its current entry, which charges its moves to a budget. Not thread-safe. */
+/** A cursor with its current entry, which charges its moves and its memory to a budget. Not thread-safe. */
 final class EntryWalker {
   /** A step costs a fraction of a seek, and most skips pass one or two entries. */
   private static final int STEPS_BEFORE_SEEK = 3;
@@ -23,6 +23,7 @@ final class EntryWalker {
   EntryWalker(CellCursor cursor, ReadBudget budget) {
     this.cursor = cursor;
     this.budget = budget;
+    cursor.setMemoryMeter(budget);
   }
 
   /** Returns null at the end. The view is valid until the next move. */
@@ -114,5 +115,6 @@ final class EntryWalker {
 
   void close() {
     cursor.close();
+    budget.releaseAllCursorBytes();
   }
 }

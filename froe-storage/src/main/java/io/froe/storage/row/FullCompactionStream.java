@@ -46,6 +46,7 @@ final class FullCompactionStream implements EntryStream {
         }
       } else {
         resolver.startRow(entry);
+        walker.getBudget().setRow(resolver.getRow());
         hasRow = true;
       }
     }

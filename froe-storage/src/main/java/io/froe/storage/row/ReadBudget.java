@@ -1,5 +1,6 @@
 package io.froe.storage.row;
 
+import io.froe.storage.cell.MemoryMeter;
 import com.google.common.primitives.Ints;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryPool;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * or a stored row controls counts its steps here; a step is about one move of a cursor. Every such
  * allocation is counted too, and reserved once it exceeds a thread's buffer. Not thread-safe.
  */
-public final class ReadBudget {
+public final class ReadBudget implements MemoryMeter {
   /** The limit of a whole attempt on a network thread: about a millisecond. */
   private static final long MAX_CACHED_ONLY_STEPS = 1 << 14;
 
@@ -41,7 +42,12 @@ public final class ReadBudget {
   private long nextCheckStepCount = CHEAP_STEPS;
   private long rowStartStepCount;
   private long filterBytes;
+  private long cursorBytes;
   private long heldBytes;
+
+  /** The value of {@code heldBytes} when the reservation last had to grow. */
+  private long demandBytes;
+
   private long reservedBytes;
   private @Nullable Entry row;
 
@@ -112,7 +118,7 @@ public final class ReadBudget {
   /** Starts the limits of the next row. The memory of the last one is free again. */
   public void startRow() {
     rowStartStepCount = stepCount;
-    heldBytes = filterBytes;
+    heldBytes = filterBytes + cursorBytes;
   }
 
   /**
@@ -135,6 +141,22 @@ public final class ReadBudget {
     holdBytes(byteCount);
   }
 
+  /** Like {@link #holdBytes}, for the state of the attempt's one cursor, which outlives the rows. */
+  @Override
+  public void holdCursorBytes(long byteCount) throws IOException {
+    cursorBytes += byteCount;
+    holdBytes(byteCount);
+  }
+
+  void releaseCursorBytes(long byteCount) {
+    cursorBytes -= byteCount;
+    heldBytes -= byteCount;
+  }
+
+  void releaseAllCursorBytes() {
+    releaseCursorBytes(cursorBytes);
+  }
+
   public long getReservedBytes() {
     return reservedBytes;
   }
@@ -149,7 +171,7 @@ public final class ReadBudget {
    */
   public void awaitMemory() throws IOException {
     MemoryBudget budget = getMemoryBudget();
-    long byteCount = Math.min(2 * heldBytes, budget.getMaxBytes());
+    long byteCount = Math.min(2 * demandBytes, budget.getMaxBytes());
     releaseMemory();
     for (int round = 0; !budget.reserveBytes(byteCount, MEMORY_WAIT_INTERVAL); round++) {
       checkNotAbandoned();
@@ -166,6 +188,7 @@ public final class ReadBudget {
     }
     reservedBytes = 0;
     filterBytes = 0;
+    cursorBytes = 0;
     heldBytes = 0;
     row = null;
   }
@@ -184,13 +207,17 @@ public final class ReadBudget {
       throw new WouldBlockException();
     }
     MemoryBudget budget = getMemoryBudget();
+    demandBytes = heldBytes;
     long requiredBytes = heldBytes - unreservedBytes;
     if (requiredBytes > budget.getMaxBytes()) {
       throw RowTooLargeException.createForMemory(row, budget.getMaxBytes());
     }
     long addedBytes =
         Math.min(requiredBytes + unreservedBytes, budget.getMaxBytes()) - reservedBytes;
-    if (!budget.tryReserveBytes(addedBytes)) {
+    if (mode == ReadMode.SEQUENTIAL) {
+      // A compaction cannot start again cheaply, so the cache and the memtables make room instead.
+      budget.addUsedBytes(addedBytes);
+    } else if (!budget.tryReserveBytes(addedBytes)) {
       throw mode == ReadMode.BLOCKING
           ? new MemoryShortageException(budget, addedBytes)
           : new WouldBlockException();

@@ -37,6 +37,7 @@ public final class RowResolver {
   private final TableSchema schema;
   private final Sequence readPoint;
   private final long nowMicros;
+  private final @Nullable ReadBudget compactionBudget;
 
   /**
    * Creates a resolver.
@@ -47,6 +48,13 @@ public final class RowResolver {
    */
   public RowResolver(
       List<? extends CellSource> sources, TableSchema schema, Sequence readPoint, long nowMicros) {
+    this(sources, schema, readPoint, nowMicros, null);
+  }
+
+  /** Creates a resolver for one thread, whose compactions hold memory of {@code compactionBudget}. */
+  public RowResolver(
+      List<? extends CellSource> sources, TableSchema schema, Sequence readPoint, long nowMicros, @Nullable ReadBudget compactionBudget) {
+    this.compactionBudget = compactionBudget;
     this.sources = sources;
     this.schema = schema;
     this.readPoint = readPoint;
@@ -55,7 +63,7 @@ public final class RowResolver {
 
   /** Returns the row, or null if it has no visible cell that the hints select. */
   public @Nullable Row readRow(byte[] key, ReadHints hints, ReadBudget budget) throws IOException {
-    List<CellSource> candidates = findSourcesOfRow(key, budget);
+    List<CellSource> candidates = findSourcesOfRow(key, budget.getMode());
     if (candidates.isEmpty()) {
       return null;
     }
@@ -102,7 +110,7 @@ public final class RowResolver {
   }
 
   private EntryStream openMerge(int bufferBytes, boolean isContiguous) throws IOException {
-    ReadBudget budget = new ReadBudget(ReadMode.SEQUENTIAL);
+    ReadBudget budget = getCompactionBudget();
     RangeEditIndex rangeEdits = new RangeEditIndex(sources, readPoint, budget);
     EntryWalker walker = new EntryWalker(openCompactionCursor(bufferBytes), budget);
     return new PartialCompactionStream(walker, rangeEdits, schema, readPoint, isContiguous);
@@ -116,7 +124,7 @@ public final class RowResolver {
    * version that an intersection rule would otherwise remove once it is old.
    */
   public EntryStream openFullCompaction(int bufferBytes) throws IOException {
-    ReadBudget budget = new ReadBudget(ReadMode.SEQUENTIAL);
+    ReadBudget budget = getCompactionBudget();
     RangeEditIndex rangeEdits = new RangeEditIndex(sources, readPoint, budget);
     EntryWalker walker = new EntryWalker(openCompactionCursor(bufferBytes), budget);
     return new FullCompactionStream(
@@ -159,11 +167,12 @@ public final class RowResolver {
             .withFamilyIds(List.of(entry.getFamilyId()))
             .withQualifier(entry.getQualifier())
             .withTimestamps(entry.getTimestamp(), LongMath.saturatedAdd(entry.getTimestamp(), 1));
-    ReadBudget budget = new ReadBudget(ReadMode.BLOCKING);
+    ReadBudget budget = getCompactionBudget();
     byte[] key = entry.copyRow();
-    try (CellCursor cursor = MergingCursor.open(findSourcesOfRow(key, budget), budget.getMode())) {
-      cursor.setBufferLimit(bufferBytes);
-      EntryWalker walker = new EntryWalker(cursor, budget);
+    CellCursor cursor = MergingCursor.open(findSourcesOfRow(key, ReadMode.BLOCKING), ReadMode.BLOCKING);
+    cursor.setBufferLimit(bufferBytes);
+    EntryWalker walker = new EntryWalker(cursor, budget);
+    try {
       walker.seek(SeekKeys.beforeRow(key));
       CellResolver resolver =
           new CellResolver(
@@ -177,13 +186,19 @@ public final class RowResolver {
       resolver.startRow(entry);
       Entry cell = resolver.nextCell();
       return cell != null && cell.compareKey(entry) == 0;
-    }
+    } finally {
+ walker.close();
+ }
   }
 
-  private List<CellSource> findSourcesOfRow(byte[] key, ReadBudget budget) throws IOException {
+  private ReadBudget getCompactionBudget() {
+    return compactionBudget == null ? new ReadBudget(ReadMode.SEQUENTIAL) : compactionBudget;
+  }
+
+  private List<CellSource> findSourcesOfRow(byte[] key, ReadMode mode) throws IOException {
     List<CellSource> candidates = new ArrayList<>(sources.size());
     for (CellSource source : sources) {
-      if (key.length > 0 && source.mayContainRow(key, budget.getMode())) {
+      if (key.length > 0 && source.mayContainRow(key, mode)) {
         candidates.add(source);
       }
     }

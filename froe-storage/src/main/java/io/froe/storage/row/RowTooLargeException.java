@@ -21,14 +21,14 @@ public final class RowTooLargeException extends IOException {
     super(message);
   }
 
-  /** {@code row} is null while the filter is compiled. */
+  /** {@code row} is null before the first row. */
   static RowTooLargeException createForMemory(@Nullable Entry row, long maxReadBytes) {
     return new RowTooLargeException(
         String.format(
             "%s needs over maxReadBytes=%d, the limit at this server.memory; select fewer cells, or"
                 + " simplify the filter",
             row == null
-                ? "the filter"
+                ? "the filter, with the indexes of the range's files,"
                 : "row rowKeyHex=" + BaseEncoding.base16().lowerCase().encode(row.copyRow()),
             maxReadBytes));
   }

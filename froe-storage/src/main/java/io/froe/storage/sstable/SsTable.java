@@ -49,6 +49,7 @@ public final class SsTable implements CellSource, AutoCloseable {
     final Footer footer;
     final RangeEdits rangeEdits;
     final @Nullable EntryBlock rootIndex;
+    final int rootBytes;
 
     /** The lowest and highest row keys; both empty if the file has only range edits, or nothing. */
     final byte[] firstRow;
@@ -68,7 +69,8 @@ public final class SsTable implements CellSource, AutoCloseable {
       }
       this.footer = footer;
       rangeEdits = RangeEdits.copyOf(edits.build());
-      rootIndex = root.getMemoryBytes() <= MAX_RETAINED_ROOT_BYTES ? root : null;
+      rootBytes = root.getMemoryBytes();
+      rootIndex = rootBytes <= MAX_RETAINED_ROOT_BYTES ? root : null;
       firstRow = lowestRow;
       int partitionCount = root.getEntryCount();
       lastRow =
@@ -99,8 +101,11 @@ public final class SsTable implements CellSource, AutoCloseable {
         || Arrays.compareUnsigned(row, loaded.lastRow) > 0) {
       return false;
     }
+    EntryBlock root = loaded.rootIndex != null ? loaded.rootIndex : reader.findCachedEntries(loaded.footer.rootIndex());
+    if (root == null) {
+      return true; // Only a cursor loads a large root index, because it counts that memory.
+    }
     // A row is in the filter of the partition where it starts.
-    EntryBlock root = getRootIndex(readMode);
     int index = root.findRowLowerBound(row);
     return index < root.getEntryCount()
         && getFilter(root, index, readMode).mayContain(Entries.hashRow(row, 0, row.length));
@@ -199,6 +204,12 @@ public final class SsTable implements CellSource, AutoCloseable {
     return loaded.rootIndex != null
         ? loaded.rootIndex
         : reader.getEntries(loaded.footer.rootIndex(), readMode);
+  }
+
+  /** Returns the size of the root index, or 0 if all cursors share it. */
+  int getUnretainedRootBytes(ReadMode readMode) throws IOException {
+    Overview loaded = getOverview(readMode);
+    return loaded.rootIndex == null ? loaded.rootBytes : 0;
   }
 
   IOException createIndexException(Entry target) {

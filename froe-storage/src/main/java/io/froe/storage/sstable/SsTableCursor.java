@@ -1,5 +1,6 @@
 package io.froe.storage.sstable;
 
+import io.froe.storage.cell.MemoryMeter;
 import static java.util.Objects.requireNonNull;
 
 import io.froe.storage.cell.CellCursor;
@@ -17,12 +18,17 @@ import org.jspecify.annotations.Nullable;
 final class SsTableCursor implements CellCursor {
   private static final byte[] UNBOUNDED = {};
 
+  /** Only keys of over about 200 bytes make a partition larger. The cache may not count it. */
+  private static final int MAX_UNMETERED_PARTITION_BYTES = 32 << 10;
+
   private final SsTable table;
   private final BlockReader reader;
   private final ReadMode readMode;
   private final DataBlockLoader loader;
   private final Entry entry = new Entry();
   private byte[] endHint = UNBOUNDED;
+  private MemoryMeter meter = byteCount -> {};
+  private int maxPartitionBytes = MAX_UNMETERED_PARTITION_BYTES;
 
   private @Nullable EntryBlock root;
   private @Nullable EntryBlock partition;
@@ -46,6 +52,11 @@ final class SsTableCursor implements CellCursor {
   @Override
   public void setBufferLimit(int byteCount) {
     loader.setMaxBlockBytes(byteCount);
+  }
+
+  @Override
+  public void setMemoryMeter(MemoryMeter meter) {
+    this.meter = meter;
   }
 
   @Override
@@ -168,15 +179,22 @@ final class SsTableCursor implements CellCursor {
 
   private EntryBlock getRoot() throws IOException {
     if (root == null) {
+      meter.holdCursorBytes(table.getUnretainedRootBytes(readMode));
       root = table.getRootIndex(readMode);
     }
     return root;
   }
 
   private EntryBlock getPartition(int index) throws IOException {
-    return index == partitionIndex
-        ? requireNonNull(partition)
-        : reader.getEntries(getRoot().getChildHandle(index), readMode);
+    if (index == partitionIndex) {
+      return requireNonNull(partition);
+    }
+    EntryBlock loaded = reader.getEntries(getRoot().getChildHandle(index), readMode);
+    if (loaded.getMemoryBytes() > maxPartitionBytes) {
+      meter.holdCursorBytes(loaded.getMemoryBytes() - maxPartitionBytes);
+      maxPartitionBytes = loaded.getMemoryBytes();
+    }
+    return loaded;
   }
 
   private EntryBlock moveToBlock(int newPartitionIndex, EntryBlock newPartition, int newBlockIndex)

@@ -1,5 +1,7 @@
 package io.froe.storage.range.maintenance;
 
+import io.froe.storage.row.ReadBudget;
+import io.froe.storage.cell.ReadMode;
 import io.froe.protocol.DataFile;
 import io.froe.protocol.FileStatistics;
 import io.froe.protocol.SequenceNumber;
@@ -30,8 +32,19 @@ final class CompactionJob {
   /** Whether the output holds only visible cells, and no older file remains. */
   private final boolean resolvesCells;
 
+  private final boolean isFallback;
+  private final ReadBudget budget;
+
+  /**
+   * Creates a job.
+   *
+   * @param isFallback whether an earlier job has exceeded the memory of a read. This one then only
+   *     merges, which needs no memory for the deletes of a column, and cannot exceed a limit.
+   */
   CompactionJob(
-      RangeCore core, Retention retention, List<FileReference> files, Selection selection) {
+      RangeCore core, Retention retention, List<FileReference> files, Selection selection, boolean isFallback) {
+    this.isFallback = isFallback;
+    budget = new ReadBudget(ReadMode.SEQUENTIAL, () -> false, isFallback ? null : core.getContext().getMemoryPool());
     this.core = core;
     this.retention = retention;
     this.files = files;
@@ -40,19 +53,27 @@ final class CompactionJob {
     inputSummaries = FileSummary.summarizeFiles(inputs);
     lastSequence = Selection.getLastSequence(inputSummaries);
     bufferBytes = core.getContext().getMemoryPool().getPlan().getCompactionBufferBytes();
-    resolvesCells = selection.startIndex() == 0 && selection.reason() != Reason.EXPIRED_FILES;
+    resolvesCells = !isFallback && selection.startIndex() == 0 && selection.reason() != Reason.EXPIRED_FILES;
   }
 
   /** Blocks; returns no file if no entry and no token remains. A {@code rateLimit} of 0 is none. */
   List<DataFile> writeOutput(FileAttempt attempt, long rateLimit) throws IOException {
-    List<DataFile> outputs;
+    try {
+      List<DataFile> outputs = writeFile(attempt, rateLimit);
+      return outputs.isEmpty() ? outputs : List.of(addStatistics(outputs.get(0)));
+    } finally {
+      budget.releaseMemory();
+    }
+  }
+
+  private List<DataFile> writeFile(FileAttempt attempt, long rateLimit) throws IOException {
     try (EntryStream entries = openEntries()) {
       TokenTable tokens = SavedTokens.readTokens(core, inputs);
-      outputs =
+      List<DataFile> outputs =
           new DataFileWriter(core, retention.schema(), resolvesCells, "compaction", () -> rateLimit)
               .writeFile(attempt, entries, tokens, lastSequence);
+      return outputs;
     }
-    return outputs.isEmpty() ? outputs : List.of(addStatistics(outputs.get(0)));
   }
 
   private EntryStream openEntries() throws IOException {
@@ -60,7 +81,7 @@ final class CompactionJob {
       core.getContext().getEnvironment().reachProbe("compaction.expired-files");
       return () -> null;
     }
-    if (inputs.size() == files.size()) {
+    if (resolvesCells && inputs.size() == files.size()) {
       core.getContext().getEnvironment().reachProbe("compaction.full");
       // The files hold every edit of earlier epochs, so the GC rule changes of those are in force.
       long counter = lastSequence.getEpoch() == core.getEpoch() ? lastSequence.getCounter() : 0;
@@ -87,7 +108,7 @@ final class CompactionJob {
         sources.stream().map(FileReference::getSource).toList(),
         retention.schema(),
         readPoint,
-        timeMicros);
+        timeMicros, budget);
   }
 
   private DataFile addStatistics(DataFile output) throws IOException {
@@ -115,7 +136,7 @@ final class CompactionJob {
               statistics.getCellCount(),
               retention.schema(),
               retention.timeMicros()));
-    } else if (selection.reason() == Reason.TIME_WINDOW) {
+    } else if (selection.reason() == Reason.TIME_WINDOW && !isFallback) {
       statistics.setReplacedFraction(
           GarbageSampler.measureReplacedFraction(
               files,

@@ -1,5 +1,8 @@
 package io.froe.storage.range.maintenance;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.froe.storage.row.RowTooLargeException;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.froe.protocol.CommitRequest;
 import io.froe.protocol.DataFile;
@@ -25,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * reader ends. Thread-safe: compactions run one at a time, alongside flushes.
  */
 public final class RangeCompactor {
+  private static final Logger logger = LoggerFactory.getLogger(RangeCompactor.class);
+
   /** Covers a time-range delete that has read the clock but does not hold the range lock yet. */
   private static final long CLOCK_MARGIN_MICROS = 1_000_000;
 
@@ -154,19 +159,29 @@ public final class RangeCompactor {
               ? new Selection(0, files.size(), Selection.Reason.GARBAGE)
               : selectFiles(view, retention);
       if (selection != null) {
-        CompactionJob job = new CompactionJob(core, retention, files, selection);
         long rateLimit =
             isFull ? 0 : policy.getRateLimit(FileSummary.summarizeFiles(files), selection);
-        try (FileAttempt attempt = context.getCatalog().allocateFile()) {
-          List<DataFile> outputs =
-              core.runWork(
-                  RangeWork.Kind.COMPACTION, "", () -> job.writeOutput(attempt, rateLimit));
-          preloader.runWithOpenFiles(
-              outputs,
-              preloader.pollReads(),
-              () -> commitCompaction(selection.getInputs(files), outputs));
+        List<FileReference> inputs = selection.getInputs(files);
+        try {
+          runJob(new CompactionJob(core, retention, files, selection, /* isFallback= */ false), inputs, rateLimit);
+        } catch (RowTooLargeException e) {
+          if (isFull) {
+            throw e;
+          }
+          // Without a merge the files would accumulate, until they stop the server's writes.
+          runJob(new CompactionJob(core, retention, files, selection, /* isFallback= */ true), inputs, rateLimit);
+          logger.warn("The files of {} are merged, but keep their removed cells: {}", core, e.getMessage());
         }
       }
+    }
+  }
+
+  private void runJob(CompactionJob job, List<FileReference> inputs, long rateLimit) throws IOException {
+    try (FileAttempt attempt = context.getCatalog().allocateFile()) {
+      List<DataFile> outputs =
+          core.runWork(RangeWork.Kind.COMPACTION, "", () -> job.writeOutput(attempt, rateLimit));
+      preloader.runWithOpenFiles(
+          outputs, preloader.pollReads(), () -> commitCompaction(inputs, outputs));
     }
   }
 
