@@ -118,6 +118,9 @@ public final class ChaosCommand implements Subcommand {
   @Option(names = "--rows", description = "Rows that are written.")
   private int slotCount = 20_000;
 
+  @Option(names = "--wide-rows", description = "Writes rows with long keys and many small cells.")
+  private boolean hasWideRows;
+
   @Option(names = "--ranges", description = "Initial ranges, and availability probes.")
   private int rangeCount = 16;
 
@@ -280,7 +283,7 @@ public final class ChaosCommand implements Subcommand {
         /* maxPaddingBytes= */ 400,
         /* requestTimeout= */ Duration.ofSeconds(8),
         /* probeInterval= */ Duration.ofMillis(100),
-        /* usesIdempotencyField= */ true);
+        /* usesIdempotencyField= */ true, hasWideRows);
   }
 
   private Workload startWorkload(

@@ -5,6 +5,8 @@ public enum OperationKind {
   READ,
   PUT,
   PUT_WITH_SERVER_TIME,
+  /** Many small puts and nothing else, which servers store in a packed form. */
+  PUT_SMALL_CELLS,
   DELETE_CELLS,
   DELETE_ROW,
   /** DropRowRange with a prefix that only this row has. */

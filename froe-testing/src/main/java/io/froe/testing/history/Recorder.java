@@ -62,7 +62,7 @@ final class Recorder {
     this.environment = environment;
     this.originNanos = originNanos;
     this.tableName = options.tableName();
-    this.codec = new RowCodec(tableName, options.maxPaddingBytes());
+    this.codec = new RowCodec(tableName, options.maxPaddingBytes(), options.hasWideRows());
     this.history = history;
   }
 

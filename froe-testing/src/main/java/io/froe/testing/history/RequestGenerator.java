@@ -47,7 +47,8 @@ final class RequestGenerator {
     this.recorder = recorder;
     random = new SplittableRandom(options.seed());
     for (int index = 0; index < options.slotCount(); index++) {
-      slots.add(new RowSlot(WorkloadOptions.formatSlotKey(index)));
+      String padding = options.hasWideRows() ? "k".repeat(100 + index % 8 * 50) : "";
+      slots.add(new RowSlot(WorkloadOptions.formatSlotKey(index) + padding));
     }
     directAccesses.forEach(
         access -> directPaths.add(new Path(access, MAX_PENDING_DIRECT, new AtomicInteger())));
@@ -113,6 +114,9 @@ final class RequestGenerator {
 
   private OperationKind drawBlindWriteKind() {
     int choice = random.nextInt(100);
+    if (options.hasWideRows() && choice < 90) {
+      return choice < 10 ? OperationKind.PUT : OperationKind.PUT_SMALL_CELLS;
+    }
     if (choice < 80) {
       return choice < 68 ? OperationKind.PUT : OperationKind.PUT_WITH_SERVER_TIME;
     }

@@ -1,5 +1,7 @@
 package io.froe.testing.history;
 
+import java.util.ArrayList;
+import com.google.common.primitives.Longs;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.bigtable.admin.v2.ColumnFamily;
@@ -42,13 +44,16 @@ public final class RowCodec {
   private static final String UNUSED_FAMILY = "unused";
   private static final ByteString QUALIFIER = ByteString.copyFromUtf8("v");
   private static final long FIXED_TIMESTAMP = 1000;
+  private static final int SMALL_CELL_COUNT = 24;
 
   private final String tableName;
   private final int maxPaddingBytes;
+  private final boolean hasWideRows;
 
-  RowCodec(String tableName, int maxPaddingBytes) {
+  RowCodec(String tableName, int maxPaddingBytes, boolean hasWideRows) {
     this.tableName = tableName;
     this.maxPaddingBytes = maxPaddingBytes;
+    this.hasWideRows = hasWideRows;
   }
 
   /** Returns the request for a table with the workload's families. */
@@ -118,6 +123,7 @@ public final class RowCodec {
               createAddition(amount));
       case PUT_WITH_SERVER_TIME ->
           List.of(createSetCell(STAMPED_FAMILY, -1, encodePaddedId(id)), createAddition(amount));
+      case PUT_SMALL_CELLS -> createSmallCells(id);
       case DELETE_CELLS ->
           List.of(
               Mutation.newBuilder()
@@ -180,6 +186,10 @@ public final class RowCodec {
     Map<String, Long> valuesByFamily = new HashMap<>();
     for (Family family : row.getFamiliesList()) {
       String name = family.getName();
+      if (hasWideRows && name.equals(STAMPED_FAMILY)) {
+        valuesByFamily.put(name, parseSmallCells(family));
+        continue;
+      }
       for (Column column : family.getColumnsList()) {
         for (Cell cell : column.getCellsList()) {
           ByteString value = cell.getValue();
@@ -205,6 +215,34 @@ public final class RowCodec {
         valuesByFamily.getOrDefault(STAMPED_FAMILY, 0L),
         valuesByFamily.getOrDefault(COUNTER_FAMILY, 0L),
         valuesByFamily.getOrDefault(SUM_FAMILY, 0L));
+  }
+
+  private static List<Mutation> createSmallCells(long id) {
+    List<Mutation> mutations = new ArrayList<>();
+    Mutation.Builder put = createSetCell(STAMPED_FAMILY, FIXED_TIMESTAMP, encodeId(id)).toBuilder();
+    for (int index = 0; index < SMALL_CELL_COUNT; index++) {
+      put.getSetCellBuilder().setColumnQualifier(encodeQualifier(index));
+      mutations.add(put.build());
+    }
+    return mutations;
+  }
+
+  /** Returns the id of the one write that has set all cells of {@code family}. */
+  private static long parseSmallCells(Family family) {
+    checkArgument(family.getColumnsCount() == SMALL_CELL_COUNT, "family=%s has columnCount=%s, expected %s", family.getName(), family.getColumnsCount(), SMALL_CELL_COUNT);
+    long id = Longs.fromByteArray(family.getColumns(0).getCells(0).getValue().toByteArray());
+    Column.Builder expected = Column.newBuilder();
+    expected.addCellsBuilder().setTimestampMicros(FIXED_TIMESTAMP).setValue(encodeId(id));
+    for (int index = 0; index < SMALL_CELL_COUNT; index++) {
+      checkArgument(
+          family.getColumns(index).equals(expected.setQualifier(encodeQualifier(index)).build()),
+          "columnIndex=%s does not have exactly the cell of id=%s", index, id);
+    }
+    return id;
+  }
+
+  private static ByteString encodeQualifier(int index) {
+    return ByteString.copyFrom(new byte[] {(byte) index});
   }
 
   private ByteString encodePaddedId(long id) {

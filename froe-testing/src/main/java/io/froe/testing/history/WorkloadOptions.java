@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
  * @param maxPaddingBytes the largest random suffix of a value
  * @param requestTimeout of the load; the probes retry without a limit
  * @param usesIdempotencyField some writes carry the API's token, and are resent to other servers
+ * @param hasWideRows keys have hundreds of bytes, and most writes are many small cells, so edits
+ *     expand several times when they are decoded
  */
 public record WorkloadOptions(
     String tableName,
@@ -24,7 +26,7 @@ public record WorkloadOptions(
     int maxPaddingBytes,
     Duration requestTimeout,
     Duration probeInterval,
-    boolean usesIdempotencyField) {
+    boolean usesIdempotencyField, boolean hasWideRows) {
 
   /** Returns the key at which the rows of a slot start. */
   public static String formatSlotKey(int slotIndex) {

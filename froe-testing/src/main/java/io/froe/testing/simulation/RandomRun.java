@@ -64,7 +64,7 @@ public final class RandomRun {
   private final FaultActions actions;
   private final boolean hasOnlyToleratedFaults;
 
-  private RandomRun(long seed, Map<String, String> overrides, boolean isTraced) {
+  private RandomRun(long seed, Map<String, String> overrides, boolean isTraced, boolean hasWideRows) {
     random = new SplittableRandom(~seed);
     SimulatedCluster.Builder builder =
         SimulatedCluster.createBuilder(seed)
@@ -79,6 +79,9 @@ public final class RandomRun {
       builder.putSetting("log.throttle-factor", "1000").putSetting("server.memory", "32MB");
       builder.putSetting("split.max-bytes-per-second", "0");
     }
+    if (hasWideRows) {
+      RandomSettings.drawWideRowSettings(random).forEach(builder::putSetting);
+    }
     overrides.forEach(builder::putSetting);
     cluster = (isTraced ? builder.enableTrace() : builder).build();
     simulation = cluster.getSimulation();
@@ -86,7 +89,7 @@ public final class RandomRun {
         .getHdfs()
         .setMaxReplicationDelay(Duration.ofMillis(simulation.drawLogUniform(500, 15_000)));
     var unused = random.nextInt(8); // Each seed keeps its later draws.
-    int slotCount = (int) simulation.drawLogUniform(8, 200);
+    int slotCount = (int) simulation.drawLogUniform(8, 200) * (hasWideRows ? 5 : 1);
     options =
         new WorkloadOptions(
             "projects/froe/instances/simulation/tables/history",
@@ -98,25 +101,23 @@ public final class RandomRun {
             /* maxPaddingBytes= */ (int) simulation.drawLogUniform(4, 700),
             /* requestTimeout= */ Duration.ofMillis(simulation.drawLogUniform(500, 12_000)),
             /* probeInterval= */ Duration.ofMillis(800),
-            /* usesIdempotencyField= */ true);
-    workload =
-        new Workload(
-            cluster.getClientProcess(),
-            cluster.getClientTransport(),
-            cluster.getSettings(),
-            cluster.getServerEndpoints(),
-            options,
-            cluster.getClientProcess().getMonotonicNanos());
+            /* usesIdempotencyField= */ true, hasWideRows);
+    workload = cluster.createWorkload(options);
     actions = new FaultActions(cluster, options);
     simulation.writeTrace(() -> options + " " + cluster.getSettings().getExplicitValues());
   }
 
   /** Runs one seed. {@code overrides} replace the drawn settings. */
   public static Result runSeed(long seed, Map<String, String> overrides, boolean isTraced) {
+    return runSeed(seed, overrides, isTraced, /* hasWideRows= */ false);
+  }
+
+  /** See {@link WorkloadOptions#hasWideRows}. */
+  public static Result runSeed(long seed, Map<String, String> overrides, boolean isTraced, boolean hasWideRows) {
     if (!isTraced) {
       SimulationLogging.disableLogging();
     }
-    RandomRun run = new RandomRun(seed, overrides, isTraced);
+    RandomRun run = new RandomRun(seed, overrides, isTraced, hasWideRows);
     try (SimulatedCluster unused = run.cluster) {
       return run.runAndCheck();
     }

@@ -75,11 +75,24 @@ final class RandomSettings {
           .lines()
           .toList();
 
+  /** Sizes and rates for rows that are over ten times larger. Standbys sort blocks of several rows, within which a flush may end. */
+  private static final List<String> WIDE_ROW_CHOICES =
+      List.of("server.memory 32MB", "standby.interval 1s", "standby.sort-size 2KB 8KB 32KB", "flush.size 64KB 256KB 256MB", "log.file-size 32KB 200MB", "flush.recovered-bytes-per-second 0 256KB 24MB");
+
   private RandomSettings() {}
 
   static Map<String, String> drawSettings(SplittableRandom random) {
+    return drawValues(random, CHOICES);
+  }
+
+  /** Returns the settings that replace drawn ones in a run with wide rows. */
+  static Map<String, String> drawWideRowSettings(SplittableRandom random) {
+    return drawValues(random, WIDE_ROW_CHOICES);
+  }
+
+  private static Map<String, String> drawValues(SplittableRandom random, List<String> choices) {
     Map<String, String> values = new TreeMap<>();
-    for (String line : CHOICES) {
+    for (String line : choices) {
       String[] words = line.split(" ", -1);
       values.put(words[0], words[1 + random.nextInt(words.length - 1)]);
     }

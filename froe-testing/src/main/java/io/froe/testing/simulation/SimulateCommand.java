@@ -37,6 +37,9 @@ public final class SimulateCommand implements Subcommand {
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Replaces a drawn setting.")
   private Map<String, String> overrides = new LinkedHashMap<>();
 
+  @Option(names = "--wide-rows", description = "Writes rows with long keys and many small cells.")
+  private boolean hasWideRows;
+
   @Option(names = "--trace", description = "Prints every event of a single seed.")
   private boolean isTraced;
 
@@ -76,10 +79,10 @@ public final class SimulateCommand implements Subcommand {
         index < seedCount && !hasTooManyFailures();
         index = nextIndex.getAndIncrement()) {
       long seed = firstSeed + index;
-      RandomRun.Result result = RandomRun.runSeed(seed, overrides, isTraced);
+      RandomRun.Result result = RandomRun.runSeed(seed, overrides, isTraced, hasWideRows);
       boolean isReproduced =
           !repeatsSeeds
-              || RandomRun.runSeed(seed, overrides, false).traceHash() == result.traceHash();
+              || RandomRun.runSeed(seed, overrides, false, hasWideRows).traceHash() == result.traceHash();
       addResult(result, isReproduced);
     }
   }

@@ -1,5 +1,7 @@
 package io.froe.testing.simulation;
 
+import io.froe.testing.history.Workload;
+import io.froe.testing.history.WorkloadOptions;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -176,6 +178,11 @@ public final class SimulatedCluster implements AutoCloseable {
   }
 
   /** Returns a client whose futures the test thread waits for with {@link Simulation#await}. */
+  /** Returns a workload on the client's process, whose history starts now. */
+  Workload createWorkload(WorkloadOptions options) {
+    return new Workload(getClientProcess(), getClientTransport(), getSettings(), getServerEndpoints(), options, getClientProcess().getMonotonicNanos());
+  }
+
   public FroeClient getClient() {
     if (client == null) {
       client = FroeClient.create(clientProcess, settings, clientTransport, getServerEndpoints());

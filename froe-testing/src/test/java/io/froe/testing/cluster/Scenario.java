@@ -64,7 +64,7 @@ final class Scenario implements AutoCloseable {
             /* maxPaddingBytes= */ 100,
             /* requestTimeout= */ Duration.ofSeconds(5),
             /* probeInterval= */ Duration.ofMillis(500),
-            /* usesIdempotencyField= */ true);
+            /* usesIdempotencyField= */ true, /* hasWideRows= */ false);
     load =
         new Workload(
             environment,

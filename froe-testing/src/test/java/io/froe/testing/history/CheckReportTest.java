@@ -69,7 +69,7 @@ class CheckReportTest {
 
   @Test
   void rejectsAHalfAppliedPut() {
-    RowCodec codec = new RowCodec("table", 10);
+    RowCodec codec = new RowCodec("table", 10, /* hasWideRows= */ false);
     Mutation.SetCell cell = codec.createMutations(OperationKind.PUT, 7).get(0).getSetCell();
     Row.Builder row = Row.newBuilder();
     row.addFamiliesBuilder()

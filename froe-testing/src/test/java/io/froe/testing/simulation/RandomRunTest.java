@@ -21,19 +21,25 @@ class RandomRunTest {
 
   @Test
   void keepsAllPromisesInTwentySeeds() {
-    assertThat(findFailures(1, 20)).isEmpty();
+    assertThat(findFailures(1, 20, /* hasWideRows= */ false)).isEmpty();
   }
 
   @Test
   @Tag("full")
   void keepsAllPromisesInTwoHundredSeeds() {
-    assertThat(findFailures(21, 220)).isEmpty();
+    assertThat(findFailures(21, 220, /* hasWideRows= */ false)).isEmpty();
   }
 
-  private static List<String> findFailures(long firstSeed, long lastSeed) {
+  @Test
+  @Tag("full")
+  void keepsAllPromisesWithWideRows() {
+    assertThat(findFailures(21, 60, /* hasWideRows= */ true)).isEmpty();
+  }
+
+  private static List<String> findFailures(long firstSeed, long lastSeed, boolean hasWideRows) {
     return LongStream.rangeClosed(firstSeed, lastSeed)
         .parallel()
-        .mapToObj(seed -> RandomRun.runSeed(seed, Map.of(), false))
+        .mapToObj(seed -> RandomRun.runSeed(seed, Map.of(), false, hasWideRows))
         .filter(result -> result.failure() != null)
         .map(result -> "seed=" + result.seed() + " " + result.failure())
         .toList();
