@@ -113,8 +113,8 @@ final class MaintenanceScheduler {
       }
       oldestPosition = Math.min(oldestPosition, statistics.oldestLogPosition());
       // Files that no compaction may merge must not throttle the writes of other ranges.
-      if (statistics.fileCount() > fileCount && mayCompact(hosted)) {
-        fileCount = statistics.fileCount();
+      if (statistics.throttledFileCount() > fileCount && mayCompact(hosted)) {
+        fileCount = statistics.throttledFileCount();
       }
     }
     largestFileCount = fileCount;

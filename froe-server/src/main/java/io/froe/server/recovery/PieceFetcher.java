@@ -1,5 +1,6 @@
 package io.froe.server.recovery;
 
+import java.nio.ByteBuffer;
 import io.froe.protocol.FetchBlocksRequest;
 import io.froe.protocol.ServerAddress;
 import io.froe.protocol.SplitTask;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * else over a bulk stream. Not thread-safe.
  */
 final class PieceFetcher {
+  private static final long UNKNOWN = -1;
 
   private final Transport transport;
   private final SplitWorker localWorker;
@@ -29,6 +31,7 @@ final class PieceFetcher {
   private final SplitSettings.Compression compression;
   private final BlockDecoder decoder = new BlockDecoder();
   private long byteCount;
+  private long expectedByteCount;
 
   PieceFetcher(Settings settings, Transport transport, SplitWorker localWorker) {
     this.transport = transport;
@@ -55,6 +58,7 @@ final class PieceFetcher {
             .setIsCompressed(!isLocal && needsCompression(output.getWorker()))
             .build();
     byteCount = 0;
+    expectedByteCount = UNKNOWN;
     try (BlockReceiver receiver =
         new BlockReceiver(localWorker.getLargeRecordBudget(), decoder, consumer)) {
       RecordConsumer addFragment =
@@ -62,10 +66,20 @@ final class PieceFetcher {
             byteCount += length;
             receiver.addFragment(buffer, offset, length);
           };
-      FrameConsumer frames =
+      FrameConsumer blockFrames =
           request.getIsCompressed()
               ? new BlockCompressor(addFragment)::decompressBlock
               : addFragment::acceptRecord;
+      FrameConsumer frames =
+          (frame, offset, length) -> {
+            if (expectedByteCount != UNKNOWN) {
+              blockFrames.acceptFrame(frame, offset, length);
+            } else if (length == Long.BYTES) {
+              expectedByteCount = ByteBuffer.wrap(frame).getLong(offset);
+            } else {
+              throw new IOException("the first frame has length=" + length + ", expected 8");
+            }
+          };
       if (isLocal) {
         localWorker.readAllBlocks(request, frames);
       } else {
@@ -79,6 +93,10 @@ final class PieceFetcher {
                 frames);
       }
       receiver.checkComplete();
+    }
+    // Dense counters would not reveal that the last blocks are missing.
+    if (byteCount != expectedByteCount) {
+      throw new IOException("the fetch ended after byteCount=" + byteCount + " of expectedByteCount=" + expectedByteCount);
     }
     return byteCount;
   }

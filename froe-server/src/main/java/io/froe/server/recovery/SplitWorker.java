@@ -1,5 +1,6 @@
 package io.froe.server.recovery;
 
+import com.google.common.primitives.Longs;
 import static io.froe.storage.logsplit.LogSpans.describeSpan;
 
 import com.google.common.net.HostAndPort;
@@ -135,10 +136,11 @@ public final class SplitWorker {
     return largeRecordBudget;
   }
 
-  /** Blocks. */
+  /** Passes on a frame with the total length of the blocks, and then the blocks. Blocks. */
   void readAllBlocks(FetchBlocksRequest request, FrameConsumer consumer) throws IOException {
-    getOutput(request)
-        .readBlocks(
+    SplitOutput output = getOutput(request);
+    consumer.acceptFrame(Longs.toByteArray(output.sumBlockBytes(request.getTask())), 0, Long.BYTES);
+    output.readBlocks(
             request.getTask(),
             request.getIsCompressed()
                 ? new BlockCompressor(consumer::acceptFrame)::compressBlock

@@ -155,7 +155,9 @@ final class RecoveryCluster implements AutoCloseable {
     final List<CommitRequest> commits = new ArrayList<>();
     final Set<Long> openAttempts = new TreeSet<>();
 
-    private final Transport transport;
+    final SplitWorker worker;
+    final Transport transport;
+
     private final List<Runnable> connectListeners = new ArrayList<>();
     private long nextFileNumber = 1;
 
@@ -173,7 +175,7 @@ final class RecoveryCluster implements AutoCloseable {
       rangeContext =
           new RangeContext(
               process, settings, fileStore, log, new BlockCache(process, settings), this);
-      SplitWorker worker =
+      worker =
           new SplitWorker(
               process,
               settings,

@@ -1,5 +1,12 @@
 package io.froe.server.recovery;
 
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import io.froe.protocol.FetchBlocksRequest;
+import io.froe.protocol.LogExtent;
+import io.froe.protocol.SplitTask;
+import io.froe.protocol.TaskOutput;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.coordinator.split.SplitProgress;
@@ -227,6 +234,31 @@ class SplitFaultTest extends RecoveryTestBase {
     assertThat(cluster.network.getCallCount("ReadResponse")).isLessThanOrEqualTo(taskCount);
     assertThat(cluster.network.getCallCount("WatchOutputs")).isLessThanOrEqualTo(taskCount + 1);
     assertThat(cluster.network.getCallCount("ClaimTasks")).isLessThanOrEqualTo(taskCount + 12);
+  }
+
+  @Test
+  void refusesAFetchThatEndsBeforeItsLastBlock() throws IOException {
+    startCluster(Map.of());
+    SplitWorker worker = cluster.servers.get(1).worker;
+    LogExtent file = log.getSealedLog().getExtents(0);
+    SplitTask.Builder task = SplitTask.newBuilder().putAllFlushedCounters(log.flushedCounters);
+    task.getSpanBuilder().setIncarnation(log.incarnation).setPath(file.getPath()).setFileLength(file.getLength()).setEnd(file.getLength());
+    TaskOutput output = worker.runTask(task.build());
+    List<byte[]> frames = new ArrayList<>();
+    worker.readAllBlocks(
+        FetchBlocksRequest.newBuilder().setOutputId(output.getId()).setTask(task).setIsCompressed(true).build(),
+        (frame, offset, length) -> frames.add(Arrays.copyOfRange(frame, offset, offset + length)));
+    String endpoint = cluster.servers.get(1).process.getHost() + ":9";
+    cluster.servers.get(1).transport.getBulkStreams().listen(endpoint, (request, response) -> {
+      for (byte[] frame : frames.subList(0, frames.size() - 1)) {
+        response.acceptFrame(frame, 0, frame.length);
+      }
+    });
+    PieceFetcher fetcher = new PieceFetcher(cluster.settings, getOwner().transport, getOwner().worker);
+
+    assertThatIOException()
+        .isThrownBy(() -> fetcher.fetchPieces(output.toBuilder().setBulkEndpoint(endpoint).build(), task.build(), new CompletableFuture<>(), block -> {}))
+        .withMessageContaining("expectedByteCount");
   }
 
   private void splitWholeLog() throws IOException {

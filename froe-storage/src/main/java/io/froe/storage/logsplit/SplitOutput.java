@@ -18,9 +18,13 @@ public final class SplitOutput {
 
   sealed interface Block {
     long epoch();
+
+    int length();
   }
 
-  record MemoryBlock(long epoch, Slice slice) implements Block {}
+  record MemoryBlock(long epoch, Slice slice) implements Block {
+ @Override public int length() { return slice.length(); }
+}
 
   record FileBlock(long epoch, ScratchFile file, long position, int length) implements Block {}
 
@@ -36,6 +40,11 @@ public final class SplitOutput {
 
   public SplitTask getTask() {
     return task;
+  }
+
+  /** Returns the total length of what {@link #readBlocks} passes on for {@code request}. */
+  public long sumBlockBytes(SplitTask request) {
+    return blocks.stream().filter(block -> request.containsFlushedCounters(block.epoch())).mapToLong(Block::length).sum();
   }
 
   /**

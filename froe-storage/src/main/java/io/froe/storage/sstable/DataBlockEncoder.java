@@ -1,5 +1,10 @@
 package io.froe.storage.sstable;
 
+import java.util.Arrays;
+import java.util.zip.DataFormatException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.froe.storage.series.SeriesDecoder;
 import com.google.common.primitives.Longs;
 import io.froe.storage.series.SeriesEncoder;
 
@@ -10,6 +15,7 @@ import io.froe.storage.series.SeriesEncoder;
  * take the same choice. Data without series therefore costs almost nothing extra.
  */
 final class DataBlockEncoder {
+  private static final Logger logger = LoggerFactory.getLogger(DataBlockEncoder.class);
   private static final int MIN_SERIES_ENTRIES = 4;
 
   /** Bounds the memory of the encoder and the decoder, which is a few times the block's length. */
@@ -120,9 +126,25 @@ final class DataBlockEncoder {
     int length = block.getLength();
     int payloadLength =
         seriesEncoder.encodeBlock(block.getContent(), length, block.getEntryCount(), output);
-    return payloadLength < length
+    return payloadLength < length && decodesToContent(output, payloadLength, block)
         ? BlockFormat.appendTrailer(
             BlockFormat.SERIES_CODE, payloadLength, length, fileOffset, output)
         : encodeWithCodec(block, fileOffset, output);
+  }
+
+  /** The file replaces all other copies, and no checksum would reveal a defect of the encoder. */
+  private static boolean decodesToContent(byte[] payload, int payloadLength, BlockBuilder block) {
+    byte[] decoded = new byte[block.getLength()];
+    try {
+      SeriesDecoder.decodeBlock(payload, 0, payloadLength, decoded);
+      int index = Arrays.mismatch(decoded, 0, decoded.length, block.getContent(), 0, decoded.length);
+      if (index >= 0) {
+        throw new DataFormatException("the decoded content differs at index=" + index);
+      }
+      return true;
+    } catch (DataFormatException e) {
+      logger.warn("Storing a block with the file's codec, because its series form is wrong", e);
+      return false;
+    }
   }
 }

@@ -22,6 +22,9 @@ import java.util.function.Consumer;
  * #releaseFiles}.
  */
 public final class StandbySnapshot {
+  /** Each read holds a block of each run, and a slow range can have thousands of tiny ones. */
+  private static final int MAX_UNCOPIED_RUN_COUNT = 256;
+
   private final LogPosition position;
   private final Map<Long, CoveredRange> rangesByEpoch;
   private final List<SpoolChunk> chunks;
@@ -73,27 +76,26 @@ public final class StandbySnapshot {
       long epoch, RunAssembler assembler, BlockCache cache, Consumer<IOException> onDamage) {
     long flushedCounter = assembler.getFlushedCounter(epoch);
     List<StandbyRun> runs = requireNonNull(rangesByEpoch.get(epoch)).runs;
-    List<SsTable> tables = new ArrayList<>();
     for (StandbyRun run : runs) {
       CounterInterval interval = run.interval();
-      String path = "standby/" + run.file().id + "/" + run.offset();
-      SsTable table = new SsTable(cache, () -> new RunFile(run, onDamage), path, run.length());
-      tables.add(table);
       assembler.addInterval(epoch, interval.firstCounter(), interval.lastCounter());
     }
     return () -> {
       // Newest first, so that its watermarks spare the merge most older tokens.
       for (int i = runs.size() - 1; i >= 0; i--) {
+        StandbyRun run = runs.get(i);
+        String path = "standby/" + run.file().id + "/" + run.offset();
+        SsTable table = new SsTable(cache, () -> new RunFile(run, onDamage), path, run.length());
         TokenTable tokens =
             TokenTable.parseUnflushed(
-                UnsafeByteOperations.unsafeWrap(tables.get(i).readMetadata()));
-        assembler.addSummary(tokens, runs.get(i).maxServerTimestamp());
-        CounterInterval interval = runs.get(i).interval();
-        CellSource source = new UnpackingSource(tables.get(i));
-        if (interval.firstCounter() > flushedCounter) {
+                UnsafeByteOperations.unsafeWrap(table.readMetadata()));
+        assembler.addSummary(tokens, run.maxServerTimestamp());
+        CounterInterval interval = run.interval();
+        CellSource source = new UnpackingSource(table);
+        if (interval.firstCounter() > flushedCounter && i < MAX_UNCOPIED_RUN_COUNT) {
           assembler.addSortedSource(source);
           // The waiting reads would otherwise all load the same blocks.
-          assembler.addSourceBytes(tables.get(i).loadIndexes());
+          assembler.addSourceBytes(table.loadIndexes());
         } else {
           // A compaction may have summed or removed the flushed entries, so they must not return.
           assembler.copyUnflushedEntries(epoch, interval.lastCounter(), source);

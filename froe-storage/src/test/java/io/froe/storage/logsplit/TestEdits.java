@@ -79,7 +79,7 @@ public final class TestEdits {
         Arrays.stream(counters).mapToObj(counter -> createPut(epoch, counter)).toList());
   }
 
-  static List<Entry> readEntries(Entry first, EntryStream rest) throws IOException {
+  public static List<Entry> readEntries(Entry first, EntryStream rest) throws IOException {
     List<Entry> entries = new ArrayList<>();
     for (Entry entry = first; entry != null; entry = rest.next()) {
       entries.add(entry.duplicate());

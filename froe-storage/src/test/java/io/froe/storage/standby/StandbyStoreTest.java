@@ -86,13 +86,7 @@ class StandbyStoreTest {
     }
     sendAndSortBlock(TestEdits.createBlock(records), flushedCounter);
 
-    CellCursor cursor =
-        MergingCursor.open(recoverSortedRun(flushedCounter).sources(), ReadMode.BLOCKING);
-    int entryCount = 0;
-    for (Entry entry = cursor.seek(SeekKeys.beforeAll()); entry != null; entry = cursor.next()) {
-      entryCount++;
-    }
-    assertThat(entryCount).isEqualTo((EDIT_COUNT - flushedCounter) * cellCount);
+    assertThat(countEntries(recoverSortedRun(flushedCounter))).isEqualTo((EDIT_COUNT - flushedCounter) * cellCount);
   }
 
   @Test
@@ -136,6 +130,25 @@ class StandbyStoreTest {
     assertThat(memoryPool.getBudget(MemoryUse.TOKENS).getUsedBytes()).isZero();
   }
 
+  @Test
+  void limitsTheSourcesOfARangeWithManySmallRuns() throws Exception {
+    int runCount = 400;
+    for (int counter = 1; counter <= runCount; counter++) {
+      byte[] record = TestEdits.createWideEdit(EPOCH, counter, /* keyLength= */ 1024, /* cellCount= */ 2);
+      sendAndSortBlock(counter - 1, TestEdits.createBlock(List.of(record)), /* flushedCounter= */ 0, counter);
+    }
+
+    RecoveredRun run = recoverSortedRun(0);
+
+    assertThat(run.sources().size()).isEqualTo(257);
+    assertThat(countEntries(run)).isEqualTo(2 * runCount);
+  }
+
+  private static int countEntries(RecoveredRun run) throws IOException {
+    CellCursor cursor = MergingCursor.open(run.sources(), ReadMode.BLOCKING);
+    return TestEdits.readEntries(cursor.seek(SeekKeys.beforeAll()), cursor).size();
+  }
+
   private void sendUpdate(int index) throws IOException {
     simulation.await(store.appendEdits(List.of(createUpdate(index).build())));
   }
@@ -149,17 +162,21 @@ class StandbyStoreTest {
   }
 
   private void sendAndSortBlock(byte[] block, long flushedCounter) throws IOException {
+    sendAndSortBlock(/* updateIndex= */ 0, block, flushedCounter, EDIT_COUNT);
+  }
+
+  private void sendAndSortBlock(int updateIndex, byte[] block, long flushedCounter, long lastCounter) throws IOException {
     BlockBundle bundle = new BlockBundle();
     bundle.addBlock(block, block.length);
-    StandbyUpdate.Builder update = createUpdate(0).setBundle(bundle.finishBundle());
+    StandbyUpdate.Builder update = createUpdate(updateIndex).setBundle(bundle.finishBundle());
     update
         .addRangesBuilder()
         .setEpoch(EPOCH)
         .setBaseCounter(flushedCounter)
-        .setLastCounter(EDIT_COUNT);
+        .setLastCounter(lastCounter);
     simulation.await(store.appendEdits(List.of(update.build())));
     simulation.runUntil(
-        () -> simulation.getProbeCount("standby.sort-finished") == 1, Duration.ofSeconds(10));
+        () -> simulation.getProbeCount("standby.sort-finished") > updateIndex, Duration.ofSeconds(10));
   }
 
   private RecoveredRun recoverSortedRun(long flushedCounter) throws IOException {

@@ -1,5 +1,6 @@
 package io.froe.testing.simulation;
 
+import io.froe.simulation.Breakpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.simulation.FileFault;
@@ -38,5 +39,25 @@ class ReplayBudgetTest extends StandbyTestBase {
 
     assertThat(replayBytes.value()).isZero();
     assertThat(countProbe("replay.blocks-added")).isZero();
+  }
+
+  @Test
+  void filesThatAReplayHasSpilledDoNotStopWrites() throws IOException {
+    startCluster(
+        createBuilder()
+            .putSetting("standby.group-size", "0")
+            .putSetting("split.task-size", "1KB")
+            .putSetting("split.replay-memory-fraction", "0.00001")
+            .putSetting("compaction.throttle-files", "5"));
+    table.putRows("row", 400);
+    Breakpoint compaction = simulation.addBreakpoint("compaction.before-commit");
+
+    cluster.getProcess(OWNER).crash();
+    cluster.runUntil(compaction::isReached);
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(countProbe("replay.spill-written")).isGreaterThan(5);
+    table.putRow("new", "value");
+    table.verifyRows();
   }
 }

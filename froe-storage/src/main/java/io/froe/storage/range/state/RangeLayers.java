@@ -1,5 +1,8 @@
 package io.froe.storage.range.state;
 
+import java.util.stream.Collectors;
+import io.froe.protocol.FileId;
+import java.util.Set;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -27,6 +30,7 @@ final class RangeLayers {
   private @Nullable WriteBuffer frozenBuffer;
   private @Nullable RecoveredRun run;
   private List<FileReference> runFiles = List.of();
+  private Set<FileId> spilledFileIds = Set.of();
   private long flushedCounter;
 
   RangeLayers(RangeCore core) {
@@ -62,6 +66,7 @@ final class RangeLayers {
     releaseRun();
     run = recoveredRun;
     runFiles = openFiles(recoveredRun.files());
+    spilledFileIds = recoveredRun.files().stream().map(DataFile::getId).collect(Collectors.toSet());
     context.getMemtableBudget().addUsedBytes(recoveredRun.memoryBytes());
     publishView();
   }
@@ -128,6 +133,7 @@ final class RangeLayers {
   private void publishView() {
     List<WriteBuffer> buffers =
         frozenBuffer == null ? List.of(activeBuffer) : List.of(activeBuffer, frozenBuffer);
-    core.publishView(new RangeView(buffers, run, files, runFiles));
+    long spilledCount = files.stream().filter(file -> spilledFileIds.contains(file.getDescriptor().getId())).count();
+    core.publishView(new RangeView(buffers, run, files, runFiles, files.size() - (int) spilledCount));
   }
 }

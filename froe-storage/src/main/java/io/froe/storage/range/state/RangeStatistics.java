@@ -8,6 +8,8 @@ package io.froe.storage.range.state;
  * @param unflushedEdits the edits of this epoch that only the log makes durable
  * @param unflushedBytes the size of their log records
  * @param oldestLogPosition the log position of the first of them, or {@link #NO_LOG_POSITION}
+ * @param throttledFileCount the files without those that this epoch's replay has spilled, which
+ *     appear at once, and do not show that compactions are behind
  * @param fileBytes the estimated size of the range's part of its files
  * @param writeCount the edits of this epoch
  * @param readCount the row reads and scans of this epoch
@@ -19,6 +21,7 @@ public record RangeStatistics(
     long unflushedBytes,
     long oldestLogPosition,
     int fileCount,
+    int throttledFileCount,
     long fileBytes,
     long writeCount,
     long readCount,
@@ -27,5 +30,5 @@ public record RangeStatistics(
   public static final long NO_LOG_POSITION = Long.MAX_VALUE;
 
   public static final RangeStatistics RELEASED =
-      new RangeStatistics(0, 0, 0, NO_LOG_POSITION, 0, 0, 0, 0, false);
+      new RangeStatistics(0, 0, 0, NO_LOG_POSITION, 0, 0, 0, 0, 0, false);
 }

@@ -21,6 +21,7 @@ public final class RangeView implements AutoCloseable {
   private final ImmutableList<FileReference> committedFiles;
   private final ImmutableList<FileReference> allFiles;
   private final ImmutableList<CellSource> sources;
+  private final int throttledFileCount;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   /** Creates a view with one reference. Both file lists are oldest first. */
@@ -28,7 +29,8 @@ public final class RangeView implements AutoCloseable {
       List<WriteBuffer> buffers,
       @Nullable RecoveredRun run,
       List<FileReference> committedFiles,
-      List<FileReference> uncommittedFiles) {
+      List<FileReference> uncommittedFiles, int throttledFileCount) {
+    this.throttledFileCount = throttledFileCount;
     this.buffers = buffers;
     this.run = run;
     this.committedFiles = ImmutableList.copyOf(committedFiles);
@@ -75,6 +77,7 @@ public final class RangeView implements AutoCloseable {
         editBytes,
         oldestLogPosition,
         committedFiles.size(),
+ throttledFileCount,
         committedFiles.stream().mapToLong(FileReference::getEstimatedBytes).sum(),
         buffers.get(0).getLastCounter(),
         readCount,
