@@ -43,7 +43,7 @@ public final class MemorySettings {
       defineMaximum(
           "range.early-write-memory-fraction",
           0.03,
-          "the log records of early writes; at most log.file-size is used. Further writes wait for"
+          "the edits of early writes; at most log.file-size is used. Further writes wait for"
               + " the replay.");
   public static final Setting<Double> LOG_BUFFER_FRACTION =
       defineMaximum("log.buffer-fraction", 0.02, "unsynced edits. Further writes are refused.");

@@ -14,7 +14,7 @@ public enum MemoryUse {
   STANDBY,
   /** Idempotency tokens. */
   TOKENS,
-  /** The log records of writes to ranges that are still replaying. */
+  /** The writes to ranges that are still replaying. */
   EARLY_WRITES,
   /** Edits that are not yet synced. */
   LOG_BUFFER,

@@ -1,6 +1,5 @@
 package io.froe.server.recovery;
 
-import java.nio.ByteBuffer;
 import io.froe.protocol.FetchBlocksRequest;
 import io.froe.protocol.ServerAddress;
 import io.froe.protocol.SplitTask;
@@ -15,6 +14,7 @@ import io.froe.storage.wal.RecordConsumer;
 import io.froe.transport.FrameConsumer;
 import io.froe.transport.Transport;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -96,7 +96,11 @@ final class PieceFetcher {
     }
     // Dense counters would not reveal that the last blocks are missing.
     if (byteCount != expectedByteCount) {
-      throw new IOException("the fetch ended after byteCount=" + byteCount + " of expectedByteCount=" + expectedByteCount);
+      throw new IOException(
+          "the fetch ended after byteCount="
+              + byteCount
+              + " of expectedByteCount="
+              + expectedByteCount);
     }
     return byteCount;
   }

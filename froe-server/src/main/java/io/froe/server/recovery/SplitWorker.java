@@ -1,9 +1,9 @@
 package io.froe.server.recovery;
 
-import com.google.common.primitives.Longs;
 import static io.froe.storage.logsplit.LogSpans.describeSpan;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Longs;
 import io.froe.protocol.ClaimTasksRequest;
 import io.froe.protocol.ClaimTasksResponse;
 import io.froe.protocol.FailedAttempt;
@@ -141,10 +141,10 @@ public final class SplitWorker {
     SplitOutput output = getOutput(request);
     consumer.acceptFrame(Longs.toByteArray(output.sumBlockBytes(request.getTask())), 0, Long.BYTES);
     output.readBlocks(
-            request.getTask(),
-            request.getIsCompressed()
-                ? new BlockCompressor(consumer::acceptFrame)::compressBlock
-                : consumer::acceptFrame);
+        request.getTask(),
+        request.getIsCompressed()
+            ? new BlockCompressor(consumer::acceptFrame)::compressBlock
+            : consumer::acceptFrame);
   }
 
   private SplitOutput getOutput(FetchBlocksRequest request) throws IOException {

@@ -1,15 +1,13 @@
 package io.froe.server.recovery;
 
-import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.froe.coordinator.split.SplitProgress;
 import io.froe.protocol.FetchBlocksRequest;
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.SplitTask;
 import io.froe.protocol.TaskOutput;
-import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.froe.coordinator.split.SplitProgress;
 import io.froe.server.recovery.RecoveryCluster.Server;
 import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileOperation;
@@ -19,9 +17,11 @@ import io.froe.storage.wal.copy.PrefixCopy;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -242,22 +242,44 @@ class SplitFaultTest extends RecoveryTestBase {
     SplitWorker worker = cluster.servers.get(1).worker;
     LogExtent file = log.getSealedLog().getExtents(0);
     SplitTask.Builder task = SplitTask.newBuilder().putAllFlushedCounters(log.flushedCounters);
-    task.getSpanBuilder().setIncarnation(log.incarnation).setPath(file.getPath()).setFileLength(file.getLength()).setEnd(file.getLength());
+    task.getSpanBuilder()
+        .setIncarnation(log.incarnation)
+        .setPath(file.getPath())
+        .setFileLength(file.getLength())
+        .setEnd(file.getLength());
     TaskOutput output = worker.runTask(task.build());
     List<byte[]> frames = new ArrayList<>();
     worker.readAllBlocks(
-        FetchBlocksRequest.newBuilder().setOutputId(output.getId()).setTask(task).setIsCompressed(true).build(),
+        FetchBlocksRequest.newBuilder()
+            .setOutputId(output.getId())
+            .setTask(task)
+            .setIsCompressed(true)
+            .build(),
         (frame, offset, length) -> frames.add(Arrays.copyOfRange(frame, offset, offset + length)));
     String endpoint = cluster.servers.get(1).process.getHost() + ":9";
-    cluster.servers.get(1).transport.getBulkStreams().listen(endpoint, (request, response) -> {
-      for (byte[] frame : frames.subList(0, frames.size() - 1)) {
-        response.acceptFrame(frame, 0, frame.length);
-      }
-    });
-    PieceFetcher fetcher = new PieceFetcher(cluster.settings, getOwner().transport, getOwner().worker);
+    cluster
+        .servers
+        .get(1)
+        .transport
+        .getBulkStreams()
+        .listen(
+            endpoint,
+            (request, response) -> {
+              for (byte[] frame : frames.subList(0, frames.size() - 1)) {
+                response.acceptFrame(frame, 0, frame.length);
+              }
+            });
+    PieceFetcher fetcher =
+        new PieceFetcher(cluster.settings, getOwner().transport, getOwner().worker);
 
     assertThatIOException()
-        .isThrownBy(() -> fetcher.fetchPieces(output.toBuilder().setBulkEndpoint(endpoint).build(), task.build(), new CompletableFuture<>(), block -> {}))
+        .isThrownBy(
+            () ->
+                fetcher.fetchPieces(
+                    output.toBuilder().setBulkEndpoint(endpoint).build(),
+                    task.build(),
+                    new CompletableFuture<>(),
+                    block -> {}))
         .withMessageContaining("expectedByteCount");
   }
 

@@ -130,10 +130,10 @@ public final class BoundedSource implements CellSource {
       cursor.setBufferLimit(byteCount);
     }
 
-  @Override
-  public void setMemoryMeter(MemoryMeter meter) {
-    cursor.setMemoryMeter(meter);
-  }
+    @Override
+    public void setMemoryMeter(MemoryMeter meter) {
+      cursor.setMemoryMeter(meter);
+    }
 
     @Override
     public void close() {

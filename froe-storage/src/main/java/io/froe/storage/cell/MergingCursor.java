@@ -153,7 +153,9 @@ public final class MergingCursor implements CellCursor {
 
   @Override
   public void setMemoryMeter(MemoryMeter meter) {
-    for (Input input : inputs) { input.cursor.setMemoryMeter(meter); }
+    for (Input input : inputs) {
+      input.cursor.setMemoryMeter(meter);
+    }
   }
 
   @Override

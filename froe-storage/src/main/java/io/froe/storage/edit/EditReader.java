@@ -169,6 +169,17 @@ public final class EditReader {
     return (int) Bytes.getVarint(buffer, position + 1);
   }
 
+  /**
+   * Moves past all remaining mutations, and returns an upper bound on the bytes of their entries.
+   */
+  public long skipRemainingEntries() {
+    long byteCount = 0;
+    for (; hasNextEntry(); skipNextEntry()) {
+      byteCount += getMaxNextEntryLength();
+    }
+    return byteCount;
+  }
+
   /** Moves past the next mutation. */
   public void skipNextEntry() {
     position = Bytes.skipVarint(buffer, position + 1);

@@ -1,11 +1,11 @@
 package io.froe.storage.edit;
 
-import io.froe.storage.cell.MemoryMeter;
 import com.google.common.primitives.Ints;
 import io.froe.storage.cell.CellCursor;
 import io.froe.storage.cell.Entries;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.EntryEncoder;
+import io.froe.storage.cell.MemoryMeter;
 import io.froe.storage.cell.SeekKeys;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;

@@ -59,9 +59,7 @@ public final class BlockDecoder {
     try {
       for (int position = recordsStart; position < blockEnd; ) {
         position = openRecord(position);
-        for (; reader.hasNextEntry(); reader.skipNextEntry()) {
-          byteCount += reader.getMaxNextEntryLength();
-        }
+        byteCount += reader.skipRemainingEntries();
       }
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw new MalformedEditException(epoch, e);

@@ -23,8 +23,11 @@ public final class SplitOutput {
   }
 
   record MemoryBlock(long epoch, Slice slice) implements Block {
- @Override public int length() { return slice.length(); }
-}
+    @Override
+    public int length() {
+      return slice.length();
+    }
+  }
 
   record FileBlock(long epoch, ScratchFile file, long position, int length) implements Block {}
 
@@ -44,7 +47,10 @@ public final class SplitOutput {
 
   /** Returns the total length of what {@link #readBlocks} passes on for {@code request}. */
   public long sumBlockBytes(SplitTask request) {
-    return blocks.stream().filter(block -> request.containsFlushedCounters(block.epoch())).mapToLong(Block::length).sum();
+    return blocks.stream()
+        .filter(block -> request.containsFlushedCounters(block.epoch()))
+        .mapToLong(Block::length)
+        .sum();
   }
 
   /**

@@ -7,7 +7,10 @@ import io.froe.storage.cell.Sequence;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** A cursor with its current entry, which charges its moves and its memory to a budget. Not thread-safe. */
+/**
+ * A cursor with its current entry, which charges its moves and its memory to a budget. Not
+ * thread-safe.
+ */
 final class EntryWalker {
   /** A step costs a fraction of a seek, and most skips pass one or two entries. */
   private static final int STEPS_BEFORE_SEEK = 3;

@@ -1,9 +1,9 @@
 package io.froe.storage.row;
 
-import java.util.stream.LongStream;
 import com.google.bigtable.admin.v2.GcRule;
 import com.google.common.math.LongMath;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * A compiled GC rule. Every rule is monotonic: if it removes a version, it removes all older ones,

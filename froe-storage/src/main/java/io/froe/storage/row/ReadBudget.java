@@ -1,11 +1,11 @@
 package io.froe.storage.row;
 
-import io.froe.storage.cell.MemoryMeter;
 import com.google.common.primitives.Ints;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryPool;
 import io.froe.runtime.memory.MemoryUse;
 import io.froe.storage.cell.Entry;
+import io.froe.storage.cell.MemoryMeter;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
 import java.io.IOException;
@@ -141,7 +141,9 @@ public final class ReadBudget implements MemoryMeter {
     holdBytes(byteCount);
   }
 
-  /** Like {@link #holdBytes}, for the state of the attempt's one cursor, which outlives the rows. */
+  /**
+   * Like {@link #holdBytes}, for the state of the attempt's one cursor, which outlives the rows.
+   */
   @Override
   public void holdCursorBytes(long byteCount) throws IOException {
     cursorBytes += byteCount;

@@ -51,9 +51,15 @@ public final class RowResolver {
     this(sources, schema, readPoint, nowMicros, null);
   }
 
-  /** Creates a resolver for one thread, whose compactions hold memory of {@code compactionBudget}. */
+  /**
+   * Creates a resolver for one thread, whose compactions hold memory of {@code compactionBudget}.
+   */
   public RowResolver(
-      List<? extends CellSource> sources, TableSchema schema, Sequence readPoint, long nowMicros, @Nullable ReadBudget compactionBudget) {
+      List<? extends CellSource> sources,
+      TableSchema schema,
+      Sequence readPoint,
+      long nowMicros,
+      @Nullable ReadBudget compactionBudget) {
     this.compactionBudget = compactionBudget;
     this.sources = sources;
     this.schema = schema;
@@ -169,7 +175,8 @@ public final class RowResolver {
             .withTimestamps(entry.getTimestamp(), LongMath.saturatedAdd(entry.getTimestamp(), 1));
     ReadBudget budget = getCompactionBudget();
     byte[] key = entry.copyRow();
-    CellCursor cursor = MergingCursor.open(findSourcesOfRow(key, ReadMode.BLOCKING), ReadMode.BLOCKING);
+    CellCursor cursor =
+        MergingCursor.open(findSourcesOfRow(key, ReadMode.BLOCKING), ReadMode.BLOCKING);
     cursor.setBufferLimit(bufferBytes);
     EntryWalker walker = new EntryWalker(cursor, budget);
     try {
@@ -187,8 +194,8 @@ public final class RowResolver {
       Entry cell = resolver.nextCell();
       return cell != null && cell.compareKey(entry) == 0;
     } finally {
- walker.close();
- }
+      walker.close();
+    }
   }
 
   private ReadBudget getCompactionBudget() {

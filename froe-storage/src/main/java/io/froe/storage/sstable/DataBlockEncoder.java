@@ -1,12 +1,12 @@
 package io.froe.storage.sstable;
 
+import com.google.common.primitives.Longs;
+import io.froe.storage.series.SeriesDecoder;
+import io.froe.storage.series.SeriesEncoder;
 import java.util.Arrays;
 import java.util.zip.DataFormatException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.froe.storage.series.SeriesDecoder;
-import com.google.common.primitives.Longs;
-import io.froe.storage.series.SeriesEncoder;
 
 /**
  * Chooses the encoding and the size of each data block of one file. Not thread-safe.
@@ -137,7 +137,8 @@ final class DataBlockEncoder {
     byte[] decoded = new byte[block.getLength()];
     try {
       SeriesDecoder.decodeBlock(payload, 0, payloadLength, decoded);
-      int index = Arrays.mismatch(decoded, 0, decoded.length, block.getContent(), 0, decoded.length);
+      int index =
+          Arrays.mismatch(decoded, 0, decoded.length, block.getContent(), 0, decoded.length);
       if (index >= 0) {
         throw new DataFormatException("the decoded content differs at index=" + index);
       }

@@ -101,7 +101,10 @@ public final class SsTable implements CellSource, AutoCloseable {
         || Arrays.compareUnsigned(row, loaded.lastRow) > 0) {
       return false;
     }
-    EntryBlock root = loaded.rootIndex != null ? loaded.rootIndex : reader.findCachedEntries(loaded.footer.rootIndex());
+    EntryBlock root =
+        loaded.rootIndex != null
+            ? loaded.rootIndex
+            : reader.findCachedEntries(loaded.footer.rootIndex());
     if (root == null) {
       return true; // Only a cursor loads a large root index, because it counts that memory.
     }

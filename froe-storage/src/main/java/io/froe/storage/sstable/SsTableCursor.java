@@ -1,10 +1,10 @@
 package io.froe.storage.sstable;
 
-import io.froe.storage.cell.MemoryMeter;
 import static java.util.Objects.requireNonNull;
 
 import io.froe.storage.cell.CellCursor;
 import io.froe.storage.cell.Entry;
+import io.froe.storage.cell.MemoryMeter;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.SeekKeys;
 import java.io.IOException;

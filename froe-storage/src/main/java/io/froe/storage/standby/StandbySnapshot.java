@@ -11,7 +11,6 @@ import io.froe.storage.sstable.BlockCache;
 import io.froe.storage.sstable.SsTable;
 import io.froe.storage.token.TokenTable;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -87,8 +86,7 @@ public final class StandbySnapshot {
         String path = "standby/" + run.file().id + "/" + run.offset();
         SsTable table = new SsTable(cache, () -> new RunFile(run, onDamage), path, run.length());
         TokenTable tokens =
-            TokenTable.parseUnflushed(
-                UnsafeByteOperations.unsafeWrap(table.readMetadata()));
+            TokenTable.parseUnflushed(UnsafeByteOperations.unsafeWrap(table.readMetadata()));
         assembler.addSummary(tokens, run.maxServerTimestamp());
         CounterInterval interval = run.interval();
         CellSource source = new UnpackingSource(table);

@@ -1,31 +1,32 @@
 package io.froe.storage.range;
 
-import java.time.Duration;
-import io.froe.storage.range.context.RangeSettings;
-import com.google.protobuf.ByteString;
-import io.froe.protocol.DataFile;
-import com.google.common.collect.Iterables;
-import java.util.List;
-import java.util.stream.LongStream;
-import io.froe.runtime.memory.MemoryBudget;
-import io.froe.runtime.memory.MemoryPool;
-import io.froe.runtime.memory.MemoryUse;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.froe.storage.row.ReadBudget;
-import io.froe.storage.row.ReadHints;
-import io.froe.storage.cell.ReadMode;
-import io.froe.storage.row.RowCursor;
-import io.froe.storage.sstable.SsTableSettings;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.froe.storage.range.RangeFixture.deleteRow;
 import static io.froe.storage.range.RangeFixture.deleteVersion;
 import static io.froe.storage.range.RangeFixture.scanValues;
 import static io.froe.storage.range.RangeFixture.setCell;
 import static io.froe.storage.range.RangeFixture.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.bigtable.v2.Mutation;
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import io.froe.protocol.DataFile;
+import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemoryPool;
+import io.froe.runtime.memory.MemoryUse;
+import io.froe.storage.cell.ReadMode;
+import io.froe.storage.range.context.RangeSettings;
+import io.froe.storage.row.ReadBudget;
+import io.froe.storage.row.ReadHints;
+import io.froe.storage.row.RowCursor;
+import io.froe.storage.sstable.SsTableSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The memory that reads and compactions hold besides the cells that they return. */
 class CursorMemoryTest extends RangeTestBase {
@@ -74,13 +75,15 @@ class CursorMemoryTest extends RangeTestBase {
     fixture.putRow(range, "a", "1");
 
     simulation.runFor(Duration.ofSeconds(5));
-    assertThatThrownBy(() -> range.compact(/* isFull= */ true)).hasMessageContaining("rowKeyHex=61");
+    assertThatThrownBy(() -> range.compact(/* isFull= */ true))
+        .hasMessageContaining("rowKeyHex=61");
     range.compact(/* isFull= */ false);
 
     assertThat(getOnlyFile().getStatistics().getTombstoneCount()).isEqualTo(deleteCount);
     assertThat(budget.getUsedBytes()).isZero();
     assertThat(scanValues(range)).containsExactly("a=1");
-    assertThatThrownBy(() -> measureScanBytes(range)).hasMessageContainingAll("rowKeyHex=61", "maxReadBytes");
+    assertThatThrownBy(() -> measureScanBytes(range))
+        .hasMessageContainingAll("rowKeyHex=61", "maxReadBytes");
 
     fixture.mutateRow(range, "a", deleteRow(), setCell(1000, "2"));
     assertThat(measureScanBytes(range)).isZero();
@@ -92,14 +95,17 @@ class CursorMemoryTest extends RangeTestBase {
     fixture.mutateRow(
         range,
         key,
-        LongStream.rangeClosed(1, DELETES_PER_EDIT).mapToObj(index -> deleteVersion(1000 * index)).toArray(Mutation[]::new));
+        LongStream.rangeClosed(1, DELETES_PER_EDIT)
+            .mapToObj(index -> deleteVersion(1000 * index))
+            .toArray(Mutation[]::new));
   }
 
   /** Returns what a scan of each row's first cell reserves. */
   private long measureScanBytes(Range range) throws Exception {
     ReadBudget budget = new ReadBudget(ReadMode.BLOCKING, () -> false, getMemoryPool(range));
     try (RowCursor rows =
-        range.scanRows(ByteString.EMPTY, ByteString.EMPTY, false, ReadHints.ALL.withMaxCells(1), budget)) {
+        range.scanRows(
+            ByteString.EMPTY, ByteString.EMPTY, false, ReadHints.ALL.withMaxCells(1), budget)) {
       assertThat(RangeFixture.readValues(rows)).isNotEmpty();
       return budget.getReservedBytes();
     } finally {

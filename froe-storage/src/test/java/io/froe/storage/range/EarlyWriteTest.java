@@ -18,6 +18,7 @@ import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.token.WriteToken;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class EarlyWriteTest extends RangeTestBase {
@@ -81,6 +82,24 @@ class EarlyWriteTest extends RangeTestBase {
     fixture.replayLogs(range);
     assertThat(fixture.writeRow(range, "d", null, largeCell)).isEqualTo(WriteOutcome.ACCEPTED);
     assertThat(fixture.getOwner(range).context.getEarlyWriteBudget().getUsedBytes()).isZero();
+  }
+
+  @Test
+  void limitsTheMemtableOfRowsWithLongKeys() throws Exception {
+    Range range = createRecoveringRange();
+    Mutation[] samples =
+        LongStream.range(0, 100)
+            .mapToObj(index -> setCell(1000 * index, "1"))
+            .toArray(Mutation[]::new);
+
+    int rowCount = 0;
+    while (fixture.writeRow(range, rowCount + "k".repeat(1000), null, samples)
+        == WriteOutcome.ACCEPTED) {
+      rowCount++;
+    }
+
+    long limitBytes = fixture.getOwner(range).context.getMaxEarlyWriteBytes();
+    assertThat(range.getStatistics().memoryBytes()).isBetween(limitBytes / 2, 2 * limitBytes);
   }
 
   private Range createRecoveringRange() throws Exception {

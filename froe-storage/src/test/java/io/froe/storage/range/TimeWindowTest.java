@@ -1,8 +1,5 @@
 package io.froe.storage.range;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import com.google.bigtable.v2.Mutation;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.froe.storage.range.RangeFixture.addToSum;
 import static io.froe.storage.range.RangeFixture.readCells;
 import static io.froe.storage.range.RangeFixture.scanValues;
@@ -11,6 +8,7 @@ import static io.froe.storage.range.RangeFixture.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.bigtable.admin.v2.GcRule;
+import com.google.bigtable.v2.Mutation;
 import com.google.common.primitives.Longs;
 import io.froe.protocol.DataFile;
 import io.froe.simulation.FileOperation;
@@ -24,6 +22,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The files that compactions and reads of a time series touch. */
 class TimeWindowTest extends RangeTestBase {
@@ -129,17 +129,22 @@ class TimeWindowTest extends RangeTestBase {
   void freesOldVersionsOfAnIntersectionRule() throws Exception {
     fixture.setSetting(RangeSettings.COMPACTION_MAX_INTERVAL, "2h");
     GcRule.Builder rule = GcRule.newBuilder();
-    rule.getIntersectionBuilder().addRules(createMaxAgeRule(100)).addRulesBuilder().setMaxNumVersions(1);
+    rule.getIntersectionBuilder()
+        .addRules(createMaxAgeRule(100))
+        .addRulesBuilder()
+        .setMaxNumVersions(1);
     fixture.changeGcRule(rule.build());
     Range range = fixture.createRange();
-    fixture.mutateRow(range, "a", setCell(getNowMicros() - 1000, "old"), setCell(getNowMicros(), "new"));
+    fixture.mutateRow(
+        range, "a", setCell(getNowMicros() - 1000, "old"), setCell(getNowMicros(), "new"));
 
     assertOneRewriteLeaves(range, /* cellCount= */ 1);
   }
 
   @ParameterizedTest
   @CsvSource({"8, 0", "25, 31536000"})
-  void freesASmallPartWithAShorterMaxAge(int expiringCount, int otherMaxAgeSeconds) throws Exception {
+  void freesASmallPartWithAShorterMaxAge(int expiringCount, int otherMaxAgeSeconds)
+      throws Exception {
     fixture.setSetting(RangeSettings.COMPACTION_MAX_INTERVAL, "2h");
     if (otherMaxAgeSeconds > 0) {
       fixture.changeGcRule(/* familyIndex= */ 1, createMaxAgeRule(otherMaxAgeSeconds));
@@ -148,7 +153,10 @@ class TimeWindowTest extends RangeTestBase {
     Mutation.Builder lastingCell = addToSum(1).toBuilder();
     lastingCell.getAddToCellBuilder().getTimestampBuilder().setRawTimestampMicros(getNowMicros());
     for (int index = 0; index < 100; index++) {
-      fixture.mutateRow(range, "row" + index, index < expiringCount ? setCell(getNowMicros(), "value") : lastingCell.build());
+      fixture.mutateRow(
+          range,
+          "row" + index,
+          index < expiringCount ? setCell(getNowMicros(), "value") : lastingCell.build());
     }
 
     assertOneRewriteLeaves(range, 100 - expiringCount);
@@ -158,7 +166,9 @@ class TimeWindowTest extends RangeTestBase {
     range.compact(/* isFull= */ true);
     simulation.runFor(Duration.ofMinutes(121));
     runCompactions(range);
-    assertThat(getFiles()).extracting(file -> file.getStatistics().getCellCount()).containsExactly(cellCount);
+    assertThat(getFiles())
+        .extracting(file -> file.getStatistics().getCellCount())
+        .containsExactly(cellCount);
 
     simulation.runFor(Duration.ofMinutes(121));
     assertThat(range.needsCompaction()).isFalse();

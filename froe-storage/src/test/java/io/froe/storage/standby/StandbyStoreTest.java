@@ -86,7 +86,8 @@ class StandbyStoreTest {
     }
     sendAndSortBlock(TestEdits.createBlock(records), flushedCounter);
 
-    assertThat(countEntries(recoverSortedRun(flushedCounter))).isEqualTo((EDIT_COUNT - flushedCounter) * cellCount);
+    assertThat(countEntries(recoverSortedRun(flushedCounter)))
+        .isEqualTo((EDIT_COUNT - flushedCounter) * cellCount);
   }
 
   @Test
@@ -134,8 +135,10 @@ class StandbyStoreTest {
   void limitsTheSourcesOfARangeWithManySmallRuns() throws Exception {
     int runCount = 400;
     for (int counter = 1; counter <= runCount; counter++) {
-      byte[] record = TestEdits.createWideEdit(EPOCH, counter, /* keyLength= */ 1024, /* cellCount= */ 2);
-      sendAndSortBlock(counter - 1, TestEdits.createBlock(List.of(record)), /* flushedCounter= */ 0, counter);
+      byte[] record =
+          TestEdits.createWideEdit(EPOCH, counter, /* keyLength= */ 1024, /* cellCount= */ 2);
+      sendAndSortBlock(
+          counter - 1, TestEdits.createBlock(List.of(record)), /* flushedCounter= */ 0, counter);
     }
 
     RecoveredRun run = recoverSortedRun(0);
@@ -165,7 +168,8 @@ class StandbyStoreTest {
     sendAndSortBlock(/* updateIndex= */ 0, block, flushedCounter, EDIT_COUNT);
   }
 
-  private void sendAndSortBlock(int updateIndex, byte[] block, long flushedCounter, long lastCounter) throws IOException {
+  private void sendAndSortBlock(
+      int updateIndex, byte[] block, long flushedCounter, long lastCounter) throws IOException {
     BlockBundle bundle = new BlockBundle();
     bundle.addBlock(block, block.length);
     StandbyUpdate.Builder update = createUpdate(updateIndex).setBundle(bundle.finishBundle());
@@ -176,7 +180,8 @@ class StandbyStoreTest {
         .setLastCounter(lastCounter);
     simulation.await(store.appendEdits(List.of(update.build())));
     simulation.runUntil(
-        () -> simulation.getProbeCount("standby.sort-finished") > updateIndex, Duration.ofSeconds(10));
+        () -> simulation.getProbeCount("standby.sort-finished") > updateIndex,
+        Duration.ofSeconds(10));
   }
 
   private RecoveredRun recoverSortedRun(long flushedCounter) throws IOException {

@@ -283,7 +283,8 @@ public final class ChaosCommand implements Subcommand {
         /* maxPaddingBytes= */ 400,
         /* requestTimeout= */ Duration.ofSeconds(8),
         /* probeInterval= */ Duration.ofMillis(100),
-        /* usesIdempotencyField= */ true, hasWideRows);
+        /* usesIdempotencyField= */ true,
+        hasWideRows);
   }
 
   private Workload startWorkload(

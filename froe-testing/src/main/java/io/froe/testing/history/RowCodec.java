@@ -1,7 +1,5 @@
 package io.froe.testing.history;
 
-import java.util.ArrayList;
-import com.google.common.primitives.Longs;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.bigtable.admin.v2.ColumnFamily;
@@ -21,8 +19,10 @@ import com.google.bigtable.v2.Row;
 import com.google.bigtable.v2.RowFilter;
 import com.google.bigtable.v2.Value;
 import com.google.bigtable.v2.ValueRange;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -229,14 +229,21 @@ public final class RowCodec {
 
   /** Returns the id of the one write that has set all cells of {@code family}. */
   private static long parseSmallCells(Family family) {
-    checkArgument(family.getColumnsCount() == SMALL_CELL_COUNT, "family=%s has columnCount=%s, expected %s", family.getName(), family.getColumnsCount(), SMALL_CELL_COUNT);
+    checkArgument(
+        family.getColumnsCount() == SMALL_CELL_COUNT,
+        "family=%s has columnCount=%s, expected %s",
+        family.getName(),
+        family.getColumnsCount(),
+        SMALL_CELL_COUNT);
     long id = Longs.fromByteArray(family.getColumns(0).getCells(0).getValue().toByteArray());
     Column.Builder expected = Column.newBuilder();
     expected.addCellsBuilder().setTimestampMicros(FIXED_TIMESTAMP).setValue(encodeId(id));
     for (int index = 0; index < SMALL_CELL_COUNT; index++) {
       checkArgument(
           family.getColumns(index).equals(expected.setQualifier(encodeQualifier(index)).build()),
-          "columnIndex=%s does not have exactly the cell of id=%s", index, id);
+          "columnIndex=%s does not have exactly the cell of id=%s",
+          index,
+          id);
     }
     return id;
   }

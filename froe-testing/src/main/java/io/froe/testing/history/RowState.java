@@ -5,11 +5,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The content of one row, and its sequential specification. Zero means an absent cell.
  *
- * <p>Except for a put of small cells, every blind write and successful compare-and-set also adds an amount that is derived from its
- * id to {@code sum}. So a later read reveals a lost or repeated write even if it was overwritten.
+ * <p>Except for a put of small cells, every blind write and successful compare-and-set also adds an
+ * amount that is derived from its id to {@code sum}. So a later read reveals a lost or repeated
+ * write even if it was overwritten.
  *
  * @param register the id of the last put or compare-and-set
- * @param stampedRegister the id of the last put with a server-assigned timestamp, or of small cells; a workload has only one of these kinds
+ * @param stampedRegister the id of the last put with a server-assigned timestamp, or of small
+ *     cells; a workload has only one of these kinds
  * @param counter the total of the increments
  */
 public record RowState(long register, long stampedRegister, long counter, long sum) {

@@ -26,7 +26,8 @@ public record WorkloadOptions(
     int maxPaddingBytes,
     Duration requestTimeout,
     Duration probeInterval,
-    boolean usesIdempotencyField, boolean hasWideRows) {
+    boolean usesIdempotencyField,
+    boolean hasWideRows) {
 
   /** Returns the key at which the rows of a slot start. */
   public static String formatSlotKey(int slotIndex) {

@@ -64,7 +64,8 @@ public final class RandomRun {
   private final FaultActions actions;
   private final boolean hasOnlyToleratedFaults;
 
-  private RandomRun(long seed, Map<String, String> overrides, boolean isTraced, boolean hasWideRows) {
+  private RandomRun(
+      long seed, Map<String, String> overrides, boolean isTraced, boolean hasWideRows) {
     random = new SplittableRandom(~seed);
     SimulatedCluster.Builder builder =
         SimulatedCluster.createBuilder(seed)
@@ -101,7 +102,8 @@ public final class RandomRun {
             /* maxPaddingBytes= */ (int) simulation.drawLogUniform(4, 700),
             /* requestTimeout= */ Duration.ofMillis(simulation.drawLogUniform(500, 12_000)),
             /* probeInterval= */ Duration.ofMillis(800),
-            /* usesIdempotencyField= */ true, hasWideRows);
+            /* usesIdempotencyField= */ true,
+            hasWideRows);
     workload = cluster.createWorkload(options);
     actions = new FaultActions(cluster, options);
     simulation.writeTrace(() -> options + " " + cluster.getSettings().getExplicitValues());
@@ -113,7 +115,8 @@ public final class RandomRun {
   }
 
   /** See {@link WorkloadOptions#hasWideRows}. */
-  public static Result runSeed(long seed, Map<String, String> overrides, boolean isTraced, boolean hasWideRows) {
+  public static Result runSeed(
+      long seed, Map<String, String> overrides, boolean isTraced, boolean hasWideRows) {
     if (!isTraced) {
       SimulationLogging.disableLogging();
     }

@@ -75,9 +75,18 @@ final class RandomSettings {
           .lines()
           .toList();
 
-  /** Sizes and rates for rows that are over ten times larger. Standbys sort blocks of several rows, within which a flush may end. */
+  /**
+   * Sizes and rates for rows that are over ten times larger. Standbys sort blocks of several rows,
+   * within which a flush may end.
+   */
   private static final List<String> WIDE_ROW_CHOICES =
-      List.of("server.memory 32MB", "standby.interval 1s", "standby.sort-size 2KB 8KB 32KB", "flush.size 64KB 256KB 256MB", "log.file-size 32KB 200MB", "flush.recovered-bytes-per-second 0 256KB 24MB");
+      List.of(
+          "server.memory 32MB",
+          "standby.interval 1s",
+          "standby.sort-size 2KB 8KB 32KB",
+          "flush.size 64KB 256KB 256MB",
+          "log.file-size 32KB 200MB",
+          "flush.recovered-bytes-per-second 0 256KB 24MB");
 
   private RandomSettings() {}
 

@@ -82,7 +82,8 @@ public final class SimulateCommand implements Subcommand {
       RandomRun.Result result = RandomRun.runSeed(seed, overrides, isTraced, hasWideRows);
       boolean isReproduced =
           !repeatsSeeds
-              || RandomRun.runSeed(seed, overrides, false, hasWideRows).traceHash() == result.traceHash();
+              || RandomRun.runSeed(seed, overrides, false, hasWideRows).traceHash()
+                  == result.traceHash();
       addResult(result, isReproduced);
     }
   }

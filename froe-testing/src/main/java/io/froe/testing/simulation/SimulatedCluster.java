@@ -1,7 +1,5 @@
 package io.froe.testing.simulation;
 
-import io.froe.testing.history.Workload;
-import io.froe.testing.history.WorkloadOptions;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -20,6 +18,8 @@ import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.SimulatedScratchStore;
 import io.froe.simulation.Simulation;
 import io.froe.testing.history.CheckReport;
+import io.froe.testing.history.Workload;
+import io.froe.testing.history.WorkloadOptions;
 import io.froe.transport.Transport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -180,7 +180,13 @@ public final class SimulatedCluster implements AutoCloseable {
   /** Returns a client whose futures the test thread waits for with {@link Simulation#await}. */
   /** Returns a workload on the client's process, whose history starts now. */
   Workload createWorkload(WorkloadOptions options) {
-    return new Workload(getClientProcess(), getClientTransport(), getSettings(), getServerEndpoints(), options, getClientProcess().getMonotonicNanos());
+    return new Workload(
+        getClientProcess(),
+        getClientTransport(),
+        getSettings(),
+        getServerEndpoints(),
+        options,
+        getClientProcess().getMonotonicNanos());
   }
 
   public FroeClient getClient() {

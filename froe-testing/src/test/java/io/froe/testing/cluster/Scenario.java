@@ -64,7 +64,8 @@ final class Scenario implements AutoCloseable {
             /* maxPaddingBytes= */ 100,
             /* requestTimeout= */ Duration.ofSeconds(5),
             /* probeInterval= */ Duration.ofMillis(500),
-            /* usesIdempotencyField= */ true, /* hasWideRows= */ false);
+            /* usesIdempotencyField= */ true,
+            /* hasWideRows= */ false);
     load =
         new Workload(
             environment,

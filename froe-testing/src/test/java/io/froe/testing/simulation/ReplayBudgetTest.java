@@ -1,8 +1,8 @@
 package io.froe.testing.simulation;
 
-import io.froe.simulation.Breakpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
 import io.micrometer.core.instrument.Gauge;

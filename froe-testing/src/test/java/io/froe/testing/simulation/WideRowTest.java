@@ -1,19 +1,26 @@
 package io.froe.testing.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.froe.protocol.AdminServiceGrpc;
-import io.froe.testing.history.CheckReport;
-import java.time.Duration;
-import java.io.IOException;
 import io.froe.protocol.RangeSelection;
-import org.junit.jupiter.api.Test;
+import io.froe.testing.history.CheckReport;
 import io.froe.testing.history.Workload;
 import io.froe.testing.history.WorkloadOptions;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
 
 class WideRowTest extends StandbyTestBase {
   @Test
   void crashKeepsTheRowsThatWereWrittenDuringAFlush() throws IOException {
-    cluster = createBuilder().putSetting("standby.interval", "1s").putSetting("server.memory", "64MB").putSetting("log.file-size", "200MB").putSetting("flush.size", "256MB").startCluster();
+    cluster =
+        createBuilder()
+            .putSetting("standby.interval", "1s")
+            .putSetting("server.memory", "64MB")
+            .putSetting("log.file-size", "200MB")
+            .putSetting("flush.size", "256MB")
+            .startCluster();
     simulation = cluster.getSimulation();
     WorkloadOptions options =
         new WorkloadOptions(
@@ -32,7 +39,11 @@ class WideRowTest extends StandbyTestBase {
       workload.createTable();
       workload.start();
       simulation.runFor(Duration.ofMillis(2200));
-      cluster.getAdmin().call(AdminServiceGrpc.getFlushRangesMethod(), RangeSelection.newBuilder().setTable(options.tableName()).build());
+      cluster
+          .getAdmin()
+          .call(
+              AdminServiceGrpc.getFlushRangesMethod(),
+              RangeSelection.newBuilder().setTable(options.tableName()).build());
       simulation.runFor(Duration.ofSeconds(2));
       workload.stop(CheckReport.HEAL_LIMIT);
 
@@ -40,7 +51,11 @@ class WideRowTest extends StandbyTestBase {
       workload.readAllRows(CheckReport.HEAL_LIMIT);
 
       assertThat(countProbe("replay.standby-used")).isPositive();
-      assertThat(CheckReport.checkHistory(workload.getHistory(), CheckReport.HEAL_LIMIT, CheckReport.HEAL_LIMIT).violations()).isEmpty();
+      assertThat(
+              CheckReport.checkHistory(
+                      workload.getHistory(), CheckReport.HEAL_LIMIT, CheckReport.HEAL_LIMIT)
+                  .violations())
+          .isEmpty();
     }
   }
 }

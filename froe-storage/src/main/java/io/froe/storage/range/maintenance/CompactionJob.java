@@ -1,11 +1,10 @@
 package io.froe.storage.range.maintenance;
 
-import io.froe.storage.row.ReadBudget;
-import io.froe.storage.cell.ReadMode;
 import io.froe.protocol.DataFile;
 import io.froe.protocol.FileStatistics;
 import io.froe.protocol.SequenceNumber;
 import io.froe.storage.cell.EntryStream;
+import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.Sequence;
 import io.froe.storage.range.file.FileAttempt;
 import io.froe.storage.range.file.FileReference;
@@ -13,6 +12,7 @@ import io.froe.storage.range.maintenance.Selection.Reason;
 import io.froe.storage.range.state.RangeCore;
 import io.froe.storage.range.state.Retention;
 import io.froe.storage.range.state.SavedTokens;
+import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.RowResolver;
 import io.froe.storage.token.TokenTable;
 import java.io.IOException;
@@ -42,9 +42,17 @@ final class CompactionJob {
    *     merges, which needs no memory for the deletes of a column, and cannot exceed a limit.
    */
   CompactionJob(
-      RangeCore core, Retention retention, List<FileReference> files, Selection selection, boolean isFallback) {
+      RangeCore core,
+      Retention retention,
+      List<FileReference> files,
+      Selection selection,
+      boolean isFallback) {
     this.isFallback = isFallback;
-    budget = new ReadBudget(ReadMode.SEQUENTIAL, () -> false, isFallback ? null : core.getContext().getMemoryPool());
+    budget =
+        new ReadBudget(
+            ReadMode.SEQUENTIAL,
+            () -> false,
+            isFallback ? null : core.getContext().getMemoryPool());
     this.core = core;
     this.retention = retention;
     this.files = files;
@@ -53,7 +61,8 @@ final class CompactionJob {
     inputSummaries = FileSummary.summarizeFiles(inputs);
     lastSequence = Selection.getLastSequence(inputSummaries);
     bufferBytes = core.getContext().getMemoryPool().getPlan().getCompactionBufferBytes();
-    resolvesCells = !isFallback && selection.startIndex() == 0 && selection.reason() != Reason.EXPIRED_FILES;
+    resolvesCells =
+        !isFallback && selection.startIndex() == 0 && selection.reason() != Reason.EXPIRED_FILES;
   }
 
   /** Blocks; returns no file if no entry and no token remains. A {@code rateLimit} of 0 is none. */
@@ -108,7 +117,8 @@ final class CompactionJob {
         sources.stream().map(FileReference::getSource).toList(),
         retention.schema(),
         readPoint,
-        timeMicros, budget);
+        timeMicros,
+        budget);
   }
 
   private DataFile addStatistics(DataFile output) throws IOException {

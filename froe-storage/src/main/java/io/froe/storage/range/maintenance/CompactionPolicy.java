@@ -163,7 +163,8 @@ public final class CompactionPolicy {
   /** Returns whether an old file may hold expired cells that no drop of a window frees soon. */
   private boolean hasOverdueExpiry(
       List<FileSummary> files, TableSchema schema, long nowMicros, @Nullable TimeWindows windows) {
-    long ageLimitMicros = windows == null ? Long.MAX_VALUE : windows.lifetimeMicros() - windows.widthMicros();
+    long ageLimitMicros =
+        windows == null ? Long.MAX_VALUE : windows.lifetimeMicros() - windows.widthMicros();
     return files.stream()
         .filter(file -> getAgeMicros(file, nowMicros) >= maxIntervalMicros)
         .flatMapToLong(file -> file.streamPassedAgeMicros(schema, nowMicros, maxIntervalMicros / 2))

@@ -1,14 +1,14 @@
 package io.froe.storage.range.maintenance;
 
 import com.google.common.math.LongMath;
-import java.util.stream.LongStream;
-import java.util.Objects;
 import io.froe.protocol.DataFile;
 import io.froe.protocol.FileStatistics;
 import io.froe.storage.range.file.FileReference;
 import io.froe.storage.row.Family;
 import io.froe.storage.row.TableSchema;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
 
 /**
  * A file as the compaction policy sees it.
@@ -99,7 +99,8 @@ public record FileSummary(long bytes, DataFile descriptor) {
     long maxAgeMicros = LongMath.saturatedSubtract(timeMicros, statistics.getMinTimestampMicros());
     long minAgeMicros =
         statistics.getIsFullCompaction()
-            ? LongMath.saturatedSubtract(statistics.getCreatedMicros() - slackMicros, statistics.getMaxTimestampMicros())
+            ? LongMath.saturatedSubtract(
+                statistics.getCreatedMicros() - slackMicros, statistics.getMaxTimestampMicros())
             : 0;
     return statistics.getFamilyIdsList().stream()
         .map(schema::findFamily)

@@ -1,8 +1,5 @@
 package io.froe.storage.range.maintenance;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.froe.storage.row.RowTooLargeException;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.froe.protocol.CommitRequest;
 import io.froe.protocol.DataFile;
@@ -17,9 +14,12 @@ import io.froe.storage.range.state.RangeStateMachine;
 import io.froe.storage.range.state.RangeView;
 import io.froe.storage.range.state.Retention;
 import io.froe.storage.range.state.WriteBuffer;
+import io.froe.storage.row.RowTooLargeException;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Merges adjacent committed files of a range.
@@ -163,20 +163,28 @@ public final class RangeCompactor {
             isFull ? 0 : policy.getRateLimit(FileSummary.summarizeFiles(files), selection);
         List<FileReference> inputs = selection.getInputs(files);
         try {
-          runJob(new CompactionJob(core, retention, files, selection, /* isFallback= */ false), inputs, rateLimit);
+          runJob(
+              new CompactionJob(core, retention, files, selection, /* isFallback= */ false),
+              inputs,
+              rateLimit);
         } catch (RowTooLargeException e) {
           if (isFull) {
             throw e;
           }
           // Without a merge the files would accumulate, until they stop the server's writes.
-          runJob(new CompactionJob(core, retention, files, selection, /* isFallback= */ true), inputs, rateLimit);
-          logger.warn("The files of {} are merged, but keep their removed cells: {}", core, e.getMessage());
+          runJob(
+              new CompactionJob(core, retention, files, selection, /* isFallback= */ true),
+              inputs,
+              rateLimit);
+          logger.warn(
+              "The files of {} are merged, but keep their removed cells: {}", core, e.getMessage());
         }
       }
     }
   }
 
-  private void runJob(CompactionJob job, List<FileReference> inputs, long rateLimit) throws IOException {
+  private void runJob(CompactionJob job, List<FileReference> inputs, long rateLimit)
+      throws IOException {
     try (FileAttempt attempt = context.getCatalog().allocateFile()) {
       List<DataFile> outputs =
           core.runWork(RangeWork.Kind.COMPACTION, "", () -> job.writeOutput(attempt, rateLimit));

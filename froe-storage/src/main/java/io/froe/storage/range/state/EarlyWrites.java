@@ -1,5 +1,6 @@
 package io.froe.storage.range.state;
 
+import io.froe.storage.edit.EditReader;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.wal.write.LogWriter;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ public final class EarlyWrites {
 
   private final RangeContext context;
   private final List<byte[]> records = new ArrayList<>();
-  private long recordBytes;
+  private long chargedBytes;
 
   EarlyWrites(RangeContext context) {
     this.context = context;
@@ -30,16 +31,20 @@ public final class EarlyWrites {
     return context.getEarlyWriteBudget().getUsedBytes() + length <= context.getMaxEarlyWriteBytes();
   }
 
+  /** Charges the edit's entries, which repeat its row key, because the range cannot flush them. */
   void addRecord(byte[] buffer, int offset, int length) {
     records.add(Arrays.copyOfRange(buffer, offset, offset + length));
-    recordBytes += length;
-    context.getEarlyWriteBudget().addUsedBytes(length);
+    EditReader reader = new EditReader();
+    reader.reset(buffer, offset, length);
+    long byteCount = Math.max(length, reader.skipRemainingEntries());
+    chargedBytes += byteCount;
+    context.getEarlyWriteBudget().addUsedBytes(byteCount);
     context.getEnvironment().reachProbe("range.early-write");
   }
 
   void clear() {
-    context.getEarlyWriteBudget().releaseBytes(recordBytes);
-    recordBytes = 0;
+    context.getEarlyWriteBudget().releaseBytes(chargedBytes);
+    chargedBytes = 0;
     records.clear();
   }
 

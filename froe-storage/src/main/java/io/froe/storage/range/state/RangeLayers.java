@@ -1,18 +1,18 @@
 package io.froe.storage.range.state;
 
-import java.util.stream.Collectors;
-import io.froe.protocol.FileId;
-import java.util.Set;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.froe.protocol.DataFile;
+import io.froe.protocol.FileId;
 import io.froe.storage.edit.EditEncoder;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.file.FileReference;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,7 +133,11 @@ final class RangeLayers {
   private void publishView() {
     List<WriteBuffer> buffers =
         frozenBuffer == null ? List.of(activeBuffer) : List.of(activeBuffer, frozenBuffer);
-    long spilledCount = files.stream().filter(file -> spilledFileIds.contains(file.getDescriptor().getId())).count();
-    core.publishView(new RangeView(buffers, run, files, runFiles, files.size() - (int) spilledCount));
+    long spilledCount =
+        files.stream()
+            .filter(file -> spilledFileIds.contains(file.getDescriptor().getId()))
+            .count();
+    core.publishView(
+        new RangeView(buffers, run, files, runFiles, files.size() - (int) spilledCount));
   }
 }

@@ -29,7 +29,8 @@ public final class RangeView implements AutoCloseable {
       List<WriteBuffer> buffers,
       @Nullable RecoveredRun run,
       List<FileReference> committedFiles,
-      List<FileReference> uncommittedFiles, int throttledFileCount) {
+      List<FileReference> uncommittedFiles,
+      int throttledFileCount) {
     this.throttledFileCount = throttledFileCount;
     this.buffers = buffers;
     this.run = run;
@@ -77,7 +78,7 @@ public final class RangeView implements AutoCloseable {
         editBytes,
         oldestLogPosition,
         committedFiles.size(),
- throttledFileCount,
+        throttledFileCount,
         committedFiles.stream().mapToLong(FileReference::getEstimatedBytes).sum(),
         buffers.get(0).getLastCounter(),
         readCount,
