@@ -10,4 +10,6 @@
 
 **Test.** `SampleImportTest.readsTextForAnAggregateFamilyAsADecimalNumber`.
 
+The original case cannot print the resulting binary value, so an adapted copy was run.
+
 **Cost.** A CSV export of an aggregate above 2^61 no longer imports as it was; JSON Lines does.

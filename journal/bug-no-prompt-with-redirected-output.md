@@ -6,8 +6,8 @@
 
 **Cause.** Java has a console only if standard output is a terminal too.
 
-**Fix.** The launcher tells whether standard input is a terminal. The prompt goes to standard error, or to `/dev/tty` if that is redirected.
+**Fix.** A command asks whenever standard input is a terminal device. The prompt goes to standard error, or to `/dev/tty` if that is redirected.
 
-**Test.** `ConfirmationOptionsTest`.
+**Test.** `BackupIT.protectsUndeletesAndPurgesATable`.
 
 **Cost.** A script that is started from a terminal needs `--yes`.

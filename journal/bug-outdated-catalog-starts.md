@@ -10,4 +10,6 @@
 
 **Test.** `CatalogRestoreTest.newTermPublishesAnInheritedAssignmentOnlyAfterTheMirrorHasIt`, with `TruncatedCatalogTest`.
 
+The original case now ends at the table's creation, which waits for the mirror; its adapted copy repairs the mirror at that point.
+
 **Cost.** None of its own.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
 import java.io.BufferedReader;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Files;
@@ -24,7 +25,8 @@ public final class ConfirmationOptions {
    */
   public void confirmRemoval(String effect) throws IOException {
     System.err.println(effect);
-    if (isConfirmed || !Boolean.getBoolean("froe.stdin-is-terminal")) {
+    if (isConfirmed
+        || !new File("/dev/stdin").getCanonicalPath().matches("/dev/(pts/|tty|console).*")) {
       return;
     }
     String prompt = "Continue? [y/N] ";

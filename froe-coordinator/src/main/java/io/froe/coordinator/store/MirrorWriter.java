@@ -2,6 +2,7 @@ package io.froe.coordinator.store;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
+import com.google.protobuf.MessageLite;
 import io.froe.coordinator.catalog.CatalogSnapshot;
 import io.froe.protocol.CatalogRecord;
 import io.froe.runtime.Backoff;
@@ -34,7 +35,7 @@ final class MirrorWriter {
 
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(20);
   private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(150);
-  private static final Duration STATE_WRITE_TIME_PER_RANGE = Duration.ofNanos(25_000);
+  private static final Duration MAX_WRITE_TIME_PER_BYTE = Duration.ofNanos(100);
 
   /** The limit on the concurrent attempts to write one file. */
   static final int MAX_ATTEMPT_COUNT = 16;
@@ -155,11 +156,14 @@ final class MirrorWriter {
     }
     boolean isState = needsState || recordFileCount >= MAX_RECORD_FILE_COUNT;
     Content content;
+    List<? extends MessageLite> entries;
     if (isState) {
       CatalogSnapshot snapshot = log.getCatalog().createSnapshot();
+      entries = snapshot.listAllRanges();
       content = path -> SnapshotFile.writeSnapshot(fileStore, path, snapshot);
     } else {
       List<CatalogRecord> records = List.copyOf(pendingRecords);
+      entries = records;
       content = path -> SnapshotFile.writeRecords(fileStore, path, records);
     }
     pendingRecords.clear();
@@ -169,8 +173,8 @@ final class MirrorWriter {
         new FileWrite(
             index,
             MIN_HEDGE_DELAY.plus(
-                STATE_WRITE_TIME_PER_RANGE.multipliedBy(
-                    isState ? log.getCatalog().getRangeCount() : 0)),
+                MAX_WRITE_TIME_PER_BYTE.multipliedBy(
+                    entries.stream().mapToLong(MessageLite::getSerializedSize).sum())),
             () -> tryWriteFile(isState, index, content));
     log.runWhenDurable(
         () -> {

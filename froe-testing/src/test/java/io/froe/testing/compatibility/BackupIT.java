@@ -83,8 +83,9 @@ final class BackupIT {
     assertThat(runCommand(1, "table delete notes --yes")).contains("deletion protection");
     runCommand(0, "table protect notes --cancel");
 
-    assertThat(runOnTerminal("delete notes --all", "n")).contains("every row of", "canceled");
-    assertThat(runOnTerminal("table delete notes", "y")).contains("Continue?", "Deleted");
+    assertThat(runOnTerminal("delete notes --all", "", "n")).contains("every row of", "canceled");
+    assertThat(runOnTerminal("delete notes --all", " | cat", "n")).contains("canceled");
+    assertThat(runOnTerminal("table delete notes", "", "y")).contains("Continue?", "Deleted");
     runCommand(ExitCodes.NOT_FOUND, "read notes");
     assertThat(runCommand(0, "table list --deleted")).contains("/tables/notes");
     runCommand(0, "table undelete notes");
@@ -219,7 +220,8 @@ final class BackupIT {
   }
 
   /** Runs the command on a pseudoterminal of script(1), and types {@code answer}. */
-  private static String runOnTerminal(String commandLine, String answer) throws IOException {
+  private static String runOnTerminal(String commandLine, String redirection, String answer)
+      throws IOException {
     String shellCommand =
         ClientTools.createTestCommand(Main.class, createArguments(commandLine)).stream()
             .collect(Collectors.joining("' '", "'", "'"));
@@ -227,7 +229,7 @@ final class BackupIT {
             new ChildProcess(
                 directory,
                 "terminal",
-                List.of("script", "-qc", shellCommand, "/dev/null"),
+                List.of("script", "-qc", shellCommand + redirection, "/dev/null"),
                 Map.of());
         Writer input = terminal.getInput()) {
       terminal.waitForOutput(lines -> String.join("", lines).contains("Continue?"));

@@ -99,12 +99,20 @@ class SlowTakeoverTest {
     try (SimulatedCluster cluster = SimulatedCluster.createBuilder(26).startCluster()) {
       SimulatedTable table = cluster.createTable();
       table.putRows("row", 10);
-      Breakpoint hang = cluster.getSimulation().addBreakpoint("health.fence.process-exited");
+      SimulatedProcess first = cluster.awaitActiveCoordinator();
+      cluster
+          .getSimulation()
+          .addProbeListener(
+              (process, probe) -> {
+                if (process.equals(first) && probe.equals("health.fence.process-exited")) {
+                  process.sleep(Duration.ofDays(1));
+                }
+              });
 
       cluster.getProcess(table.findOwner("row")).crash();
       table.verifyRows();
 
-      assertThat(hang.isReached()).isTrue();
+      assertThat(cluster.awaitActiveCoordinator()).isNotSameAs(first);
     }
   }
 }
