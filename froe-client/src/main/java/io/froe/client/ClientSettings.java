@@ -19,7 +19,7 @@ public final class ClientSettings {
       Setting.defineDuration(
           "client.attempt-timeout",
           "10s",
-          "Time after which an unanswered RPC is abandoned. It doubles each time that one read exceeds it.");
+          "Time after which an unanswered RPC is abandoned. It doubles each time that one request exceeds it.");
   public static final Setting<Long> BUFFER_SIZE =
       Setting.defineSize(
           "client.buffer-size",

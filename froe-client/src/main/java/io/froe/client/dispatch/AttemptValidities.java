@@ -16,8 +16,8 @@ final class AttemptValidities {
   /** A large call extends its lease by the time of its transfer at 10 MB/s. */
   private static final int NANOS_PER_BYTE = 100;
 
-  private static final long FIRST_EXTENSION_NANOS = Duration.ofMillis(250).toNanos();
-  private static final int MAX_EXTENSION_DOUBLINGS = 10;
+  private static final long EXTENSION_MARGIN_NANOS = Duration.ofMillis(250).toNanos();
+  private static final int MAX_TIMEOUT_DOUBLINGS = 10;
 
   private final long ownerIncarnation;
   private final long attemptTimeoutNanos;
@@ -32,6 +32,22 @@ final class AttemptValidities {
     return call.callerLease == null
         ? call.deadlineNanos - nanos
         : call.callerLease.getExpiryNanos() - nanos + NANOS_PER_BYTE * call.memoryBytes;
+  }
+
+  /** Gives the next attempt the time that an expired one lacked, so that it passes a slow link. */
+  static void extendLimits(Operation operation, long nowNanos) {
+    long lateNanos = Math.max(0, nowNanos - operation.attemptExpiryNanos);
+    operation.extensionNanos += lateNanos + lateNanos / 2 + EXTENSION_MARGIN_NANOS;
+  }
+
+  /**
+   * An operation keeps no progress between attempts, so one that is merely long needs more time.
+   */
+  long computeAttemptTimeout(Operation operation) {
+    int doublingCount = Math.min(operation.timeoutCount, MAX_TIMEOUT_DOUBLINGS);
+    return LongMath.saturatedAdd(
+        LongMath.saturatedMultiply(attemptTimeoutNanos, 1L << doublingCount),
+        operation.extensionNanos);
   }
 
   AttemptValidity startBatch(List<WriteCall.Entry> entries, long nowNanos) {
@@ -59,7 +75,7 @@ final class AttemptValidities {
   /** A conditional write may compute for seconds, so the lease bounds only its arrival. */
   private int startAttempt(Operation operation, long startNanos) {
     long timeoutNanos =
-        Math.min(attemptTimeoutNanos, operation.getCall().deadlineNanos - startNanos);
+        Math.min(computeAttemptTimeout(operation), operation.getCall().deadlineNanos - startNanos);
     if (!operation.isConditional()) {
       timeoutNanos = Math.min(timeoutNanos, computeLeaseTimeout(operation, startNanos));
     }
@@ -67,12 +83,10 @@ final class AttemptValidities {
     return convertTimeout(timeoutNanos);
   }
 
-  /** A write whose attempts keep expiring gets more time, so that it passes a slow link. */
   private static long computeLeaseTimeout(Operation operation, long startNanos) {
-    int doublingCount = Math.min(operation.expiredAttemptCount, MAX_EXTENSION_DOUBLINGS);
+
     return LongMath.saturatedAdd(
-        getRemainingLeaseNanos(operation.getCall(), startNanos),
-        (FIRST_EXTENSION_NANOS << doublingCount) - FIRST_EXTENSION_NANOS);
+        getRemainingLeaseNanos(operation.getCall(), startNanos), operation.extensionNanos);
   }
 
   private static int convertTimeout(long timeoutNanos) {

@@ -45,7 +45,6 @@ final class Destination {
 
   private static final int MIN_LARGE_CALL_BYTES = 1 << 20;
   private static final int MAX_BYPASSING_CALL_BYTES = 128 << 10;
-  private static final int MAX_TIMEOUT_DOUBLINGS = 10;
 
   private final Dispatcher dispatcher;
   private final Environment environment;
@@ -152,13 +151,13 @@ final class Destination {
       WriteRowsEncoder.assignTokens(operations, tokenSession);
     }
     RangeRequest message = request.createMessage(environment.getMonotonicNanos(), validities);
-    int doublingCount = Math.min(request.readTimeoutCount, MAX_TIMEOUT_DOUBLINGS);
+
     trackRpc(
             request.setActiveRpc(
-                doublingCount == 0
+                request.timeoutCount == 0 || request.isWrite()
                     ? connection.executeRequest(message)
                     : connection.executeSlowRead(message)),
-            attemptTimeoutNanos << doublingCount)
+            validities.computeAttemptTimeout(request))
         .whenComplete(
             (response, failure) -> {
               addReadBytes(-requestReadBytes);
@@ -330,14 +329,18 @@ final class Destination {
       WriteRowsEncoder.assignTokens(entries, tokenSession);
     }
     AttemptValidity validity = validities.startBatch(entries, environment.getMonotonicNanos());
+    long timeoutNanos = 0;
+    for (WriteCall.Entry entry : entries) {
+      timeoutNanos = Math.max(timeoutNanos, validities.computeAttemptTimeout(entry));
+    }
     return trackRpc(
-        connection.writeRows(WriteRowsEncoder.createRequest(entries, validity)),
-        attemptTimeoutNanos);
+        connection.writeRows(WriteRowsEncoder.createRequest(entries, validity)), timeoutNanos);
   }
 
   private void completeBatch(
       List<WriteCall.Entry> entries, WriteRowsResponse response, @Nullable Throwable failure) {
     if (failure != null) {
+      countTimeout(entries, failure);
       Rejection rejection = createRejection(failure);
       if (rejection.getCode() == Code.INVALID_ARGUMENT_VALUE && entries.size() > 1) {
         resendHalves(entries);
@@ -375,10 +378,7 @@ final class Destination {
   private void completeRequest(
       RangeCall.Request request, RangeResponse response, @Nullable Throwable failure) {
     if (failure != null) {
-      // A read keeps no progress between attempts, so one that is merely long needs more time.
-      if (!request.isWrite() && Throwables.getRootCause(failure) instanceof TimeoutException) {
-        request.readTimeoutCount++;
-      }
+      countTimeout(List.of(request), failure);
       dispatcher.handleRejection(List.of(request), createRejection(failure));
     } else if (response.hasRejection()) {
       dispatcher.handleRejection(List.of(request), response.getRejection());
@@ -388,6 +388,12 @@ final class Destination {
           List.of(request), createRejection(new IOException("the response has no result")));
     } else {
       request.succeed(response);
+    }
+  }
+
+  private static void countTimeout(List<? extends Operation> operations, Throwable failure) {
+    if (Throwables.getRootCause(failure) instanceof TimeoutException) {
+      operations.forEach(operation -> operation.timeoutCount++);
     }
   }
 

@@ -371,7 +371,9 @@ public final class Dispatcher implements AutoCloseable {
     }
     for (Operation operation : operations) {
       operation.endAttempt(isOutcomeUnknown);
-      operation.expiredAttemptCount += reason == Rejection.Reason.EXPIRED ? 1 : 0;
+      if (reason == Rejection.Reason.EXPIRED) {
+        AttemptValidities.extendLimits(operation, environment.getMonotonicNanos());
+      }
       if (reason == Rejection.Reason.PERMANENT) {
         operation.fail(rejection.getCode(), rejection.getMessage());
       } else if (operation.hasUnknownAttempt() && !operation.canResend()) {

@@ -34,8 +34,11 @@ abstract class Operation {
 
   int retryCount;
 
-  /** The attempts that the owner refused because their validity had ended. */
-  int expiredAttemptCount;
+  /** The attempts that were abandoned for taking too long. */
+  int timeoutCount;
+
+  /** What is added to each limit of an attempt, because earlier ones have expired. */
+  long extensionNanos;
 
   /** The monotonic time from which the owner refuses the current attempt of a write. */
   long attemptExpiryNanos;

@@ -55,9 +55,6 @@ final class RangeCall extends Call {
   final class Request extends Operation {
     private final RangeRequest message;
 
-    /** The attempts of a read that were abandoned for taking too long. */
-    int readTimeoutCount;
-
     private Request(RangeRequest message) {
       super(message.getSerializedSize(), HeapSizes.estimateBytes(message), /* operationCount= */ 1);
       this.message = message;

@@ -137,6 +137,8 @@ public final class PageScanner {
    */
   public CompletableFuture<Void> consumePages(Predicate<ScanPage> consumer) {
     CompletableFuture<Void> result = new CompletableFuture<>();
+    repeatFailedRequests(slices);
+    repeatFailedRequests(segments);
     continueConsuming(consumer, result);
     return result;
   }
@@ -148,6 +150,17 @@ public final class PageScanner {
     PrefetchedPages pages = prefetchedPages;
     if (pages != null) {
       pages.releaseAllPages();
+    }
+  }
+
+  /** An earlier failure may have ended, and each call of the consumer has a whole timeout. */
+  private void repeatFailedRequests(Deque<Segment> queue) {
+    for (int count = queue.size(); count > 0; count--) {
+      Segment segment = queue.remove();
+      queue.add(
+          segment.response.isCompletedExceptionally() && !isCancelled
+              ? requestPage(segment.intervals)
+              : segment);
     }
   }
 

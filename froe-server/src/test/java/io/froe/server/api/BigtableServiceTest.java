@@ -31,7 +31,9 @@ import io.froe.protocol.RoutingUpdate;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryUse;
 import io.froe.server.api.bigtable.RowDropper;
+import io.froe.simulation.LinkQuality;
 import io.froe.simulation.NetworkFault;
+import io.froe.transport.UnaryCalls;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
@@ -48,6 +50,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -198,6 +201,20 @@ final class BigtableServiceTest {
     cluster.simulation.runFor(ofSeconds(1));
 
     assertThat(countCells()).isZero();
+  }
+
+  @Test
+  void forwardsWriteWhenEachHopIsSlowerThanTheCallerLease() {
+    cluster.network.setLinkQuality("server-0", LinkQuality.createDelayed(ofSeconds(2)));
+    CompletableFuture<?> write =
+        UnaryCalls.startCall(
+            cluster.callerTransport.getChannel(ApiCluster.getEndpoint(0)),
+            BigtableGrpc.getMutateRowMethod(),
+            createWrite("h"),
+            cluster.callerTransport.createDeadline(ofSeconds(30)));
+    cluster.simulation.runUntil(write::isDone, ofSeconds(31));
+
+    assertThat(write).isCompleted();
   }
 
   @Test

@@ -14,14 +14,17 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import com.google.bigtable.v2.Cell;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.Row;
 import com.google.bigtable.v2.Value;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.rpc.Code;
 import com.google.rpc.Status;
 import io.froe.client.FroeClient;
+import io.froe.client.RowScanner;
 import io.froe.client.dispatch.SharedStream;
 import io.froe.client.status.FroeException;
+import io.froe.simulation.LinkQuality;
 import io.froe.simulation.NetworkFault;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
@@ -243,6 +246,39 @@ final class ClientFaultTest {
     assertThat(stalledWrites.stream().filter(write -> !write.isDone())).hasSizeBetween(10, 20);
     assertThat(awaitFailure(stalledWrites.get(99)).getCode()).isEqualTo(Code.UNAVAILABLE);
     await(client.mutateRow(createWrite("a")));
+  }
+
+  @Test
+  void writesRowWhoseTransferExceedsTheAttemptTimeout() throws IOException {
+    startCluster(Map.of());
+    cluster.network.setLinkQuality("client", LinkQuality.createCapped(10_000));
+
+    await(
+        client.mutateRow(
+            createWrite("a").toBuilder()
+                .setMutations(0, ApiCluster.createSetCell("f", "", 0, toBytes("x".repeat(150_000))))
+                .build()));
+
+    cluster.network.healAllLinks();
+    assertThat(readCells("a")).hasSize(1);
+  }
+
+  @Test
+  void continuesScanWhosePrefetchFailedDuringAnEndedOutage() throws IOException {
+    startCluster(Map.of());
+    await(client.mutateRows(createBatch(List.of("h", "p"))));
+    cluster.servers.get(2).process.pause();
+    RowScanner scanner =
+        client
+            .withTimeout(ofSeconds(1))
+            .scanRows(ReadRowsRequest.newBuilder().setTableName(TABLE).build());
+    assertThat(await(scanner.readNextRows())).hasSize(1);
+    cluster.simulation.runFor(ofSeconds(2));
+    cluster.servers.get(2).process.resume();
+
+    assertThat(await(scanner.readRemainingRows()))
+        .extracting(Row::getKey)
+        .containsExactly(toBytes("p"));
   }
 
   @Test
