@@ -177,7 +177,6 @@ public final class SimulatedCluster implements AutoCloseable {
     return clientTransport;
   }
 
-  /** Returns a client whose futures the test thread waits for with {@link Simulation#await}. */
   /** Returns a workload on the client's process, whose history starts now. */
   Workload createWorkload(WorkloadOptions options) {
     return new Workload(
@@ -189,6 +188,7 @@ public final class SimulatedCluster implements AutoCloseable {
         getClientProcess().getMonotonicNanos());
   }
 
+  /** Returns a client whose futures the test thread waits for with {@link Simulation#await}. */
   public FroeClient getClient() {
     if (client == null) {
       client = FroeClient.create(clientProcess, settings, clientTransport, getServerEndpoints());
