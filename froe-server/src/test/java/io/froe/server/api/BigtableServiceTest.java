@@ -1,5 +1,11 @@
 package io.froe.server.api;
 
+import java.util.HashMap;
+import com.google.bigtable.v2.Mutation;
+import com.google.bigtable.v2.MutateRowsRequest;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.froe.server.api.ApiCluster.TABLE;
 import static io.froe.server.api.ApiCluster.createBatch;
 import static io.froe.server.api.ApiCluster.createSetCell;
@@ -61,7 +67,11 @@ final class BigtableServiceTest {
   private static final Duration TIMEOUT = ofSeconds(5);
   private static final ReadRowsRequest FULL_SCAN =
       ReadRowsRequest.newBuilder().setTableName(TABLE).build();
+  private static final Mutation SET_CELL = createSetCell("f", "q", 1000, toBytes("old"));
+  private static final Mutation DELETE_ROW =
+      Mutation.newBuilder().setDeleteFromRow(Mutation.DeleteFromRow.getDefaultInstance()).build();
 
+  private final Map<String, String> headers = new HashMap<>();
   private ApiCluster cluster;
 
   @BeforeEach
@@ -273,6 +283,87 @@ final class BigtableServiceTest {
   }
 
   @Test
+  void renewsATokenWithoutAStartTimeAtEachRepeat() throws IOException {
+    cluster.close();
+    cluster = new ApiCluster(Map.of("token.window", "10s"));
+
+    for (int index = 0; index < 10; index++) {
+      writeRow(createTokenWrite("12345678", 0));
+      cluster.simulation.runFor(ofSeconds(4));
+    }
+
+    assertThat(countCells()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "h"})
+  void refusesANumberedRetryOnlyIfItsRowHadADelete(String rowKey) {
+    writeRow(createRowWrite(rowKey, SET_CELL));
+    writeRow(createRowWrite(rowKey, DELETE_ROW));
+    headers.put("bigtable-attempt", "1");
+
+    assertThat(tryWrite(createRowWrite(rowKey, SET_CELL))).isEqualTo(Status.Code.UNKNOWN);
+    assertThat(countCells()).isZero();
+    writeRow(createRowWrite(rowKey + "2", SET_CELL));
+    assertThat(countCells()).isOne();
+  }
+
+  @Test
+  void refusesTheEntriesOfANumberedRetryThatWouldApplyTwice() {
+    MutateRowsRequest.Builder batch = createBatch(List.of("h", "i", "j", "k")).toBuilder();
+    batch.getEntriesBuilder(1).getMutationsBuilder(0).getAddToCellBuilder().setFamilyName("f");
+    batch.getEntriesBuilder(2).setMutations(0, SET_CELL);
+    batch.getEntriesBuilder(3).getIdempotencyBuilder().setToken(toBytes("12345678"));
+    headers.put("bigtable-attempt", "1");
+
+    assertThat(formatEntries(executeCall(BigtableGrpc.getMutateRowsMethod(), batch.build())))
+        .containsExactlyInAnyOrder("0:2", "1:2", "2:0", "3:0");
+    assertThat(countCells()).isEqualTo(2);
+  }
+
+  @Test
+  void acceptsAnyRetryWhoseClientHasSeenEveryEarlierRefusal() {
+    cluster.assignRange(1, 1, /* isRecovering= */ true);
+    headers.put("bigtable-attempt", "0");
+    RecordedCall<?> refused = executeCall(BigtableGrpc.getMutateRowMethod(), createWrite("h"));
+    assertRefusal(refused, "UNAVAILABLE");
+    cluster.completeReplay(1);
+    headers.putAll(refused.cookies);
+
+    headers.put("bigtable-attempt", "1");
+    assertThat(tryWrite(createWrite("h"))).isEqualTo(Status.Code.OK);
+    headers.put("bigtable-attempt", "2");
+    assertThat(tryWrite(createWrite("h"))).isEqualTo(Status.Code.UNKNOWN);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-python-retry-applies-twice.md", withExceptions = AssertionError.class)
+  void doesNotRestoreADeletedValueForARetryOfThePythonClient() {
+    headers.put("x-goog-api-client", "gl-python/3.12.1 grpc/1.62.2 gccl/2.26.0-data-async");
+    tryWrite(createRowWrite("h", SET_CELL));
+    tryWrite(createRowWrite("h", DELETE_ROW));
+
+    tryWrite(createRowWrite("h", SET_CELL));
+
+    assertThat(executeCall(BigtableGrpc.getReadRowsMethod(), FULL_SCAN).responses).isEmpty();
+  }
+
+  @Test
+  void sendsTheClassicPythonClientNoStatusBeforeTheLast() {
+    headers.put("x-goog-api-client", "gl-python/3.12.1 grpc/1.62.2 gccl/2.26.0");
+    cluster.assignRange(1, 1, /* isRecovering= */ true);
+    RecordedCall<MutateRowsResponse> call =
+        startCall(BigtableGrpc.getMutateRowsMethod(), createBatch(List.of("h", "a", "p")), 100);
+
+    cluster.simulation.runFor(ofSeconds(1));
+    assertThat(call.responses).isEmpty();
+    cluster.completeReplay(1);
+
+    assertThat(call.awaitStatus().isOk()).isTrue();
+    assertThat(formatEntries(call)).containsExactlyInAnyOrder("0:0", "1:0", "2:0");
+  }
+
+  @Test
   void evaluatesPredicateOnOwner() {
     CheckAndMutateRowRequest request =
         CheckAndMutateRowRequest.newBuilder()
@@ -452,6 +543,18 @@ final class BigtableServiceTest {
     assertThat(call.status.asException()).hasMessageStartingWith(expectedPrefix);
   }
 
+  private static Metadata.Key<String> createKey(String name) {
+    return Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER);
+  }
+
+  private static MutateRowRequest createRowWrite(String rowKey, Mutation mutation) {
+    return createWrite(rowKey).toBuilder().setMutations(0, mutation).build();
+  }
+
+  private Status.Code tryWrite(MutateRowRequest request) {
+    return executeCall(BigtableGrpc.getMutateRowMethod(), request).status.getCode();
+  }
+
   private static MutateRowRequest createTokenWrite(String token, long startSeconds) {
     return createWrite("h").toBuilder()
         .setIdempotency(
@@ -495,7 +598,9 @@ final class BigtableServiceTest {
                 method,
                 CallOptions.DEFAULT.withDeadline(cluster.callerTransport.createDeadline(TIMEOUT)));
     RecordedCall<R> call = new RecordedCall<>(clientCall);
-    clientCall.start(call, new Metadata());
+    Metadata callHeaders = new Metadata();
+    headers.forEach((name, value) -> callHeaders.put(createKey(name), value));
+    clientCall.start(call, callHeaders);
     clientCall.request(requestedCount);
     clientCall.sendMessage(request);
     clientCall.halfClose();
@@ -505,6 +610,7 @@ final class BigtableServiceTest {
   private final class RecordedCall<R> extends ClientCall.Listener<R> {
     final ClientCall<?, R> clientCall;
     final List<R> responses = new ArrayList<>();
+    final Map<String, String> cookies = new HashMap<>();
     Status status;
 
     RecordedCall(ClientCall<?, R> clientCall) {
@@ -519,6 +625,7 @@ final class BigtableServiceTest {
     @Override
     public void onClose(Status finalStatus, Metadata trailers) {
       status = finalStatus;
+      trailers.keys().stream().filter(name -> name.startsWith("x-goog-cbt-cookie")).forEach(name -> cookies.put(name, trailers.get(createKey(name))));
     }
 
     Status awaitStatus() {

@@ -1,5 +1,7 @@
 package io.froe.storage.edit;
 
+import io.froe.storage.token.RecentDeletes;
+import java.util.function.LongSupplier;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -132,8 +134,16 @@ public final class EditReader {
     return (flags & EditFormat.HAS_TOKEN) != 0;
   }
 
-  /** Records the edit's token, if it has one. The order of edits does not matter. */
+  /** Records the token and the deletes of a replayed edit. The order of edits does not matter. */
   public void addTokenTo(TokenTable tokens) {
+    addTokenTo(tokens, () -> RecentDeletes.UNKNOWN_SECONDS);
+  }
+
+  /** Records the token and the deletes of an edit, before any of its mutations is read. */
+  public void addTokenTo(TokenTable tokens, LongSupplier deleteSeconds) {
+    if (hasDelete()) {
+      tokens.getRecentDeletes().addDelete(buffer, rowOffset, rowLength, deleteSeconds.getAsLong());
+    }
     if (!hasToken()) {
       return;
     }
@@ -147,6 +157,17 @@ public final class EditReader {
         resultLength == 0
             ? ByteString.EMPTY
             : ByteString.copyFrom(buffer, resultOffset, resultLength));
+  }
+
+  private boolean hasDelete() {
+    int start = position;
+    while (hasNextEntry()
+        && (buffer[position] & ~EditFormat.USES_SERVER_TIMESTAMP) >= EntryType.PUT.getCode()) {
+      skipNextEntry();
+    }
+    boolean hasDelete = hasNextEntry() && buffer[position] != EntryType.GC_RULE_CHANGE.getCode();
+    position = start;
+    return hasDelete;
   }
 
   public boolean hasNextEntry() {

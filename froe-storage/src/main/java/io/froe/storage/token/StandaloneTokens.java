@@ -40,7 +40,25 @@ final class StandaloneTokens {
   }
 
   boolean containsToken(long clientId, long requestNumber) {
-    return tokenCount > 0 && times[findSlot(clientId, requestNumber)] != 0;
+    return findCreatedSeconds(clientId, requestNumber) >= 0;
+  }
+
+  /** Returns -1 if the set lacks the token. */
+  long findCreatedSeconds(long clientId, long requestNumber) {
+    return tokenCount == 0 ? -1 : getCreatedSeconds(findSlot(clientId, requestNumber));
+  }
+
+  /** Changes each creation time that equals {@code lastSeconds}, which none exceeds. */
+  void replaceTime(long lastSeconds, long newSeconds) {
+    if (lastCreatedSeconds == lastSeconds) {
+      lastCreatedSeconds = 0;
+      for (int slot = 0; slot < times.length; slot++) {
+        if (getCreatedSeconds(slot) == lastSeconds) {
+          times[slot] = (int) (newSeconds + 1);
+        }
+        lastCreatedSeconds = Math.max(lastCreatedSeconds, getCreatedSeconds(slot));
+      }
+    }
   }
 
   void addToken(long clientId, long requestNumber, long createdSeconds, boolean isDirty) {

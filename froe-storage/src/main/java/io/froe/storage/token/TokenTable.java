@@ -1,5 +1,6 @@
 package io.froe.storage.token;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -29,14 +30,21 @@ public final class TokenTable {
     /** The token is below its client's watermark. Whether it was applied is unknown. */
     SETTLED,
     /** The token is older than the expiry horizon. Whether it was applied is unknown. */
-    EXPIRED
+    EXPIRED,
+    /** The token marks a retry, which could undo a later delete of its row, or repeat its own. */
+    RETRIED_AFTER_DELETE
   }
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private final Map<Long, ClientHistory> historiesByClient = new HashMap<>();
   private final StandaloneTokens standaloneTokens = new StandaloneTokens();
+  private final RecentDeletes recentDeletes = new RecentDeletes();
   private long horizonSeconds;
+
+  /** The horizon of external tokens, which idle clients do not raise. At most the other one. */
+  private long externalHorizonSeconds;
+
   private boolean isHorizonDirty;
   private long memoryBytes;
   private long watermarkedBytes;
@@ -56,7 +64,22 @@ public final class TokenTable {
     if (standaloneTokens.containsToken(token.clientId(), token.requestNumber())) {
       return Status.APPLIED;
     }
-    return token.getCreatedSeconds() < horizonSeconds ? Status.EXPIRED : Status.NEW;
+    if (token.getRetryBucket() >= 0 && recentDeletes.containsBucket(token.getRetryBucket())) {
+      return Status.RETRIED_AFTER_DELETE;
+    }
+    return token.getCreatedSeconds() < (token.isExternal() ? externalHorizonSeconds : horizonSeconds)
+        ? Status.EXPIRED
+        : Status.NEW;
+  }
+
+  /** Returns whether the table has {@code token} with an earlier creation time. */
+  public boolean isRenewedBy(WriteToken token) {
+    long seconds = standaloneTokens.findCreatedSeconds(token.clientId(), token.requestNumber());
+    return seconds >= 0 && seconds < token.getCreatedSeconds();
+  }
+
+  public RecentDeletes getRecentDeletes() {
+    return recentDeletes;
   }
 
   /** Returns the result that was added with an {@link Status#APPLIED} token. */
@@ -92,7 +115,9 @@ public final class TokenTable {
   /** Adds the content of {@code other}. Its unflushed changes remain unflushed in this table. */
   public void mergeFrom(TokenTable other) {
     horizonSeconds = Math.max(horizonSeconds, other.horizonSeconds);
+    externalHorizonSeconds = Math.max(externalHorizonSeconds, other.externalHorizonSeconds);
     isHorizonDirty |= other.isHorizonDirty;
+    recentDeletes.getBuckets().mergeFrom(other.recentDeletes.getBuckets());
     other.historiesByClient.forEach(this::mergeHistory);
     standaloneTokens.mergeFrom(other.standaloneTokens);
   }
@@ -103,8 +128,10 @@ public final class TokenTable {
   public void expireTokens(long cutoffSeconds) {
     long standaloneHorizon = standaloneTokens.removeOlderTokens(cutoffSeconds);
     horizonSeconds = Math.max(horizonSeconds, standaloneHorizon);
+    externalHorizonSeconds = Math.max(externalHorizonSeconds, standaloneHorizon);
     isHorizonDirty |= standaloneHorizon > 0;
-    removeHistories(history -> history.getLastCreatedSeconds() < cutoffSeconds);
+    recentDeletes.getBuckets().removeOlderTokens(cutoffSeconds);
+    removeHistories(history -> history.getLastCreatedSeconds() < cutoffSeconds, /* isWindowEnd= */ true);
   }
 
   /**
@@ -112,16 +139,19 @@ public final class TokenTable {
    */
   public void expireIdleClients(long cutoffSeconds) {
     removeHistories(
-        history -> history.getWatermark() > 0 && history.getLastCreatedSeconds() < cutoffSeconds);
+        history -> history.getWatermark() > 0 && history.getLastCreatedSeconds() < cutoffSeconds, /* isWindowEnd= */ false);
   }
 
-  private void removeHistories(Predicate<ClientHistory> isExpired) {
+  private void removeHistories(Predicate<ClientHistory> isExpired, boolean isWindowEnd) {
     cachedHistory = null;
     for (Iterator<ClientHistory> iterator = historiesByClient.values().iterator();
         iterator.hasNext(); ) {
       ClientHistory history = iterator.next();
       if (isExpired.test(history)) {
         horizonSeconds = Math.max(horizonSeconds, history.getLastCreatedSeconds() + 1);
+        if (isWindowEnd) {
+          externalHorizonSeconds = Math.max(externalHorizonSeconds, history.getLastCreatedSeconds() + 1);
+        }
         isHorizonDirty |= history.isDirty;
         accountHistory(history, -1);
         iterator.remove();
@@ -131,13 +161,14 @@ public final class TokenTable {
 
   /** Returns a creation time above which every token is new to this table; 0 if it is empty. */
   public long getLastCreatedSeconds() {
+    long lastSeconds = Longs.max(horizonSeconds, standaloneTokens.getLastCreatedSeconds(), recentDeletes.getBuckets().getLastCreatedSeconds());
     return historiesByClient.values().stream()
         .mapToLong(ClientHistory::getLastCreatedSeconds)
-        .reduce(Math.max(horizonSeconds, standaloneTokens.getLastCreatedSeconds()), Math::max);
+        .reduce(lastSeconds, Math::max);
   }
 
   public long getMemoryBytes() {
-    return memoryBytes + standaloneTokens.getMemoryBytes();
+    return memoryBytes + standaloneTokens.getMemoryBytes() + recentDeletes.getBuckets().getMemoryBytes();
   }
 
   /** Returns the part of the memory that belongs to clients with a watermark. */
@@ -156,7 +187,9 @@ public final class TokenTable {
           }
         });
     standaloneTokens.moveChangesTo(changes.standaloneTokens);
+    recentDeletes.getBuckets().moveChangesTo(changes.recentDeletes.getBuckets());
     if (isHorizonDirty) {
+      changes.externalHorizonSeconds = externalHorizonSeconds;
       changes.horizonSeconds = horizonSeconds;
       isHorizonDirty = false;
     }
@@ -165,7 +198,7 @@ public final class TokenTable {
 
   /** Returns the stored form, which is empty if the table rejects no token. */
   public ByteString toByteString() {
-    if (historiesByClient.isEmpty() && standaloneTokens.isEmpty() && horizonSeconds == 0) {
+    if (historiesByClient.isEmpty() && standaloneTokens.isEmpty() && recentDeletes.getBuckets().isEmpty() && horizonSeconds == 0) {
       return ByteString.EMPTY;
     }
     ByteString.Output bytes = ByteString.newOutput();
@@ -179,6 +212,8 @@ public final class TokenTable {
         entry.getValue().writeTo(output);
       }
       standaloneTokens.writeTo(output);
+      output.writeUInt64NoTag(externalHorizonSeconds);
+      recentDeletes.getBuckets().writeTo(output);
       output.flush();
     } catch (IOException e) {
       throw new UncheckedIOException("writing a token table to memory failed", e);
@@ -203,9 +238,9 @@ public final class TokenTable {
     }
     CodedInputStream input = bytes.newCodedInput();
     int version = input.readUInt32();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new IOException(
-          "token table has version=" + version + ", expected version=" + FORMAT_VERSION);
+          "token table has version=" + version + ", expected 1 to " + FORMAT_VERSION);
     }
     table.horizonSeconds = input.readUInt64();
     for (int clientCount = input.readUInt32(); clientCount > 0; clientCount--) {
@@ -215,6 +250,10 @@ public final class TokenTable {
       table.mergeHistory(clientId, history);
     }
     table.standaloneTokens.readFrom(input, bytes.size(), isDirty);
+    table.externalHorizonSeconds = version == 1 ? table.horizonSeconds : input.readUInt64();
+    if (version > 1) {
+      table.recentDeletes.getBuckets().readFrom(input, bytes.size(), isDirty);
+    }
     return table;
   }
 

@@ -18,6 +18,8 @@ import java.nio.ByteBuffer;
  */
 public record WriteToken(
     long clientId, long requestNumber, long watermark, long createdMicros, long epochStamp) {
+  /** The client id of an unidentified retry is this plus its row's bucket. */
+  private static final long FIRST_RETRY_CLIENT_ID = 0x5245_5452_5900_0000L;
 
   /** Converts the opaque token of the Bigtable API, whose scope is one row. */
   public static WriteToken fromExternal(ByteString token, ByteString rowKey, long createdMicros) {
@@ -31,6 +33,25 @@ public record WriteToken(
                 .hash()
                 .asBytes());
     return new WriteToken(digest.getLong(), digest.getLong() >>> 1, 0, createdMicros, 0);
+  }
+
+  /**
+   * Returns this token for a write whose caller may have sent it before, without a token. A range
+   * refuses it if the row has had a delete recently.
+   */
+  public WriteToken markAsRetry(ByteString rowKey) {
+    int bucket = RecentDeletes.computeBucket(rowKey.toByteArray(), 0, rowKey.size());
+    return new WriteToken(FIRST_RETRY_CLIENT_ID + bucket, requestNumber, 0, createdMicros, 0);
+  }
+
+  /** Returns -1 unless the token is a result of {@link #markAsRetry}. */
+  int getRetryBucket() {
+    long bucket = clientId - FIRST_RETRY_CLIENT_ID;
+    return bucket >= 0 && bucket < RecentDeletes.BUCKET_COUNT ? (int) bucket : -1;
+  }
+
+  boolean isExternal() {
+    return watermark == 0 && epochStamp == 0;
   }
 
   /** Returns the creation time at the precision that is stored. */

@@ -41,11 +41,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RangeCompactionTest extends RangeTestBase {
   @Test
   void releasesInputsOnlyAfterTheirLastReader() throws Exception {
+    fixture.setSetting(RangeSettings.TOKEN_WINDOW, "10s");
     Range range = fixture.createRange();
     fixture.putRow(range, "a", "1");
     range.flush();
     try (RowCursor snapshot = openScan(range)) {
       fixture.mutateRow(range, "a", deleteRow());
+      // Within the window, a file would remain to record the delete.
+      simulation.runFor(Duration.ofSeconds(20));
       range.compact(true);
 
       assertThat(fixture.catalog.getRange(1).getFilesList()).isEmpty();

@@ -75,6 +75,41 @@ class RangeTokenTest extends RangeTestBase {
     assertThat(readCells(range, "d").get(0).value().toByteArray()).isEqualTo(Longs.toByteArray(5));
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void refusesAMarkedRetryAfterADeleteOfItsRowUntilTheWindowEnds(Transition transition)
+      throws Exception {
+    fixture.setSetting(RangeSettings.TOKEN_WINDOW, "60s");
+    Range range = fixture.createRange();
+    fixture.putRow(range, "a", "1");
+    fixture.mutateRow(range, "a", deleteRow());
+
+    range = applyTransition(range, transition);
+
+    assertRefusal(range, createRetryMark("a"), Code.UNKNOWN);
+    retryWrite(range, "b", createRetryMark("b"), setCell(1000, "2"));
+    simulation.runFor(Duration.ofSeconds(80));
+    retryWrite(range, "a", createRetryMark("a"), setCell(1000, "3"));
+    assertThat(scanValues(range)).containsExactly("a=3", "b=2");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keepsTheRenewalOfAToken(Transition transition) throws Exception {
+    fixture.setSetting(RangeSettings.TOKEN_WINDOW, "60s");
+    Range range = fixture.createRange();
+    retryWrite(range, "a", createExternalToken("a"), addToSum(1));
+    simulation.runFor(Duration.ofSeconds(50));
+    range.flush();
+    retryWrite(range, "a", createExternalToken("a"), addToSum(1));
+
+    range = applyTransition(range, transition);
+    simulation.runFor(Duration.ofSeconds(40));
+    retryWrite(range, "a", createExternalToken("a"), addToSum(1));
+
+    assertThat(readCells(range, "a").get(0).value().toByteArray()).isEqualTo(Longs.toByteArray(1));
+  }
+
   @Test
   void remembersTokenOfDeletedRowAfterCompaction() throws Exception {
     Range range = fixture.createRange();
@@ -312,6 +347,14 @@ class RangeTokenTest extends RangeTestBase {
                     : fixture.catalog.mergeRanges(ids.get(0), ids.get(1)));
       }
     };
+  }
+
+  private WriteToken createExternalToken(String key) {
+    return WriteToken.fromExternal(toBytes("12345678"), toBytes(key), simulation.getWallMicros());
+  }
+
+  private WriteToken createRetryMark(String key) {
+    return createExternalToken(key).markAsRetry(toBytes(key));
   }
 
   private void retryWrite(Range range, String key, WriteToken token, Mutation mutation)

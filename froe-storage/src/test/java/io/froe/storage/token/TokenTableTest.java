@@ -58,6 +58,30 @@ class TokenTableTest {
   }
 
   @Test
+  void acceptsOlderExternalTokensAfterForgettingAnIdleClient() throws IOException {
+    TokenTable table = new TokenTable();
+    WriteToken clientToken = createToken(1, 5, 5, 400);
+    addToken(table, clientToken, ByteString.EMPTY);
+    table.expireIdleClients(420);
+    TokenTable saved = TokenTable.parseFrom(table.takeChanges().toByteString());
+
+    assertThat(saved.getStatus(clientToken)).isEqualTo(Status.EXPIRED);
+    assertThat(saved.getStatus(createExternalToken(100))).isEqualTo(Status.NEW);
+  }
+
+  @Test
+  void appliesTheHorizonOfVersionOneToAllTokens() throws IOException {
+    TokenTable table = TokenTable.parseFrom(ByteString.fromHex("01640000"));
+
+    assertThat(table.getStatus(createExternalToken(99))).isEqualTo(Status.EXPIRED);
+    assertThat(table.getStatus(createExternalToken(100))).isEqualTo(Status.NEW);
+  }
+
+  private static WriteToken createExternalToken(long createdSeconds) {
+    return WriteToken.fromExternal(ByteString.EMPTY, ByteString.EMPTY, createdSeconds * 1_000_000);
+  }
+
+  @Test
   void growsWithRequestsInFlightAndNotWithWrites() {
     TokenTable table = new TokenTable();
     for (long number = 1000; number < 1_000_000; number += 200) {

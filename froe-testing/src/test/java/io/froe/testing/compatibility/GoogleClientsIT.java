@@ -159,7 +159,7 @@ final class GoogleClientsIT {
             "lost-responses",
             ClientTools.createTestCommand(LostResponseProgram.class, List.of()),
             Map.of(ENDPOINT_VARIABLE, getServerEndpoint()))) {
-      assertThat(program.waitForSuccess()).containsSubsequence("plain 12", "tokens 6");
+      assertThat(program.waitForSuccess()).containsSubsequence("plain UNKNOWN", "plain 6", "tokens 6").filteredOn(line -> line.startsWith("tokens")).hasSize(1);
     }
   }
 

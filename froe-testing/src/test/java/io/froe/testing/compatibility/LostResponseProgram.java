@@ -1,5 +1,7 @@
 package io.froe.testing.compatibility;
 
+import com.google.api.gax.rpc.ApiException;
+import com.google.cloud.bigtable.data.v2.models.MutateRowsException;
 import com.google.api.gax.grpc.GrpcCallContext;
 import com.google.api.gax.grpc.InstantiatingGrpcChannelProvider;
 import com.google.cloud.bigtable.admin.v2.BigtableTableAdminClient;
@@ -27,7 +29,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Adds 1 to a sum six times with Google's Java client while every first response is lost, without
- * and with the token interceptor, and prints both sums.
+ * and with the token interceptor, and prints the failures and both sums.
  */
 final class LostResponseProgram {
   private static final TableId TABLE = TableId.of("sums");
@@ -61,8 +63,8 @@ final class LostResponseProgram {
       BulkMutation bulk = BulkMutation.create(TABLE).add(rowKey, addition).add(rowKey, addition);
       // The second use of an object is a new write, and not a retry.
       for (int index = 0; index < 2; index++) {
-        client.mutateRow(single);
-        client.bulkMutateRows(bulk);
+        runWrite(rowKey, () -> client.mutateRow(single));
+        runWrite(rowKey, () -> client.bulkMutateRows(bulk));
       }
       long sum =
           client
@@ -73,6 +75,16 @@ final class LostResponseProgram {
               .asReadOnlyByteBuffer()
               .getLong();
       System.out.println(rowKey + " " + sum);
+    }
+  }
+
+  private static void runWrite(String rowKey, Runnable write) {
+    try {
+      write.run();
+    } catch (ApiException e) {
+      ApiException cause =
+          e instanceof MutateRowsException batch ? batch.getFailedMutations().get(0).getError() : e;
+      System.out.println(rowKey + " " + cause.getStatusCode().getCode());
     }
   }
 

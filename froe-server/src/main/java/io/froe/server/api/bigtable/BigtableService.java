@@ -1,5 +1,6 @@
 package io.froe.server.api.bigtable;
 
+import io.grpc.ServerInterceptors;
 import static io.froe.storage.edit.ApiLimits.MAX_MUTATION_COUNT;
 
 import com.google.bigtable.v2.BigtableGrpc;
@@ -68,8 +69,8 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
 
   /** Returns all methods; {@link #bindService} lacks ReadRows. */
   public ServerServiceDefinition createDefinition() {
-    return SerializedReadRows.replaceMethod(
-        UnsupportedCalls.bindService(this), this::readSerializedRows);
+    return ServerInterceptors.intercept(SerializedReadRows.replaceMethod(
+        UnsupportedCalls.bindService(this), this::readSerializedRows), new RetryMarker(environment), new StatusDeferrer());
   }
 
   @Override

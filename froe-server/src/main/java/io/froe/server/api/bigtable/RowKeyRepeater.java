@@ -18,9 +18,6 @@ import io.grpc.ServerCallHandler;
  * reject a row key inside a split value. Not thread-safe.
  */
 final class RowKeyRepeater extends SimpleForwardingServerCall<ReadRowsRequest, ByteString> {
-  private static final Metadata.Key<String> CLIENT_HEADER =
-      Metadata.Key.of("x-goog-api-client", Metadata.ASCII_STRING_MARSHALLER);
-
   private ByteString rowKey = ByteString.EMPTY;
 
   private RowKeyRepeater(ServerCall<ReadRowsRequest, ByteString> call) {
@@ -31,13 +28,7 @@ final class RowKeyRepeater extends SimpleForwardingServerCall<ReadRowsRequest, B
   static ServerCallHandler<ReadRowsRequest, ByteString> wrapHandler(
       ServerCallHandler<ReadRowsRequest, ByteString> handler) {
     return (call, headers) ->
-        handler.startCall(isPythonDataClient(headers) ? new RowKeyRepeater(call) : call, headers);
-  }
-
-  /** Its header is, for example, "gl-python/3.12.1 grpc/1.62.2 gccl/2.26.0-data-async". */
-  private static boolean isPythonDataClient(Metadata headers) {
-    String client = headers.get(CLIENT_HEADER);
-    return client != null && client.contains("gl-python/") && client.contains("-data");
+        handler.startCall(ClientLibrary.findLibrary(headers) == ClientLibrary.PYTHON_DATA ? new RowKeyRepeater(call) : call, headers);
   }
 
   @Override

@@ -1,5 +1,12 @@
 package io.froe.server.api.direct;
 
+import com.google.protobuf.ByteString;
+import com.google.bigtable.v2.Idempotency;
+import com.google.bigtable.v2.Mutation;
+import java.util.List;
+import io.froe.runtime.Environment;
+import com.google.common.primitives.Longs;
+import io.froe.storage.range.state.RangeTokens;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.common.math.LongMath;
 import com.google.protobuf.Timestamp;
@@ -9,10 +16,33 @@ import io.froe.storage.token.WriteToken;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the two forms of idempotency token in requests to the form that ranges log. */
-final class WriteTokens {
+public final class WriteTokens {
   private static final int MIN_EXTERNAL_TOKEN_BYTES = 8;
 
+  /** The prefixes of the tokens that mark retries. No caller's own token starts with them. */
+  private static final ByteString REPEATABLE_RETRY = ByteString.copyFromUtf8("\0froe-retry\0");
+
+  private static final ByteString UNREPEATABLE_RETRY = ByteString.copyFromUtf8("\0froe-retry\1");
+
   private WriteTokens() {}
+
+  /** Returns the token for a retry that has none, and whose earlier attempt may be applied. */
+  public static Idempotency createRetryMark(Environment environment, List<Mutation> mutations) {
+    ByteString prefix =
+        mutations.stream().allMatch(WriteTokens::isRepeatable)
+            ? REPEATABLE_RETRY
+            : UNREPEATABLE_RETRY;
+    return Idempotency.newBuilder()
+        .setToken(
+            prefix.concat(ByteString.copyFrom(Longs.toByteArray(environment.nextRandomLong()))))
+        .build();
+  }
+
+  private static boolean isRepeatable(Mutation mutation) {
+    return !mutation.hasAddToCell()
+        && !mutation.hasMergeToCell()
+        && mutation.getSetCell().getTimestampMicros() != -1;
+  }
 
   /** Returns the token at {@code index} in {@code run}, or null if it has none. */
   static @Nullable WriteToken findToken(TokenRun run, int index) {
@@ -29,7 +59,8 @@ final class WriteTokens {
   /** Converts the {@code idempotency} field. A token without a start time counts as new. */
   static WriteToken convertExternalToken(MutateRowsRequest.Entry entry, long nowMicros)
       throws InvalidRequestException {
-    int size = entry.getIdempotency().getToken().size();
+    ByteString bytes = entry.getIdempotency().getToken();
+    int size = bytes.size();
     if (size < MIN_EXTERNAL_TOKEN_BYTES) {
       throw InvalidRequestException.formatInvalidArgument(
           "idempotency.token has size=%d bytes, expected at least %d",
@@ -40,9 +71,13 @@ final class WriteTokens {
         LongMath.saturatedAdd(
             LongMath.saturatedMultiply(startTime.getSeconds(), 1_000_000),
             startTime.getNanos() / 1000);
-    return WriteToken.fromExternal(
-        entry.getIdempotency().getToken(),
+    if (bytes.startsWith(UNREPEATABLE_RETRY)) {
+      throw RangeTokens.createRetryRefusal("has an aggregate input or a server timestamp");
+    }
+    WriteToken token = WriteToken.fromExternal(
+        bytes,
         entry.getRowKey(),
         startMicros == 0 ? nowMicros : startMicros);
+    return bytes.startsWith(REPEATABLE_RETRY) ? token.markAsRetry(entry.getRowKey()) : token;
   }
 }

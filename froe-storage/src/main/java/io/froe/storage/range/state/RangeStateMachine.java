@@ -101,6 +101,11 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
         return WriteOutcome.NOT_READY;
       }
       if (token != null && tokens.findResult(token) != null) {
+        if (tokens.isRenewedBy(token)) {
+          // An edit without mutations restarts the window of a token that has no start time.
+          edit.beginEdit(rowKey, token, ByteString.EMPTY);
+          appendEdit(workspace, edit, 0);
+        }
         dependOnAppliedEdits(workspace);
         return WriteOutcome.ACCEPTED;
       }
@@ -465,9 +470,7 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
     EditReader reader = workspace.reader;
     reader.reset(record, edit.getOffset(), edit.getLength());
     timestamps.observeTimestamp(reader.getServerTimestamp());
-    if (reader.hasToken()) {
-      tokens.addToken(reader);
-    }
+    tokens.addToken(reader);
     layers.addEdit(workspace, edit);
     core.getKeySampler()
         .offerKey(lastCounter, record, reader.getRowOffset(), reader.getRowLength());

@@ -1,5 +1,7 @@
 package io.froe.storage.range.state;
 
+import java.util.function.LongSupplier;
+import io.froe.storage.range.context.TokenMemory;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import io.froe.storage.edit.EditReader;
@@ -20,6 +22,7 @@ public final class RangeTokens {
 
   private final RangeCore core;
   private final RangeContext context;
+  private final LongSupplier nowSeconds;
   private TokenTable table = new TokenTable();
   private long accountedBytes;
   private long accountedWatermarkedBytes;
@@ -30,6 +33,7 @@ public final class RangeTokens {
   RangeTokens(RangeCore core) {
     this.core = core;
     context = core.getContext();
+    nowSeconds = () -> Math.max(core.getTokenMicros(), context.getEnvironment().getWallMicros()) / MICROS_PER_SECOND;
     unloadedCreatedSeconds =
         core.getDescriptor().getFilesList().stream()
             .mapToLong(file -> file.getStatistics().getLastTokenSeconds())
@@ -58,6 +62,18 @@ public final class RangeTokens {
     }
   }
 
+  public static InvalidRequestException createRetryRefusal(String cause) {
+    return new InvalidRequestException(
+        Code.UNKNOWN,
+        "an earlier attempt of the write may have been applied; this retry was not, because it has"
+            + " no idempotency token and "
+            + cause);
+  }
+
+  boolean isRenewedBy(WriteToken token) {
+    return table.isRenewedBy(token);
+  }
+
   /** Returns whether {@code token} could be in a data file whose tokens the table lacks. */
   boolean mayBeOnlyInFiles(WriteToken token) {
     // The creation time of a token without a stamp may differ between attempts.
@@ -75,6 +91,9 @@ public final class RangeTokens {
     if (status == TokenTable.Status.APPLIED) {
       context.getEnvironment().reachProbe("token.duplicate");
       return table.getResult(token);
+    }
+    if (status == TokenTable.Status.RETRIED_AFTER_DELETE) {
+      throw createRetryRefusal("its row may have had a delete within token.window");
     }
     if (status != TokenTable.Status.NEW) {
       context.getEnvironment().reachProbe("token.rejected");
@@ -96,13 +115,19 @@ public final class RangeTokens {
     return null;
   }
 
+  /** Records the token and the deletes of an edit, of which nothing has been read. */
   void addToken(EditReader edit) {
-    edit.addTokenTo(table);
+    edit.addTokenTo(table, nowSeconds);
+    TokenMemory memory = context.getTokenMemory();
+    if (table.getMemoryBytes() > accountedBytes && memory.getUsedBytes() > memory.getMaxBytes() / 2) {
+      table.getRecentDeletes().mergeBuckets();
+    }
     updateAccounting();
   }
 
   void addTokens(TokenTable tokens) {
     table.mergeFrom(tokens);
+    table.getRecentDeletes().limitTimes(nowSeconds.getAsLong());
     updateAccounting();
   }
 
