@@ -79,6 +79,7 @@ final class FroeDaemons {
       boolean hasRanges = server.hasRanges();
       logger.info("Stopping after a signal: hasRanges={}", hasRanges);
       if (!hasRanges) {
+        server.markStopping();
         transport.finishIncomingCalls(timeout);
       }
     } catch (InterruptedException e) {

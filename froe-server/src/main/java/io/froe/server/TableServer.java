@@ -60,6 +60,7 @@ public final class TableServer {
   private final ClusterTransport transport;
   private final CoordinatorLocator locator;
   private volatile boolean isReady;
+  private volatile boolean isStopping;
   private volatile String exitToken = "";
   private volatile BooleanSupplier isEvicted = () -> false;
   private volatile BooleanSupplier hasRanges = () -> false;
@@ -109,6 +110,11 @@ public final class TableServer {
   /** Returns whether a coordinator has accepted the server, which then takes requests. */
   public boolean isReady() {
     return isReady;
+  }
+
+  /** Tells the coordinator that a closed port of this server is no partition. */
+  public void markStopping() {
+    isStopping = true;
   }
 
   /** Sets the secret with which another process may report the exit of this one. */
@@ -282,7 +288,7 @@ public final class TableServer {
     isEvicted = health::isEvicted;
     // A restarted server may still be evicted, and must not look ready until it knows.
     session.addConnectListener(() -> health.fetchVerdicts().thenRun(() -> isReady = true));
-    health.startReports(() -> exitToken);
+    health.startReports(() -> exitToken, () -> isStopping);
     worker.start(address);
     hosting.start(routingTable::apply);
     logger.info(

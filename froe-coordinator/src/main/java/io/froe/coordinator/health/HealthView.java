@@ -147,6 +147,7 @@ final class HealthView {
     witness.hostCpuLoad = report.getHostCpuLoad();
     witness.cpuUsage = report.getCpuUsage();
     witness.logBytesPerSecond = report.getLogBytesPerSecond();
+    witness.isStopping = report.getIsStopping();
     witness.hasCostlyWork = report.getHasCostlyWork();
     report.getPipelinesList().forEach(evidence -> pipelines.addEvidence(witness.id, evidence));
     witness.reportDelay = Duration.of(report.getReportDelayMicros(), ChronoUnit.MICROS);
@@ -154,7 +155,9 @@ final class HealthView {
     for (PeerEvidence evidence : report.getPeersList()) {
       ObservedServer peer = serversByIncarnation.get(evidence.getIncarnation());
       if (peer != null) {
-        links.addEvidence(witness.id, peer.id, evidence);
+        if (!peer.isStopping) {
+          links.addEvidence(witness.id, peer.id, evidence);
+        }
         witness.isCutOffFromDrain |=
             peer.drain != null && evidence.getHostSilenceMillis() >= BROKEN_LINK_SILENCE_MILLIS;
         if (evidence.hasPings()) {

@@ -44,6 +44,7 @@ final class ObservedServer {
   double hostCpuLoad;
   double logBytesPerSecond;
   boolean hasCostlyWork;
+  boolean isStopping;
   // A moving average, which follows a new hot range only after several seconds.
   double operationsPerSecond;
 

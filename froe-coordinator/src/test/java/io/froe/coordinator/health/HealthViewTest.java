@@ -1,5 +1,6 @@
 package io.froe.coordinator.health;
 
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.protocol.HealthReport;
@@ -27,6 +28,7 @@ final class HealthViewTest {
   private long nowNanos;
   private double slowHostCpuUsage = 1;
   private boolean hasCostlyWork;
+  private Consumer<HealthReport.Builder> reportEditor = report -> {};
 
   HealthViewTest() {
     Map<String, String> hostsByDataNode = new TreeMap<>();
@@ -65,6 +67,20 @@ final class HealthViewTest {
 
     hasCostlyWork = false;
     assertThat(runRounds(8, host -> host == 3)).contains("server-3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void evictsServerWithAClosedPortUnlessItIsStopping(boolean isStopping) {
+    reportEditor =
+        report ->
+            report.setIsStopping(isStopping && report.getIncarnation() == 4)
+                .getPeersBuilderList()
+                .stream()
+                .filter(peer -> peer.getIncarnation() == 4)
+                .forEach(peer -> peer.setFailedConnectCount(peer.getConnectCount()));
+
+    assertThat(runRounds(8, host -> false).contains("server-3")).isEqualTo(!isStopping);
   }
 
   @Test
@@ -128,6 +144,7 @@ final class HealthViewTest {
         .addPipelinesBuilder()
         .addAllDataNodes(pipeline.stream().map(peer -> "datanode-" + peer).toList())
         .setSyncs(drawLatency(isSlow.test(host) || pipeline.stream().anyMatch(isSlow::test)));
+    reportEditor.accept(report);
     return report.build();
   }
 

@@ -1,5 +1,6 @@
 package io.froe.server.health;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.ImmutableSet;
@@ -57,6 +58,7 @@ public final class HealthReporter {
   private final AtomicLong reportDelayNanos = new AtomicLong();
 
   private volatile HealthVerdicts verdicts = HealthVerdicts.getDefaultInstance();
+  private volatile BooleanSupplier isStopping = () -> false;
   private volatile Supplier<String> exitToken = () -> "";
   private volatile boolean hasReportFailed;
   private volatile double cpuUsage;
@@ -116,7 +118,8 @@ public final class HealthReporter {
   }
 
   /** {@code exitToken} supplies {@link HealthReport#getExitToken}. */
-  public void startReports(Supplier<String> exitToken) {
+  public void startReports(Supplier<String> exitToken, BooleanSupplier isStopping) {
+    this.isStopping = isStopping;
     this.exitToken = exitToken;
     intervalStartNanos = environment.getMonotonicNanos();
     environment.scheduleRepeatedly(PeerProbe.INTERVAL, this::runInterval);
@@ -181,6 +184,7 @@ public final class HealthReporter {
             .setHostCpuLoad(hostCpuLoad)
             .setReportDelayMicros(NANOSECONDS.toMicros(reportDelayNanos.getAndSet(0)))
             .setHasLogAdvanced(durablePosition > reportedDurablePosition)
+            .setIsStopping(isStopping.getAsBoolean())
             .setExitToken(exitToken.get())
             .setLogBytesPerSecond(logBytesPerSecond)
             .setHasCostlyWork(pacer.hasRecentWork())

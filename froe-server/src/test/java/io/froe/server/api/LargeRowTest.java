@@ -40,7 +40,12 @@ final class LargeRowTest {
 
   @BeforeEach
   void writeRows() throws IOException {
-    cluster = new ApiCluster(Map.of());
+    startCluster(Map.of());
+  }
+
+  private void startCluster(Map<String, String> settings) throws IOException {
+    values.clear();
+    cluster = new ApiCluster(settings);
     client = cluster.createClient(1);
     Random random = new Random(1);
     MutateRowRequest.Builder write = ApiCluster.createWrite("b").toBuilder().clearMutations();
@@ -111,6 +116,27 @@ final class LargeRowTest {
         .isEqualTo(Status.Code.UNAVAILABLE);
   }
 
+  @Test
+  void sendsARowAboveTheHardLimitBesideAnotherStream() throws IOException {
+    cluster.close();
+    startCluster(Map.of("api.scan-memory-fraction", "0.01"));
+    ByteString value = ByteString.copyFrom(new byte[2 << 20]);
+    cluster.simulation.await(
+        client.mutateRow(
+            ApiCluster.createWrite("a").toBuilder()
+                .addMutations(ApiCluster.createSetCell("f", "r", 0, value))
+                .build()));
+    PageCall otherCall = new PageCall("a");
+    cluster.simulation.runFor(Duration.ofMillis(100));
+    PageCall largeCall = new PageCall();
+    cluster.simulation.runFor(Duration.ofMillis(500));
+
+    for (PageCall call : List.of(otherCall, largeCall)) {
+      call.clientCall.request(Integer.MAX_VALUE);
+      assertThat(cluster.simulation.await(call.status).getCode()).isEqualTo(Status.Code.OK);
+    }
+  }
+
   private void assertHasAllValues(Row row) {
     List<ByteString> actualValues = new ArrayList<>();
     for (Column column : row.getFamilies(0).getColumnsList()) {
@@ -130,12 +156,16 @@ final class LargeRowTest {
     final CompletableFuture<Status> status = new CompletableFuture<>();
 
     PageCall() {
+      this("b");
+    }
+
+    PageCall(String rowKey) {
       clientCall.start(this, new Metadata());
       clientCall.sendMessage(
           RangeRequest.newBuilder()
               .setTableName(TABLE)
               .setScan(
-                  ScanRequest.newBuilder().addIntervals(KeyIntervals.createSingleRow(toBytes("b"))))
+                  ScanRequest.newBuilder().addIntervals(KeyIntervals.createSingleRow(toBytes(rowKey))))
               .build());
       clientCall.halfClose();
     }

@@ -1,5 +1,7 @@
 package io.froe.server.api.stream;
 
+import java.util.Collections;
+import java.util.Comparator;
 import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryPool;
@@ -17,7 +19,8 @@ import java.util.Map;
  * longest, so that slow clients cannot block fast ones.
  *
  * <p>Even a fast client makes its stream wait for a moment after each response. Such a stream is
- * evicted only at a multiple of the limit. Thread-safe.
+ * evicted only at a multiple of the limit. One large batch does not count towards that, because a
+ * client cannot resume within a row. Thread-safe.
  */
 public final class StalledScans {
   private static final Duration MIN_STALL = Duration.ofSeconds(1);
@@ -36,8 +39,9 @@ public final class StalledScans {
 
   private long totalRequestBytes;
   private boolean isCheckScheduled;
+  private long batchCount;
 
-  private record Stall(long bytes, long requestBytes, long startNanos) {}
+  private record Stall(long bytes, long requestBytes, long startNanos, long batchIndex) {}
 
   public StalledScans(Environment environment, MemoryPool memory) {
     this.environment = environment;
@@ -61,8 +65,10 @@ public final class StalledScans {
   /** Starts a stall of {@code stream}, which replaces its previous one. */
   void recordStall(PacedStream<?> stream, long bytes, long requestBytes) {
     synchronized (this) {
+      Stall previous = stallsByStream.get(stream);
+      long batchIndex = previous == null ? batchCount++ : previous.batchIndex;
       removeStream(stream);
-      stallsByStream.put(stream, new Stall(bytes, requestBytes, environment.getMonotonicNanos()));
+      stallsByStream.put(stream, new Stall(bytes, requestBytes, environment.getMonotonicNanos(), batchIndex));
       budget.addUsedBytes(bytes);
       totalRequestBytes += requestBytes;
     }
@@ -96,12 +102,18 @@ public final class StalledScans {
   private synchronized List<PacedStream<?>> takeEvictedStreams() {
     List<PacedStream<?>> streams = new ArrayList<>(0);
     Iterator<Map.Entry<PacedStream<?>, Stall>> oldestFirst = stallsByStream.entrySet().iterator();
-    while (getTotalBytes() > limitBytes && stallsByStream.size() > 1) {
+    while (getTotalBytes() > limitBytes && stallsByStream.size() > 1 && oldestFirst.hasNext()) {
       Map.Entry<PacedStream<?>, Stall> oldest = oldestFirst.next();
       long stallNanos = environment.getMonotonicNanos() - oldest.getValue().startNanos;
-      if (stallNanos < MIN_STALL.toNanos() && getTotalBytes() <= HARD_LIMIT_FACTOR * limitBytes) {
-        scheduleCheck();
-        break;
+      if (stallNanos < MIN_STALL.toNanos()) {
+        Stall exempt = findExemptStall();
+        if (getTotalBytes() - exempt.bytes <= HARD_LIMIT_FACTOR * limitBytes) {
+          scheduleCheck();
+          break;
+        }
+        if (oldest.getValue().equals(exempt)) {
+          continue;
+        }
       }
       streams.add(oldest.getKey());
       releaseStall(oldest.getValue());
@@ -130,6 +142,15 @@ public final class StalledScans {
   private void releaseStall(Stall stall) {
     budget.releaseBytes(stall.bytes);
     totalRequestBytes -= stall.requestBytes;
+  }
+
+  /** Returns the earliest batch of at least the mean size, so that one large row always ends. */
+  private Stall findExemptStall() {
+    long meanBytes = getTotalBytes() / stallsByStream.size();
+    return Collections.min(
+        stallsByStream.values(),
+        Comparator.comparing((Stall stall) -> stall.bytes < meanBytes)
+            .thenComparingLong(Stall::batchIndex));
   }
 
   private void scheduleCheck() {
