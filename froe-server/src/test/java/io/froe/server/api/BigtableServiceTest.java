@@ -349,6 +349,19 @@ final class BigtableServiceTest {
   }
 
   @Test
+  @ExpectedToFail(value = "journal/bug-retry-restores-overwritten-cell.md", withExceptions = AssertionError.class)
+  void doesNotRestoreAnOverwrittenValueForANumberedRetry() {
+    tryWrite(createRowWrite("h", SET_CELL));
+    tryWrite(createRowWrite("h", createSetCell("f", "q", 1000, toBytes("new"))));
+    headers.put("bigtable-attempt", "1");
+
+    tryWrite(createRowWrite("h", SET_CELL));
+
+    ReadRowsResponse row = executeCall(BigtableGrpc.getReadRowsMethod(), FULL_SCAN).responses.get(0);
+    assertThat(row.getChunks(0).getValue()).isEqualTo(toBytes("new"));
+  }
+
+  @Test
   void sendsTheClassicPythonClientNoStatusBeforeTheLast() {
     headers.put("x-goog-api-client", "gl-python/3.12.1 grpc/1.62.2 gccl/2.26.0");
     cluster.assignRange(1, 1, /* isRecovering= */ true);
