@@ -1,6 +1,5 @@
 package io.froe.coordinator.health;
 
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.protocol.HealthReport;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -74,7 +74,8 @@ final class HealthViewTest {
   void evictsServerWithAClosedPortUnlessItIsStopping(boolean isStopping) {
     reportEditor =
         report ->
-            report.setIsStopping(isStopping && report.getIncarnation() == 4)
+            report
+                .setIsStopping(isStopping && report.getIncarnation() == 4)
                 .getPeersBuilderList()
                 .stream()
                 .filter(peer -> peer.getIncarnation() == 4)

@@ -1,11 +1,5 @@
 package io.froe.server.api;
 
-import java.util.HashMap;
-import com.google.bigtable.v2.Mutation;
-import com.google.bigtable.v2.MutateRowsRequest;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.froe.server.api.ApiCluster.TABLE;
 import static io.froe.server.api.ApiCluster.createBatch;
 import static io.froe.server.api.ApiCluster.createSetCell;
@@ -23,7 +17,9 @@ import com.google.bigtable.v2.CheckAndMutateRowRequest;
 import com.google.bigtable.v2.ExecuteQueryRequest;
 import com.google.bigtable.v2.Idempotency;
 import com.google.bigtable.v2.MutateRowRequest;
+import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.MutateRowsResponse;
+import com.google.bigtable.v2.Mutation;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.ReadRowsResponse;
 import com.google.bigtable.v2.ReadRowsResponse.CellChunk;
@@ -53,6 +49,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -61,6 +58,9 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The Bigtable API as a third-party client sees it. Every call goes to server 0. */
 final class BigtableServiceTest {
@@ -337,7 +337,9 @@ final class BigtableServiceTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-python-retry-applies-twice.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-python-retry-applies-twice.md",
+      withExceptions = AssertionError.class)
   void doesNotRestoreADeletedValueForARetryOfThePythonClient() {
     headers.put("x-goog-api-client", "gl-python/3.12.1 grpc/1.62.2 gccl/2.26.0-data-async");
     tryWrite(createRowWrite("h", SET_CELL));
@@ -349,7 +351,9 @@ final class BigtableServiceTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-retry-restores-overwritten-cell.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bug-retry-restores-overwritten-cell.md",
+      withExceptions = AssertionError.class)
   void doesNotRestoreAnOverwrittenValueForANumberedRetry() {
     tryWrite(createRowWrite("h", SET_CELL));
     tryWrite(createRowWrite("h", createSetCell("f", "q", 1000, toBytes("new"))));
@@ -357,7 +361,8 @@ final class BigtableServiceTest {
 
     tryWrite(createRowWrite("h", SET_CELL));
 
-    ReadRowsResponse row = executeCall(BigtableGrpc.getReadRowsMethod(), FULL_SCAN).responses.get(0);
+    ReadRowsResponse row =
+        executeCall(BigtableGrpc.getReadRowsMethod(), FULL_SCAN).responses.get(0);
     assertThat(row.getChunks(0).getValue()).isEqualTo(toBytes("new"));
   }
 
@@ -638,7 +643,9 @@ final class BigtableServiceTest {
     @Override
     public void onClose(Status finalStatus, Metadata trailers) {
       status = finalStatus;
-      trailers.keys().stream().filter(name -> name.startsWith("x-goog-cbt-cookie")).forEach(name -> cookies.put(name, trailers.get(createKey(name))));
+      trailers.keys().stream()
+          .filter(name -> name.startsWith("x-goog-cbt-cookie"))
+          .forEach(name -> cookies.put(name, trailers.get(createKey(name))));
     }
 
     Status awaitStatus() {

@@ -165,7 +165,8 @@ final class LargeRowTest {
           RangeRequest.newBuilder()
               .setTableName(TABLE)
               .setScan(
-                  ScanRequest.newBuilder().addIntervals(KeyIntervals.createSingleRow(toBytes(rowKey))))
+                  ScanRequest.newBuilder()
+                      .addIntervals(KeyIntervals.createSingleRow(toBytes(rowKey))))
               .build());
       clientCall.halfClose();
     }

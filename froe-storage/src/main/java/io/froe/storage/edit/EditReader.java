@@ -1,7 +1,5 @@
 package io.froe.storage.edit;
 
-import io.froe.storage.token.RecentDeletes;
-import java.util.function.LongSupplier;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -12,7 +10,9 @@ import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.EntryEncoder;
 import io.froe.storage.cell.EntryType;
 import io.froe.storage.cell.Sequence;
+import io.froe.storage.token.RecentDeletes;
 import io.froe.storage.token.TokenTable;
+import java.util.function.LongSupplier;
 
 /**
  * Turns log records into entries, with no allocation. The write path and recovery both use it, so a

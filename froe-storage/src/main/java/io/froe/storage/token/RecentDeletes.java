@@ -1,9 +1,6 @@
 package io.froe.storage.token;
 
 import com.google.common.hash.Hashing;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
-import java.io.IOException;
 
 /**
  * The rows of one range that had a delete within the token window, as hash buckets with the time of

@@ -67,7 +67,8 @@ public final class TokenTable {
     if (token.getRetryBucket() >= 0 && recentDeletes.containsBucket(token.getRetryBucket())) {
       return Status.RETRIED_AFTER_DELETE;
     }
-    return token.getCreatedSeconds() < (token.isExternal() ? externalHorizonSeconds : horizonSeconds)
+    return token.getCreatedSeconds()
+            < (token.isExternal() ? externalHorizonSeconds : horizonSeconds)
         ? Status.EXPIRED
         : Status.NEW;
   }
@@ -131,7 +132,8 @@ public final class TokenTable {
     externalHorizonSeconds = Math.max(externalHorizonSeconds, standaloneHorizon);
     isHorizonDirty |= standaloneHorizon > 0;
     recentDeletes.getBuckets().removeOlderTokens(cutoffSeconds);
-    removeHistories(history -> history.getLastCreatedSeconds() < cutoffSeconds, /* isWindowEnd= */ true);
+    removeHistories(
+        history -> history.getLastCreatedSeconds() < cutoffSeconds, /* isWindowEnd= */ true);
   }
 
   /**
@@ -139,7 +141,8 @@ public final class TokenTable {
    */
   public void expireIdleClients(long cutoffSeconds) {
     removeHistories(
-        history -> history.getWatermark() > 0 && history.getLastCreatedSeconds() < cutoffSeconds, /* isWindowEnd= */ false);
+        history -> history.getWatermark() > 0 && history.getLastCreatedSeconds() < cutoffSeconds,
+        /* isWindowEnd= */ false);
   }
 
   private void removeHistories(Predicate<ClientHistory> isExpired, boolean isWindowEnd) {
@@ -150,7 +153,8 @@ public final class TokenTable {
       if (isExpired.test(history)) {
         horizonSeconds = Math.max(horizonSeconds, history.getLastCreatedSeconds() + 1);
         if (isWindowEnd) {
-          externalHorizonSeconds = Math.max(externalHorizonSeconds, history.getLastCreatedSeconds() + 1);
+          externalHorizonSeconds =
+              Math.max(externalHorizonSeconds, history.getLastCreatedSeconds() + 1);
         }
         isHorizonDirty |= history.isDirty;
         accountHistory(history, -1);
@@ -161,14 +165,20 @@ public final class TokenTable {
 
   /** Returns a creation time above which every token is new to this table; 0 if it is empty. */
   public long getLastCreatedSeconds() {
-    long lastSeconds = Longs.max(horizonSeconds, standaloneTokens.getLastCreatedSeconds(), recentDeletes.getBuckets().getLastCreatedSeconds());
+    long lastSeconds =
+        Longs.max(
+            horizonSeconds,
+            standaloneTokens.getLastCreatedSeconds(),
+            recentDeletes.getBuckets().getLastCreatedSeconds());
     return historiesByClient.values().stream()
         .mapToLong(ClientHistory::getLastCreatedSeconds)
         .reduce(lastSeconds, Math::max);
   }
 
   public long getMemoryBytes() {
-    return memoryBytes + standaloneTokens.getMemoryBytes() + recentDeletes.getBuckets().getMemoryBytes();
+    return memoryBytes
+        + standaloneTokens.getMemoryBytes()
+        + recentDeletes.getBuckets().getMemoryBytes();
   }
 
   /** Returns the part of the memory that belongs to clients with a watermark. */
@@ -198,7 +208,10 @@ public final class TokenTable {
 
   /** Returns the stored form, which is empty if the table rejects no token. */
   public ByteString toByteString() {
-    if (historiesByClient.isEmpty() && standaloneTokens.isEmpty() && recentDeletes.getBuckets().isEmpty() && horizonSeconds == 0) {
+    if (historiesByClient.isEmpty()
+        && standaloneTokens.isEmpty()
+        && recentDeletes.getBuckets().isEmpty()
+        && horizonSeconds == 0) {
       return ByteString.EMPTY;
     }
     ByteString.Output bytes = ByteString.newOutput();

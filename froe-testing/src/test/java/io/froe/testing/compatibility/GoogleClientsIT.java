@@ -159,7 +159,10 @@ final class GoogleClientsIT {
             "lost-responses",
             ClientTools.createTestCommand(LostResponseProgram.class, List.of()),
             Map.of(ENDPOINT_VARIABLE, getServerEndpoint()))) {
-      assertThat(program.waitForSuccess()).containsSubsequence("plain UNKNOWN", "plain 6", "tokens 6").filteredOn(line -> line.startsWith("tokens")).hasSize(1);
+      assertThat(program.waitForSuccess())
+          .containsSubsequence("plain UNKNOWN", "plain 6", "tokens 6")
+          .filteredOn(line -> line.startsWith("tokens"))
+          .hasSize(1);
     }
   }
 

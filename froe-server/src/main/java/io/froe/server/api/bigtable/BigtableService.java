@@ -1,6 +1,5 @@
 package io.froe.server.api.bigtable;
 
-import io.grpc.ServerInterceptors;
 import static io.froe.storage.edit.ApiLimits.MAX_MUTATION_COUNT;
 
 import com.google.bigtable.v2.BigtableGrpc;
@@ -33,6 +32,7 @@ import io.froe.server.api.stream.PacedStream;
 import io.froe.server.api.stream.StalledScans;
 import io.froe.transport.CallerConfirmer;
 import io.froe.transport.CallerLease;
+import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -69,8 +69,11 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
 
   /** Returns all methods; {@link #bindService} lacks ReadRows. */
   public ServerServiceDefinition createDefinition() {
-    return ServerInterceptors.intercept(SerializedReadRows.replaceMethod(
-        UnsupportedCalls.bindService(this), this::readSerializedRows), new RetryMarker(environment), new StatusDeferrer());
+    return ServerInterceptors.intercept(
+        SerializedReadRows.replaceMethod(
+            UnsupportedCalls.bindService(this), this::readSerializedRows),
+        new RetryMarker(environment),
+        new StatusDeferrer());
   }
 
   @Override

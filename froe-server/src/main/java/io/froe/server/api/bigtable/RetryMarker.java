@@ -48,17 +48,7 @@ final class RetryMarker implements ServerInterceptor {
       return next.startCall(call, headers);
     }
     if (attempt == 0 || attempt.toString().equals(headers.get(ANSWERED_COUNT_COOKIE))) {
-      return next.startCall(
-          new SimpleForwardingServerCall<>(call) {
-            @Override
-            public void close(Status status, Metadata trailers) {
-              if (status.isOk() || status.getCode() == Status.Code.UNAVAILABLE) {
-                trailers.put(ANSWERED_COUNT_COOKIE, Integer.toString(attempt + 1));
-              }
-              super.close(status, trailers);
-            }
-          },
-          headers);
+      return next.startCall(new CookieCall<>(call, attempt + 1), headers);
     }
     RetryCall<Q, R> retry = new RetryCall<>(call);
     return new SimpleForwardingServerCallListener<>(next.startCall(retry, headers)) {
@@ -72,6 +62,35 @@ final class RetryMarker implements ServerInterceptor {
   /** Returns whether a write with a token gets {@code code} if it may have been applied. */
   private static boolean isOutcomeUnknown(int code) {
     return code == Code.DEADLINE_EXCEEDED_VALUE;
+  }
+
+  /** Sends the cookie with a refusal that the client will retry. */
+  private static final class CookieCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
+    private final int answeredCount;
+    private boolean hasRefusedEntry;
+
+    CookieCall(ServerCall<Q, R> call, int answeredCount) {
+      super(call);
+      this.answeredCount = answeredCount;
+    }
+
+    @Override
+    public void sendMessage(R message) {
+      if (message instanceof MutateRowsResponse response) {
+        hasRefusedEntry |=
+            response.getEntriesList().stream()
+                .anyMatch(entry -> entry.getStatus().getCode() == Code.UNAVAILABLE_VALUE);
+      }
+      super.sendMessage(message);
+    }
+
+    @Override
+    public void close(Status status, Metadata trailers) {
+      if (hasRefusedEntry || status.getCode() == Status.Code.UNAVAILABLE) {
+        trailers.put(ANSWERED_COUNT_COOKIE, Integer.toString(answeredCount));
+      }
+      super.close(status, trailers);
+    }
   }
 
   @SuppressWarnings("unchecked") // Each changed message has the type of its original.

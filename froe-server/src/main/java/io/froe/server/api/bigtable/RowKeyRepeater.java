@@ -6,7 +6,6 @@ import com.google.bigtable.v2.ReadRowsResponse.CellChunk;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
-import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 
@@ -28,7 +27,11 @@ final class RowKeyRepeater extends SimpleForwardingServerCall<ReadRowsRequest, B
   static ServerCallHandler<ReadRowsRequest, ByteString> wrapHandler(
       ServerCallHandler<ReadRowsRequest, ByteString> handler) {
     return (call, headers) ->
-        handler.startCall(ClientLibrary.findLibrary(headers) == ClientLibrary.PYTHON_DATA ? new RowKeyRepeater(call) : call, headers);
+        handler.startCall(
+            ClientLibrary.findLibrary(headers) == ClientLibrary.PYTHON_DATA
+                ? new RowKeyRepeater(call)
+                : call,
+            headers);
   }
 
   @Override

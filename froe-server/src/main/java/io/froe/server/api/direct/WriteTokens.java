@@ -1,18 +1,18 @@
 package io.froe.server.api.direct;
 
-import com.google.protobuf.ByteString;
 import com.google.bigtable.v2.Idempotency;
-import com.google.bigtable.v2.Mutation;
-import java.util.List;
-import io.froe.runtime.Environment;
-import com.google.common.primitives.Longs;
-import io.froe.storage.range.state.RangeTokens;
 import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.bigtable.v2.Mutation;
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Timestamp;
 import io.froe.protocol.TokenRun;
+import io.froe.runtime.Environment;
 import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.range.state.RangeTokens;
 import io.froe.storage.token.WriteToken;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the two forms of idempotency token in requests to the form that ranges log. */
@@ -74,10 +74,9 @@ public final class WriteTokens {
     if (bytes.startsWith(UNREPEATABLE_RETRY)) {
       throw RangeTokens.createRetryRefusal("has an aggregate input or a server timestamp");
     }
-    WriteToken token = WriteToken.fromExternal(
-        bytes,
-        entry.getRowKey(),
-        startMicros == 0 ? nowMicros : startMicros);
+    WriteToken token =
+        WriteToken.fromExternal(
+            bytes, entry.getRowKey(), startMicros == 0 ? nowMicros : startMicros);
     return bytes.startsWith(REPEATABLE_RETRY) ? token.markAsRetry(entry.getRowKey()) : token;
   }
 }

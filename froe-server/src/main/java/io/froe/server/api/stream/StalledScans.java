@@ -1,7 +1,5 @@
 package io.froe.server.api.stream;
 
-import java.util.Collections;
-import java.util.Comparator;
 import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryPool;
@@ -9,6 +7,8 @@ import io.froe.runtime.memory.MemoryUse;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,7 +68,8 @@ public final class StalledScans {
       Stall previous = stallsByStream.get(stream);
       long batchIndex = previous == null ? batchCount++ : previous.batchIndex;
       removeStream(stream);
-      stallsByStream.put(stream, new Stall(bytes, requestBytes, environment.getMonotonicNanos(), batchIndex));
+      stallsByStream.put(
+          stream, new Stall(bytes, requestBytes, environment.getMonotonicNanos(), batchIndex));
       budget.addUsedBytes(bytes);
       totalRequestBytes += requestBytes;
     }

@@ -1,14 +1,14 @@
 package io.froe.storage.range.state;
 
-import java.util.function.LongSupplier;
-import io.froe.storage.range.context.TokenMemory;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.context.RangeContext;
+import io.froe.storage.range.context.TokenMemory;
 import io.froe.storage.token.TokenTable;
 import io.froe.storage.token.WriteToken;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,10 @@ public final class RangeTokens {
   RangeTokens(RangeCore core) {
     this.core = core;
     context = core.getContext();
-    nowSeconds = () -> Math.max(core.getTokenMicros(), context.getEnvironment().getWallMicros()) / MICROS_PER_SECOND;
+    nowSeconds =
+        () ->
+            Math.max(core.getTokenMicros(), context.getEnvironment().getWallMicros())
+                / MICROS_PER_SECOND;
     unloadedCreatedSeconds =
         core.getDescriptor().getFilesList().stream()
             .mapToLong(file -> file.getStatistics().getLastTokenSeconds())
@@ -119,7 +122,8 @@ public final class RangeTokens {
   void addToken(EditReader edit) {
     edit.addTokenTo(table, nowSeconds);
     TokenMemory memory = context.getTokenMemory();
-    if (table.getMemoryBytes() > accountedBytes && memory.getUsedBytes() > memory.getMaxBytes() / 2) {
+    if (table.getMemoryBytes() > accountedBytes
+        && memory.getUsedBytes() > memory.getMaxBytes() / 2) {
       table.getRecentDeletes().mergeBuckets();
     }
     updateAccounting();
