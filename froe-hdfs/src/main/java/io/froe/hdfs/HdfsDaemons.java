@@ -1,5 +1,6 @@
 package io.froe.hdfs;
 
+import io.froe.hdfs.datanode.SmallBlockVolumePolicy;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Joiner;
@@ -209,6 +210,7 @@ public final class HdfsDaemons {
         hostName.isEmpty() ? settings.get(RuntimeSettings.NODE_HOST) : hostName);
     // Unlike the NameNode, the DataNode does not decode the escapes of a URI.
     setDefault("dfs.datanode.data.dir", directory.resolve("blocks").toString());
+    setDefault("dfs.datanode.fsdataset.volume.choosing.policy", SmallBlockVolumePolicy.class.getName());
     setDefault("dfs.datanode.fsdataset.factory", GuardedDatasetFactory.class.getName());
     setDefault(
         GuardedDatasetFactory.SYNCED_LENGTH_DIRECTORY,

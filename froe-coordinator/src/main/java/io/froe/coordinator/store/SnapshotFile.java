@@ -70,7 +70,7 @@ final class SnapshotFile {
 
   private static long writeChunks(
       FileStore fileStore, String path, List<SnapshotChunk.Builder> chunks) throws IOException {
-    WritableFile file = fileStore.createDataFile(path);
+    WritableFile file = fileStore.createCatalogFile(path);
     try {
       long length = 0;
       for (SnapshotChunk.Builder chunk : chunks) {

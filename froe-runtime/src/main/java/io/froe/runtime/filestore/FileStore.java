@@ -34,6 +34,11 @@ public interface FileStore {
   /** Creates a file of any length that is synced by its close. The parent must exist. */
   WritableFile createDataFile(String path) throws IOException;
 
+  /** Like {@link #createDataFile}, but needs little free space, because deletions wait for it. */
+  default WritableFile createCatalogFile(String path) throws IOException {
+    return createDataFile(path);
+  }
+
   /**
    * Creates a log file on exactly {@code nodes}, healthy or not, so that its syncs measure them.
    */

@@ -66,6 +66,7 @@ public final class HdfsFileStore implements FileStore, Closeable {
   private static final int LOCAL_OPEN_THREAD_COUNT = 16;
   private static final int HEAP_BYTES_PER_PACKET_BYTE = 8192;
   private static final long BLOCK_SIZE_UNIT = 1 << 20;
+  public static final long CATALOG_BLOCK_SIZE = 4 << 20;
   private static final long MIN_DATA_BLOCK_SIZE = 64 << 20;
 
   private final Closer closer = Closer.create();
@@ -198,11 +199,20 @@ public final class HdfsFileStore implements FileStore, Closeable {
 
   @Override
   public WritableFile createDataFile(String path) throws IOException {
+    return createMonitoredFile(path, dataBlockSize);
+  }
+
+  @Override
+  public WritableFile createCatalogFile(String path) throws IOException {
+    return createMonitoredFile(path, CATALOG_BLOCK_SIZE);
+  }
+
+  private WritableFile createMonitoredFile(String path, long blockSize) throws IOException {
     PlacementPreference preference =
         new PlacementPreference(writerHost, writerRack, Set.of(), /* prefersLocal= */ true);
-    List<DatanodeInfo> nodes = placer.chooseNodes(preference, dataBlockSize);
+    List<DatanodeInfo> nodes = placer.chooseNodes(preference, blockSize);
     HdfsWritableFile file =
-        createFile(dataClient, resolvePath(path), nodes, dataBlockSize, Long.MAX_VALUE);
+        createFile(dataClient, resolvePath(path), nodes, blockSize, Long.MAX_VALUE);
     return new MonitoredDataFile(resolvePath(path), file, prober, writeExecutor, responseTimeout);
   }
 

@@ -1,5 +1,7 @@
 package io.froe.testing.filestore;
 
+import io.froe.storage.filestore.HdfsSettings;
+import io.froe.storage.filestore.HdfsFileStore;
 import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -191,10 +193,10 @@ class ReplicaFenceIT {
   @Test
   void reportsTheWrittenLengthOfTruncatedFinalizedReplicasAfterAReboot() throws IOException {
     String path = "/finalized";
-    writeLogFile(path).close();
-    Polling.waitUntil(
-        "the replicas are reported", TIMEOUT, () -> hdfs.findReplicaNodes(path).size() == 3);
+    WritableFile file = writeLogFile(path);
+    // This handle has the NameNode's length of the open file.
     LogReplica replica = findReplica(path, 0);
+    file.close();
     Path blockFile = findBlockFiles(path).get(0);
     hdfs.killNodes(getDataNodes().subList(0, 1));
     FileUtils.deleteDirectory(hdfs.cluster.getSyncedLengthDirectory().toFile());
@@ -268,6 +270,21 @@ class ReplicaFenceIT {
       Polling.waitUntil(
           "the replica is replaced", TIMEOUT, () -> blockFile.toFile().length() == SYNCED_LENGTH);
       assertThat(blockFile).hasBinaryContent(Arrays.copyOf(CONTENT, SYNCED_LENGTH));
+    }
+  }
+
+  @Test
+  void writesACatalogFileWithoutRoomForADataBlock() throws IOException {
+    try (HdfsFileStore store = HdfsFileStore.connect(hdfs.settings.withValue(HdfsSettings.DATA_BLOCK_SIZE, "1000000GB"))) {
+      assertThatThrownBy(() -> store.createDataFile("/full")).hasMessageContaining("with room");
+
+      WritableFile file = store.createCatalogFile("/full");
+      file.write(CONTENT, 0, 8 << 20);
+      file.close();
+
+      ReadableFile storedFile = store.openFile("/full");
+      assertThat(storedFile.getLength()).isEqualTo(8 << 20);
+      assertContent(storedFile);
     }
   }
 
