@@ -1,6 +1,5 @@
 package io.froe.hdfs;
 
-import io.froe.hdfs.datanode.SmallBlockVolumePolicy;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Joiner;
@@ -9,6 +8,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.hdfs.datanode.DataNodeExtensionService;
 import io.froe.hdfs.datanode.GuardedDatasetFactory;
+import io.froe.hdfs.datanode.SmallBlockVolumePolicy;
 import io.froe.hdfs.journalnode.JournalNodeClient;
 import io.froe.hdfs.journalnode.JournalServer;
 import io.froe.hdfs.namenode.EpochMonitor;
@@ -210,7 +210,8 @@ public final class HdfsDaemons {
         hostName.isEmpty() ? settings.get(RuntimeSettings.NODE_HOST) : hostName);
     // Unlike the NameNode, the DataNode does not decode the escapes of a URI.
     setDefault("dfs.datanode.data.dir", directory.resolve("blocks").toString());
-    setDefault("dfs.datanode.fsdataset.volume.choosing.policy", SmallBlockVolumePolicy.class.getName());
+    setDefault(
+        "dfs.datanode.fsdataset.volume.choosing.policy", SmallBlockVolumePolicy.class.getName());
     setDefault("dfs.datanode.fsdataset.factory", GuardedDatasetFactory.class.getName());
     setDefault(
         GuardedDatasetFactory.SYNCED_LENGTH_DIRECTORY,

@@ -1,7 +1,8 @@
 package io.froe.hdfs.datanode;
 
-import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_KEY;
 import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_DEFAULT;
+import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_KEY;
+
 import io.froe.storage.filestore.HdfsFileStore;
 import java.io.IOException;
 import java.util.List;
@@ -13,13 +14,17 @@ import org.apache.hadoop.hdfs.server.datanode.fsdataset.RoundRobinVolumeChoosing
  * Lets small blocks use the space that HDFS keeps free on each disk, so that a full cluster can
  * write the catalog files that precede a deletion. Hadoop creates it by reflection.
  */
-public final class SmallBlockVolumePolicy<V extends FsVolumeSpi> extends RoundRobinVolumeChoosingPolicy<V> {
+public final class SmallBlockVolumePolicy<V extends FsVolumeSpi>
+    extends RoundRobinVolumeChoosingPolicy<V> {
   private volatile long marginBytes;
 
   @Override
   public synchronized void setConf(Configuration configuration) {
     super.setConf(configuration);
-    marginBytes = configuration.getLong(DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_KEY, DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_DEFAULT);
+    marginBytes =
+        configuration.getLong(
+            DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_KEY,
+            DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_DEFAULT);
   }
 
   @Override

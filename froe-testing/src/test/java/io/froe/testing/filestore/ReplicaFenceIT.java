@@ -1,7 +1,5 @@
 package io.froe.testing.filestore;
 
-import io.froe.storage.filestore.HdfsSettings;
-import io.froe.storage.filestore.HdfsFileStore;
 import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +15,8 @@ import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.ReplicaReport;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.runtime.process.Polling;
+import io.froe.storage.filestore.HdfsFileStore;
+import io.froe.storage.filestore.HdfsSettings;
 import io.froe.testing.cluster.StalledDiskPlugin;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -275,7 +275,8 @@ class ReplicaFenceIT {
 
   @Test
   void writesACatalogFileWithoutRoomForADataBlock() throws IOException {
-    try (HdfsFileStore store = HdfsFileStore.connect(hdfs.settings.withValue(HdfsSettings.DATA_BLOCK_SIZE, "1000000GB"))) {
+    try (HdfsFileStore store =
+        HdfsFileStore.connect(hdfs.settings.withValue(HdfsSettings.DATA_BLOCK_SIZE, "1000000GB"))) {
       assertThatThrownBy(() -> store.createDataFile("/full")).hasMessageContaining("with room");
 
       WritableFile file = store.createCatalogFile("/full");
