@@ -14,6 +14,9 @@ public final class ClusterClock {
   /** A larger lag of the retention time means a long outage, or that all clocks are wrong. */
   public static final Duration MAX_RETENTION_LAG = Duration.ofHours(1);
 
+  /** Covers a takeover. It also bounds how early wrong clocks can make a compaction discard. */
+  private static final long MAX_CATCH_UP_MICROS = 60_000_000;
+
   private final Environment environment;
 
   /** The last confirmed time minus the monotonic time. */
@@ -24,23 +27,31 @@ public final class ClusterClock {
 
   public ClusterClock(Environment environment) {
     this.environment = environment;
-    retentionClock = new RetentionClock(environment, environment.getWallMicros());
+    retentionClock = new RetentionClock(environment, environment.getWallMicros(), MAX_CATCH_UP_MICROS);
   }
 
   /** Accepts the times of a coordinator's message, which are 0 if too few servers confirm one. */
   public void setClusterTime(long clusterMicros, long retentionMicros) {
     if (clusterMicros != 0) {
       if (offsetMicros == null) {
-        retentionClock = new RetentionClock(environment, retentionMicros);
+        retentionClock = new RetentionClock(environment, retentionMicros, MAX_CATCH_UP_MICROS);
       } else {
+        retentionClock.limitTime(clusterMicros + TOLERANCE_MICROS);
         retentionClock.acceptTime(retentionMicros);
       }
       offsetMicros = clusterMicros - environment.getMonotonicNanos() / 1000;
+      isUnconfirmed = false;
+    } else if (offsetMicros == null) {
+      isUnconfirmed = true;
     }
-    isUnconfirmed = offsetMicros == null;
   }
 
-  /** Returns whether coordinators have sent messages, but none with a time. */
+  /** Makes the time unconfirmed until {@link #setClusterTime} receives another. */
+  public void revokeConfirmation() {
+    isUnconfirmed = true;
+  }
+
+  /** Returns whether coordinators have sent messages, but no time that is still valid. */
   public boolean isUnconfirmed() {
     return isUnconfirmed;
   }
@@ -71,13 +82,8 @@ public final class ClusterClock {
     return isUnconfirmed ? 0 : Math.min(environment.getWallMicros(), getRetentionMicros());
   }
 
-  /** Returns the retention time: {@link #getMicros}, less what it has recently jumped forward. */
+  /** Returns the retention time: {@link #getMicros}, less its forward jumps. */
   public long getRetentionMicros() {
     return retentionClock.followTime(getMicros());
-  }
-
-  /** Returns {@link #getMicros}, but at most {@link #MAX_RETENTION_LAG} past the retention time. */
-  public long getBoundedMicros() {
-    return Math.min(getMicros(), getRetentionMicros() + MAX_RETENTION_LAG.toNanos() / 1000);
   }
 }

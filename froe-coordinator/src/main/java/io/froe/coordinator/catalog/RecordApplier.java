@@ -146,6 +146,10 @@ final class RecordApplier {
   private void fenceServer(ServerFencing fencing) {
     CatalogServer server = getLiveServer(fencing.getIncarnation());
     server.fencing = fencing;
+    if (server.isDraining && catalog.expectedServerCount > 1) {
+      // An operator has retired it, so the clock quorum does not wait for its return.
+      catalog.expectedServerCount--;
+    }
     server.rangeIds.forEach(rangeId -> addRoutingChange(Kind.RANGE, rangeId));
     catalog.listeners.forEach(listener -> listener.onServerFencing(server));
   }

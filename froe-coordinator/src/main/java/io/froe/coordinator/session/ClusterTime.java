@@ -33,6 +33,8 @@ public final class ClusterTime {
   /** The cluster's time minus the monotonic time, as the servers know it. */
   private OptionalLong offsetMicros = OptionalLong.empty();
 
+  private boolean hadRegression;
+
   ClusterTime(
       Environment environment, CatalogLog log, SessionManager sessions, ClockQuorum quorum) {
     this.environment = environment;
@@ -61,14 +63,21 @@ public final class ClusterTime {
    */
   public long requireNonDecreasingMicros() {
     long nowMicros = requireClusterMicros();
-    Duration regression =
-        Duration.ofMillis((log.getCatalog().getRetentionTimeMicros() - nowMicros) / 1000);
     checkRequest(
-        regression.compareTo(MAX_REGRESSION) <= 0,
+        !hasRegression(),
         Status.FAILED_PRECONDITION,
         "the clocks are regressionSeconds=%s behind the retention time. Correct them; if they are right, run `froe admin accept-time --confirm`",
-        regression.toSeconds());
+        getRegression().toSeconds());
     return nowMicros;
+  }
+
+  /** Returns whether the cluster's time is far behind the recorded retention time. */
+  public boolean hasRegression() {
+    return offsetMicros.isPresent() && getRegression().compareTo(MAX_REGRESSION) > 0;
+  }
+
+  private Duration getRegression() {
+    return Duration.ofMillis((log.getCatalog().getRetentionTimeMicros() - getClusterMicros()) / 1000);
   }
 
   /** Returns the time by which data may be discarded permanently, or 0 without a cluster time. */
@@ -82,7 +91,7 @@ public final class ClusterTime {
    * status exception while the time is in doubt.
    */
   public long decideRuleEndMicros() {
-    long nowMicros = requireClusterMicros();
+    long nowMicros = requireNonDecreasingMicros();
     Duration lag = Duration.ofMillis((nowMicros - getRetentionMicros()) / 1000);
     checkRequest(
         lag.compareTo(ClusterClock.MAX_RETENTION_LAG) <= 0,
@@ -96,7 +105,7 @@ public final class ClusterTime {
         .reduce(nowMicros, Math::max);
   }
 
-  /** Reports both times and, on the operator's word, advances the retention time to the clocks. */
+  /** Reports both times and, on the operator's word, sets the retention time to the clocks. */
   public TimeReport acceptTime(AcceptTimeRequest request) {
     checkConfirmed();
     long clusterMicros = getClusterMicros();
@@ -112,7 +121,7 @@ public final class ClusterTime {
     return report;
   }
 
-  /** Follows the servers' clocks, and returns whether the cluster's time made a step. */
+  /** Follows the servers' clocks, and returns whether the time must be published again. */
   boolean updateTimes() {
     OptionalLong offset = quorum.findOffsetMicros();
     if (offset.isEmpty()) {
@@ -124,6 +133,12 @@ public final class ClusterTime {
     if (offsetMicros.isEmpty() || isStep) {
       offsetMicros = offset;
     }
+    if (hasRegression()
+        && log.getCatalog().getTables().isEmpty()
+        && log.getCatalog().getSavedTables().getTables().isEmpty()) {
+      // The first server of a new cluster has set the time alone, and no data depends on it.
+      log.appendRecord(CatalogRecord.newBuilder().setRetentionTimeMicros(getClusterMicros()));
+    }
     long recordedMicros = log.getCatalog().getRetentionTimeMicros();
     clock.setClusterTime(
         getClusterMicros(), recordedMicros == 0 ? getClusterMicros() : recordedMicros);
@@ -131,7 +146,9 @@ public final class ClusterTime {
     if (retentionMicros - recordedMicros >= RECORD_INTERVAL_MICROS) {
       log.appendRecord(CatalogRecord.newBuilder().setRetentionTimeMicros(retentionMicros));
     }
-    return isStep;
+    boolean hasValidityChanged = hadRegression != hasRegression();
+    hadRegression = hasRegression();
+    return isStep || hasValidityChanged;
   }
 
   private void checkConfirmed() {

@@ -94,10 +94,10 @@ public final class Publisher implements CatalogListener, SessionListener {
   @Override
   public void onHeartbeat(ServerSession session, Heartbeat heartbeat) {
     if (time.getClusterMicros() == 0) {
-      // Tables with a max-age rule wait for this.
+      // Server timestamps and tables with a max-age rule wait for this.
       updateClusterTime();
     }
-    if (heartbeat.getLacksClusterTime() && time.getClusterMicros() != 0) {
+    if (heartbeat.getLacksClusterTime() && time.getClusterMicros() != 0 && !time.hasRegression()) {
       markChanged(session);
     }
   }
@@ -199,6 +199,7 @@ public final class Publisher implements CatalogListener, SessionListener {
         message
             .setClusterTimeMicros(time.getClusterMicros())
             .setRetentionTimeMicros(time.getRetentionMicros())
+            .setHasClockRegression(time.hasRegression())
             .build());
   }
 

@@ -165,9 +165,13 @@ public final class RangeHosting implements RangeHost {
   }
 
   private void applyMessage(CoordinatorMessage message, Consumer<RoutingUpdate> routingListener) {
+    if (message.getHasClockRegression()) {
+      context.getClock().revokeConfirmation();
+    } else {
     context
         .getClock()
         .setClusterTime(message.getClusterTimeMicros(), message.getRetentionTimeMicros());
+    }
     CompletableFuture<Void> schemaChange = applier.applyMessage(message);
     if (message.hasRouting()) {
       routingListener.accept(message.getRouting());

@@ -33,6 +33,7 @@ public final class EditEncoder {
   private int mutationCount;
   private long storedBytes;
   private long earliestDeleteMicros;
+  private boolean hasUnconfirmedDeleteTime;
 
   void setMaxStoredBytes(long maxStoredBytes) {
     this.maxStoredBytes = maxStoredBytes;
@@ -54,6 +55,7 @@ public final class EditEncoder {
     mutationCount = 0;
     storedBytes = 0;
     earliestDeleteMicros = Long.MAX_VALUE;
+    hasUnconfirmedDeleteTime = false;
     reserve(MAX_PREFIX_OVERHEAD + result.size() + rowKeyLength);
     if (token != null) {
       flags |= EditFormat.HAS_TOKEN;
@@ -125,6 +127,15 @@ public final class EditEncoder {
 
   void setDeleteTime(long wallMicros) {
     earliestDeleteMicros = Math.min(earliestDeleteMicros, wallMicros);
+  }
+
+  void markDeleteTimeUnconfirmed() {
+    hasUnconfirmedDeleteTime = true;
+  }
+
+  /** Returns whether a time-range delete would make expiry final by a time that may be wrong. */
+  public boolean hasUnconfirmedDeleteTime() {
+    return hasUnconfirmedDeleteTime;
   }
 
   /** Returns when the first time-range delete was applied, or {@code Long.MAX_VALUE}. */

@@ -1,5 +1,6 @@
 package io.froe.storage.edit;
 
+import io.froe.storage.row.GcPolicy;
 import static io.froe.storage.edit.InvalidRequestException.formatInvalidArgument;
 
 import com.google.bigtable.admin.v2.Table.TimestampGranularity;
@@ -156,7 +157,8 @@ public final class MutationTranslator {
 
   private void addColumnDelete(Mutation.DeleteFromColumn delete, EditEncoder edit)
       throws InvalidRequestException {
-    int familyId = getFamily(delete.getFamilyName()).id();
+    Family family = getFamily(delete.getFamilyName());
+    int familyId = family.id();
     ByteString qualifier = delete.getColumnQualifier();
     TimestampRange timeRange = delete.getTimeRange();
     long startMicros = timeRange.getStartTimestampMicros();
@@ -175,11 +177,26 @@ public final class MutationTranslator {
     byte[] value = new byte[2 * Long.BYTES];
     Bytes.putLong(value, 0, startMicros);
     // What the GC rule has expired by this time stays gone.
-    long deleteMicros = clock.getBoundedMicros();
+    long deleteMicros = clock.getRetentionMicros();
+    if (intersectsAgeAndRank(family.gcPolicy())) {
+      // The delete lowers the ranks of older versions, so it needs the time that reads use.
+      long nowMicros = clock.getMicros();
+      if (nowMicros - deleteMicros > ClusterClock.MAX_RETENTION_LAG.toNanos() / 1000) {
+        edit.markDeleteTimeUnconfirmed();
+      }
+      deleteMicros = nowMicros;
+    }
     Bytes.putLong(value, Long.BYTES, deleteMicros);
     edit.setDeleteTime(deleteMicros);
     edit.addMutation(
         EntryType.DELETE_TIME_RANGE, familyId, qualifier, endMicros, ByteString.copyFrom(value));
+  }
+
+  /** Returns whether {@code policy} can keep a version past its max-age because of its rank. */
+  private static boolean intersectsAgeAndRank(GcPolicy policy) {
+    return policy instanceof GcPolicy.Union union
+        ? union.policies().stream().anyMatch(MutationTranslator::intersectsAgeAndRank)
+        : policy.hasMaxAge() && policy.dependsOnRank();
   }
 
   private void addAggregateInput(

@@ -47,7 +47,8 @@ final class Rejections {
       case EXPIRED -> EXPIRED;
       case TIME_UNCONFIRMED ->
           createUnavailable(
-              "the table has a max-age rule, and waits until most servers run and agree on the time");
+              "the request depends on the time, and waits until most servers run and agree on the time."
+ + " After a jump of their clocks or a long outage, see `froe admin accept-time`");
       default -> WRONG_OWNER;
     };
   }

@@ -1,5 +1,6 @@
 package io.froe.storage.range.state;
 
+import io.froe.storage.edit.EditEncoder;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeState;
 import io.froe.protocol.RangeWork;
@@ -160,13 +161,20 @@ public final class RangeCore {
     }
   }
 
-  /** Returns whether max-age rules need a time that the servers have not confirmed yet. */
-  public boolean lacksTime() {
-    return context.getClock().isUnconfirmed() && getSchema().hasMaxAgeRule();
+  /**
+   * Returns whether {@code edit} would store a time that may be wrong.
+   *
+   * @param wasUnconfirmed the state of the clock before any time of the edit was read
+   */
+  public boolean lacksTime(EditEncoder edit, boolean wasUnconfirmed) {
+    return edit.hasUnconfirmedDeleteTime()
+        || (wasUnconfirmed
+            && (edit.needsServerTimestamp() || (edit.dependsOnTime() && getSchema().hasMaxAgeRule())));
   }
 
+  /** Refuses a read if max-age rules need a time that the servers have not confirmed. */
   public void checkTime() throws RangeUnavailableException {
-    if (lacksTime()) {
+    if (context.getClock().isUnconfirmed() && getSchema().hasMaxAgeRule()) {
       throw new RangeUnavailableException(this, WriteOutcome.TIME_UNCONFIRMED);
     }
   }

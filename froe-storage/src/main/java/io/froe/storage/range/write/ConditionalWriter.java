@@ -68,12 +68,14 @@ public final class ConditionalWriter {
     CompletableFuture<Void> timeout = null;
     for (int attempt = 0; mayBlock || attempt < MAX_OPTIMISTIC_ATTEMPTS; attempt++) {
       budget.checkNotAbandoned();
+      // Read first, because the start of a transaction takes a server timestamp.
+      boolean wasUnconfirmed = core.getContext().getClock().isUnconfirmed();
       TransactionStart start =
           stateMachine.beginTransaction(workspace, rowKey, token, /* reservesRow= */ mayBlock);
       if (start instanceof TransactionStart.Duplicate duplicate) {
         return createReply(workspace, operation, duplicate.result());
       } else if (start instanceof RowTransaction transaction) {
-        ByteString result = runTransaction(workspace, transaction, operation, budget);
+        ByteString result = runTransaction(workspace, transaction, operation, budget, wasUnconfirmed);
         if (result != null) {
           return createReply(workspace, operation, result);
         }
@@ -99,7 +101,7 @@ public final class ConditionalWriter {
       EditWorkspace workspace,
       RowTransaction transaction,
       ConditionalOperation<?> operation,
-      ReadBudget budget)
+      ReadBudget budget, boolean wasUnconfirmed)
       throws InvalidRequestException, RangeUnavailableException, IOException {
     try (transaction) {
       ConditionalOperation.Decision decision;
@@ -112,6 +114,9 @@ public final class ConditionalWriter {
             budget);
         budget.checkNotAbandoned();
         decision = operation.decide(transaction.getServerTimestamp());
+        if (core.lacksTime(decision.edit(), wasUnconfirmed)) {
+          throw new RangeUnavailableException(core, WriteOutcome.TIME_UNCONFIRMED);
+        }
       } catch (RangeUnavailableException | IOException | RuntimeException e) {
         stateMachine.abortTransaction(transaction);
         throw e;

@@ -50,7 +50,7 @@ public final class RangeWriter {
     EditEncoder edit = workspace.getEdit();
     edit.beginEdit(rowKey, token, ByteString.EMPTY);
     // Read first, because the encoding of a time-range delete records the time.
-    boolean lacksTime = core.lacksTime();
+    boolean wasUnconfirmed = core.getContext().getClock().isUnconfirmed();
     if (compactCells == null) {
       ApiLimits.checkMutationCount("mutations", mutations.size());
       translator.addMutations(mutations, edit);
@@ -60,7 +60,7 @@ public final class RangeWriter {
     if (!core.getBounds().containsKey(edit.getBuffer(), edit.getRowOffset(), rowKey.size())) {
       return WriteOutcome.NOT_OWNED;
     }
-    return stateMachine.applyBlindWrite(workspace, rowKey, token, lacksTime);
+    return stateMachine.applyBlindWrite(workspace, rowKey, token, core.lacksTime(edit, wasUnconfirmed));
   }
 
   /** Deletes the range's rows within {@code interval}. */

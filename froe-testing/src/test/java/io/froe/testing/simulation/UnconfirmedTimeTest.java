@@ -1,0 +1,227 @@
+package io.froe.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.bigtable.admin.v2.ColumnFamily;
+import com.google.bigtable.admin.v2.GcRule;
+import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest.Modification;
+import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.CheckAndMutateRowRequest;
+import com.google.bigtable.v2.Mutation;
+import com.google.bigtable.v2.ReadModifyWriteRowRequest;
+import com.google.protobuf.ByteString;
+import io.froe.protocol.AcceptTimeRequest;
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.DrainServerRequest;
+import io.grpc.Status.Code;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nothing irreversible depends on a time that is unconfirmed, has jumped, or has decreased. */
+final class UnconfirmedTimeTest {
+  private static final String SERVER = "server-0";
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.createBuilder(1).setServerCount(3).startCluster();
+  private final AgedTable table = new AgedTable(cluster);
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void assignsNoTimestampWithoutAClusterTime() throws IOException {
+    createTable(GcRule.newBuilder().setMaxNumVersions(1));
+    restartWithOneServer();
+
+    assertThat(table.writeCell(SERVER, "a", AgedTable.FAMILY)).isEqualTo(Code.UNAVAILABLE);
+    assertThat(mutateConditionally(createCell(-1))).isEqualTo(Code.UNAVAILABLE);
+    assertThat(incrementCounter()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(mutateConditionally(createCell(1000))).isEqualTo(Code.OK);
+    assertThat(table.mutateRow(SERVER, "a", createDelete(2000))).isEqualTo(Code.OK);
+
+    cluster.startStoppedNodes();
+    runForSeconds(10);
+    assertThat(incrementCounter()).isEqualTo(Code.OK);
+  }
+
+  @Test
+  void uncoversNoExpiredVersionWhileTheRetentionTimeLags() throws IOException {
+    GcRule.Builder rule = GcRule.newBuilder();
+    rule.getIntersectionBuilder().addRulesBuilder().setMaxNumVersions(1);
+    rule.getIntersectionBuilder().addRulesBuilder().getMaxAgeBuilder().setSeconds(7200);
+    createTable(rule);
+    long newestMicros = (cluster.getSimulation().getWallMicros() / 1000 + 1000) * 1000;
+    assertThat(table.mutateRow(SERVER, "a", createCell(newestMicros))).isEqualTo(Code.OK);
+    setClocks(Duration.ofHours(3));
+
+    assertThat(table.mutateRow(SERVER, "a", createDelete(newestMicros)))
+        .isEqualTo(Code.UNAVAILABLE);
+    assertThat(mutateConditionally(createDelete(newestMicros))).isEqualTo(Code.UNAVAILABLE);
+
+    acceptTime();
+    assertThat(table.mutateRow(SERVER, "a", createDelete(newestMicros))).isEqualTo(Code.OK);
+    assertThat(table.readPresence(SERVER, "a")).contains(false);
+  }
+
+  @Test
+  void discardsNoCellEarlyWhileAllClocksStayAhead() throws IOException {
+    table.createWithRows(Duration.ofSeconds(60));
+    setClocks(Duration.ofMinutes(30));
+    runForSeconds(35);
+    table.compactRanges();
+    setClocks(Duration.ZERO);
+
+    assertThat(table.readPresence(SERVER, "a")).contains(true);
+  }
+
+  @Test
+  void keepsCellsOutsideADeletedTimeRangeWhileAllClocksAreAhead() throws IOException {
+    table.createWithRows(Duration.ofMinutes(10));
+    setClocks(Duration.ofMinutes(30));
+    assertThat(table.mutateRow(SERVER, "a", createDelete(Long.MAX_VALUE / 2))).isEqualTo(Code.OK);
+    setClocks(Duration.ZERO);
+
+    assertThat(table.readPresence(SERVER, "a")).contains(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void assignsNoTimestampWhileAllClocksAreBehind(boolean restartsCluster) throws IOException {
+    table.createWithRows(Duration.ofDays(30));
+    setClocks(Duration.ofDays(-365));
+    if (restartsCluster) {
+      cluster.restartAfterPowerLoss();
+      cluster.getAdmin().awaitServing();
+    }
+    assertThat(table.writeCell(SERVER, "b", AgedTable.FAMILY)).isEqualTo(Code.UNAVAILABLE);
+    assertThat(table.mutateRow(SERVER, "z", createCell(1000))).isEqualTo(Code.OK);
+
+    setClocks(Duration.ZERO);
+    assertThat(table.writeCell(SERVER, "b", AgedTable.FAMILY)).isEqualTo(Code.OK);
+    assertThat(table.readPresence(SERVER, "b")).contains(true);
+  }
+
+  @Test
+  void lowersTheRetentionTimeOfServersWhenAnEarlierTimeIsAccepted() throws IOException {
+    table.createWithRows(Duration.ofDays(30));
+    setClocks(Duration.ofDays(-365));
+    acceptTime();
+    assertThat(table.writeCell(SERVER, "b", AgedTable.FAMILY)).isEqualTo(Code.OK);
+
+    setClocks(Duration.ZERO);
+    table.compactRanges();
+    setClocks(Duration.ofDays(-365));
+
+    assertThat(table.readPresence(SERVER, "b")).contains(true);
+  }
+
+  @Test
+  void acceptsAnEarlierTimeWhileTheClusterHasNoTable() throws IOException {
+    setClocks(Duration.ofDays(-365));
+    table.createWithRows(Duration.ofDays(30));
+
+    assertThat(table.readPresence(SERVER, "a")).contains(true);
+  }
+
+  @Test
+  void confirmsTheTimeWithoutRetiredServers() throws IOException {
+    table.createWithRows(Duration.ofDays(30));
+    for (String name : List.of("server-1", "server-2")) {
+      cluster
+          .getAdmin()
+          .call(
+              AdminServiceGrpc.getDrainServerMethod(),
+              DrainServerRequest.newBuilder().setServer(name).build());
+      cluster.getProcess(name).crash();
+    }
+    restartWithOneServer();
+
+    assertThat(table.readPresence(SERVER, "z")).contains(true);
+  }
+
+  private void createTable(GcRule.Builder rule) throws IOException {
+    table.createWithRows(Duration.ofDays(30));
+    cluster
+        .getSimulation()
+        .await(
+            table.startModification(
+                Modification.newBuilder()
+                    .setId(AgedTable.FAMILY)
+                    .setUpdate(ColumnFamily.newBuilder().setGcRule(rule))));
+  }
+
+  private void restartWithOneServer() {
+    cluster.getNodeNames().forEach(name -> cluster.getProcess(name).crash());
+    runForSeconds(10);
+    cluster.startNode("coordinator-0");
+    cluster.startNode(SERVER);
+    runForSeconds(30);
+  }
+
+  private void setClocks(Duration offset) {
+    cluster.getNodeNames().forEach(name -> cluster.setClockOffset(name, offset));
+    runForSeconds(5);
+  }
+
+  private void acceptTime() {
+    cluster
+        .getAdmin()
+        .call(
+            AdminServiceGrpc.getAcceptTimeMethod(),
+            AcceptTimeRequest.newBuilder().setIsConfirmed(true).build());
+    runForSeconds(1);
+  }
+
+  private void runForSeconds(int seconds) {
+    cluster.getSimulation().runFor(Duration.ofSeconds(seconds));
+  }
+
+  private Code mutateConditionally(Mutation.Builder mutation) throws IOException {
+    CheckAndMutateRowRequest request =
+        CheckAndMutateRowRequest.newBuilder()
+            .setTableName(AgedTable.NAME)
+            .setRowKey(ByteString.copyFromUtf8("a"))
+            .addTrueMutations(mutation)
+            .build();
+    return table.awaitCode(
+        table.startCall(
+            SERVER, BigtableGrpc.getCheckAndMutateRowMethod(), request, AgedTable.TIMEOUT));
+  }
+
+  private Code incrementCounter() throws IOException {
+    ReadModifyWriteRowRequest.Builder request =
+        ReadModifyWriteRowRequest.newBuilder()
+            .setTableName(AgedTable.NAME)
+            .setRowKey(ByteString.copyFromUtf8("counter"));
+    request.addRulesBuilder().setFamilyName(AgedTable.FAMILY).setIncrementAmount(1);
+    return table.awaitCode(
+        table.startCall(
+            SERVER,
+            BigtableGrpc.getReadModifyWriteRowMethod(),
+            request.build(),
+            AgedTable.TIMEOUT));
+  }
+
+  private static Mutation.Builder createCell(long timestampMicros) {
+    Mutation.Builder mutation = Mutation.newBuilder();
+    mutation.getSetCellBuilder().setFamilyName(AgedTable.FAMILY).setTimestampMicros(timestampMicros);
+    return mutation;
+  }
+
+  private static Mutation.Builder createDelete(long startMicros) {
+    Mutation.Builder mutation = Mutation.newBuilder();
+    mutation
+        .getDeleteFromColumnBuilder()
+        .setFamilyName(AgedTable.FAMILY)
+        .getTimeRangeBuilder()
+        .setStartTimestampMicros(startMicros);
+    return mutation;
+  }
+}
