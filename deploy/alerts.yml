@@ -44,6 +44,11 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "The coordinator cannot sync the catalog"}
+      - alert: FroeNoClusterTime
+        expr: avg(froe_problem{cause="no_cluster_time"}) > 0.5
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Server timestamps and reads of tables with a max-age rule wait for a confirmed time"}
       - alert: FroeLogStalled
         expr: avg(froe_problem{cause="log_stalled"}) > 0.5
         for: 30s
@@ -124,6 +129,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "A server gets no ranges because of its clock"}
+      - alert: FroeRetentionLag
+        expr: avg(froe_problem{cause="retention_lag"}) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The retention time is over an hour behind the clocks; see `froe admin accept-time`"}
       - alert: FroeLowSpace
         expr: avg(froe_problem{cause="low_space"}) > 0.5
         for: 1m

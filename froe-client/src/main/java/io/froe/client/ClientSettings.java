@@ -5,6 +5,7 @@ import io.froe.runtime.Setting;
 import io.froe.runtime.Settings;
 import io.froe.runtime.memory.MemoryBudget;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Settings of Froe's Java client. A server's forwarding reads them too, except where noted. */
@@ -75,7 +76,7 @@ public final class ClientSettings {
   /** Returns the configured options, with the given memory limits. */
   public static DispatchOptions createDispatchOptions(
       Settings settings, long bufferBytes, long holdBufferBytes) {
-    return createDispatchOptions(settings, bufferBytes, holdBufferBytes, null);
+    return createDispatchOptions(settings, bufferBytes, holdBufferBytes, null, null);
   }
 
   /** Returns the options of a forwarding server. */
@@ -83,7 +84,8 @@ public final class ClientSettings {
       Settings settings,
       long bufferBytes,
       long holdBufferBytes,
-      @Nullable MemoryBudget largePageBudget) {
+      @Nullable MemoryBudget largePageBudget,
+      @Nullable LongSupplier tokenClock) {
     return new DispatchOptions(
         settings.get(ATTEMPT_TIMEOUT),
         bufferBytes,
@@ -94,6 +96,7 @@ public final class ClientSettings {
         settings.get(WRITE_CONNECTIONS),
         settings.get(IDEMPOTENCY_TOKENS),
         settings.get(UNKNOWN_TABLE_TIMEOUT),
-        largePageBudget);
+        largePageBudget,
+        tokenClock);
   }
 }

@@ -27,7 +27,8 @@ public final class ClusterClock {
 
   public ClusterClock(Environment environment) {
     this.environment = environment;
-    retentionClock = new RetentionClock(environment, environment.getWallMicros(), MAX_CATCH_UP_MICROS);
+    retentionClock =
+        new RetentionClock(environment, environment.getWallMicros(), MAX_CATCH_UP_MICROS);
   }
 
   /** Accepts the times of a coordinator's message, which are 0 if too few servers confirm one. */
@@ -59,6 +60,11 @@ public final class ClusterClock {
   /** Returns the wall time, or the cluster's time if they are far apart. */
   public long getMicros() {
     return correctTime(environment.getWallMicros());
+  }
+
+  /** Returns the time that is most likely to match the wall clock of another server. */
+  public long getTokenCreationMicros() {
+    return isUnconfirmed ? environment.getWallMicros() : getMicros();
   }
 
   /** Returns whether the wall time is far from the cluster's time, or there is none to check it. */

@@ -1,8 +1,9 @@
 package io.froe.runtime;
 
 /**
- * A time by which data is discarded. It follows a small forward jump of its source gradually, and a large one not at all:
- * discarding is final, and even a jump of all clocks may be a fault. Thread-safe.
+ * A time by which data is discarded. It follows a small forward jump of its source gradually, and a
+ * large one not at all: discarding is final, and even a jump of all clocks may be a fault.
+ * Thread-safe.
  */
 public final class RetentionClock {
   private static final int MAX_RATE = 2;

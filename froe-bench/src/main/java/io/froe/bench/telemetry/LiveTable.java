@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
@@ -40,6 +41,7 @@ final class LiveTable {
   private final int devicesPerSlice;
   private final long maxAgeMillis;
   private final LongAdder wrongAnswerCount;
+  private final LongAdder failedValueCount = new LongAdder();
   private final DeviceSampler sampler;
   private final int[] devicesByRank;
   private final AtomicLongArray sampleCounts;
@@ -50,6 +52,9 @@ final class LiveTable {
 
   /** For each second and each slice of the devices, the sum of the acknowledged rows' hashes. */
   private final Map<Long, AtomicLongArray> checksumsBySecond = new ConcurrentHashMap<>();
+
+  /** For each unexpired second, the hashes of the rows whose write has an unknown outcome. */
+  private final Map<Long, Set<Long>> failedHashesBySecond = new ConcurrentHashMap<>();
 
   private final ConcurrentNavigableMap<Long, Long> valueCountsByMillis =
       new ConcurrentSkipListMap<>();
@@ -72,7 +77,9 @@ final class LiveTable {
     lastAcknowledgments = new AtomicLongArray(deviceCount);
   }
 
-  /** Completes with the number of values. A failed batch counts as a wrong answer. */
+  /**
+   * Completes with the number of values. Each sample of a failed batch may be present or absent.
+   */
   CompletableFuture<Integer> writeBatch(int sampleCount) {
     long millis = System.currentTimeMillis();
     List<Sample> samples = new ArrayList<>(sampleCount);
@@ -86,15 +93,26 @@ final class LiveTable {
     }
     return table
         .writeSamples(samples)
-        .handle(
+        .whenComplete(
             (result, failure) -> {
-              if (failure != null) {
-                wrongAnswerCount.increment();
-                return 0;
+              if (failure == null) {
+                recordAcknowledgments(devices, indexes, millis);
+              } else {
+                recordFailures(devices, indexes, millis);
               }
-              recordAcknowledgments(devices, indexes, millis);
-              return sampleCount * METRIC_COUNT;
-            });
+            })
+        .thenApply(result -> sampleCount * METRIC_COUNT);
+  }
+
+  private void recordFailures(int[] devices, long[] indexes, long millis) {
+    failedValueCount.add((long) devices.length * METRIC_COUNT);
+    failedHashesBySecond.keySet().removeIf(second -> !isUnexpired(second));
+    Set<Long> hashes =
+        failedHashesBySecond.computeIfAbsent(
+            millis / 1000, second -> ConcurrentHashMap.newKeySet());
+    for (int i = 0; i < devices.length; i++) {
+      hashes.add(hashRow(devices[i], indexes[i], millis));
+    }
   }
 
   private void recordAcknowledgments(int[] devices, long[] indexes, long millis) {
@@ -107,6 +125,10 @@ final class LiveTable {
       lastAcknowledgments.accumulateAndGet(
           devices[i], (indexes[i] << Integer.SIZE) | (millis / 1000 - startSeconds), Math::max);
     }
+  }
+
+  long getFailedValueCount() {
+    return failedValueCount.sum();
   }
 
   long countUnexpiredValues() {
@@ -202,7 +224,10 @@ final class LiveTable {
         rowMillis = timestampMillis;
         device = DeviceMetrics.parseDevice(key);
         sampleIndex = MAX_KEY_NUMBER - DeviceMetrics.parseNumber(key);
-        checksums.merge(rowMillis / 1000, hashRow(device, sampleIndex, rowMillis), Long::sum);
+        long hash = hashRow(device, sampleIndex, rowMillis);
+        if (!failedHashesBySecond.getOrDefault(rowMillis / 1000, Set.of()).contains(hash)) {
+          checksums.merge(rowMillis / 1000, hash, Long::sum);
+        }
       }
       hasWrongCell |=
           key != rowKey

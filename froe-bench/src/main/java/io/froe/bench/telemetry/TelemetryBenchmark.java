@@ -147,6 +147,7 @@ final class TelemetryBenchmark {
         listP99Millis(load, startNanos, queryStartNanos),
         listP99Millis(load, queryStartNanos, endNanos),
         verifiedValueCount,
+        live.getFailedValueCount(),
         new Phase.Report(clusterOptions.getSystemName(), phases, wrongAnswerCount.sum()));
   }
 

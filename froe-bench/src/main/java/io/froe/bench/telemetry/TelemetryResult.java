@@ -20,13 +20,14 @@ record TelemetryResult(
     List<Double> writeP99Millis,
     List<Double> writeP99MillisDuringQueries,
     long verifiedValues,
+    long failedValueCount,
     Phase.Report report) {
   String formatText() {
     return String.format(
         Locale.ROOT,
         "%1$s bytes for each value, by row: %2$s; expiring table: %3$,d bytes%8$s%n"
             + "%1$s write p99 in each 10 s, in ms: %4$s; during queries: %5$s%n"
-            + "%6$s; the final scan checked %7$,d unexpired values",
+            + "%6$s; the final scan checked %7$,d unexpired values, and %9$,d were in failed writes",
         report.system(),
         bytesPerValue,
         liveFileBytes,
@@ -40,6 +41,7 @@ record TelemetryResult(
                 Locale.ROOT,
                 ", %.2f written for each flushed byte, a peak of %.2f for each live byte",
                 amplification.writtenPerFlushedByte(),
-                amplification.peakPerLiveByte()));
+                amplification.peakPerLiveByte()),
+        failedValueCount);
   }
 }

@@ -21,11 +21,14 @@ class AnswerCheckTest {
   /** A table in memory with a row for each sample. */
   private static final class SampleRows implements SeriesTable {
     final NavigableMap<byte[], Sample> rows = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+    int maxSampleCount = Integer.MAX_VALUE;
 
     @Override
     public CompletableFuture<?> writeSamples(List<Sample> samples) {
-      samples.forEach(sample -> rows.put(sample.key(), sample));
-      return CompletableFuture.completedFuture(null);
+      samples.stream().limit(maxSampleCount).forEach(sample -> rows.put(sample.key(), sample));
+      return samples.size() > maxSampleCount
+          ? CompletableFuture.failedFuture(new IOException("the batch exceeds maxSampleCount"))
+          : CompletableFuture.completedFuture(null);
     }
 
     @Override
@@ -68,6 +71,21 @@ class AnswerCheckTest {
     live.readLatestSample().join();
     live.verifyTable();
     assertThat(wrongAnswerCount.sum()).isEqualTo(2);
+  }
+
+  @Test
+  void reportsAPartlyRefusedBatchAsFailedAndNotAsWrong() {
+    LiveTable live = new LiveTable(store, metrics, 1, Duration.ofHours(1), wrongAnswerCount);
+    live.writeBatch(10).join();
+    store.maxSampleCount = 5;
+    CompletableFuture<Integer> write = live.writeBatch(10);
+    live.verifyTable();
+    assertThat(wrongAnswerCount.sum()).isZero();
+    assertThat(write).isCompletedExceptionally();
+
+    store.rows.pollLastEntry();
+    live.verifyTable();
+    assertThat(wrongAnswerCount.sum()).isOne();
   }
 
   @Test

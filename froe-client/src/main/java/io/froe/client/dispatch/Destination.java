@@ -89,7 +89,10 @@ final class Destination {
     validities =
         new AttemptValidities(
             server.getIncarnation(), isLocal ? Long.MAX_VALUE : attemptTimeoutNanos);
-    tokenSession = options.usesTokens() && !isLocal ? new TokenSession(environment) : null;
+    tokenSession =
+        options.usesTokens() && !isLocal
+            ? new TokenSession(environment, options.tokenClock())
+            : null;
   }
 
   ServerAddress getServer() {

@@ -2,11 +2,13 @@ package io.froe.client.dispatch;
 
 import io.froe.runtime.memory.MemoryBudget;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The limits of a {@link Dispatcher}. {@code ClientSettings} describes them, except for {@code
- * largePageBudget}: the memory of large rows that are still arriving, or null for no limit.
+ * largePageBudget}: the memory of large rows that are still arriving, or null for no limit, and
+ * {@code tokenClock}: the creation time of tokens in microseconds, or null for the wall clock.
  */
 public record DispatchOptions(
     Duration attemptTimeout,
@@ -18,4 +20,5 @@ public record DispatchOptions(
     int writeConnectionCount,
     boolean usesTokens,
     Duration unknownTableTimeout,
-    @Nullable MemoryBudget largePageBudget) {}
+    @Nullable MemoryBudget largePageBudget,
+    @Nullable LongSupplier tokenClock) {}

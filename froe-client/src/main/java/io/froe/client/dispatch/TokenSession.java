@@ -5,6 +5,8 @@ import io.froe.runtime.Environment;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Issues idempotency tokens under one client id, in blocks of consecutive request numbers.
@@ -13,20 +15,20 @@ import java.util.concurrent.atomic.AtomicInteger;
  * so a server that does not answer holds back no other server's watermark. Thread-safe.
  */
 final class TokenSession {
-  private final Environment environment;
+  private final LongSupplier clock;
   private final long clientId;
 
   // Guarded by this.
   private final Deque<Block> unreleasedBlocks = new ArrayDeque<>();
   private long nextRequestNumber = 1;
 
-  TokenSession(Environment environment) {
-    this.environment = environment;
+  TokenSession(Environment environment, @Nullable LongSupplier clock) {
+    this.clock = clock == null ? environment::getWallMicros : clock;
     clientId = environment.nextRandomLong() | 1; // 0 means "no token".
   }
 
   synchronized Block allocateBlock(int tokenCount) {
-    Block block = new Block(nextRequestNumber, tokenCount, environment.getWallMicros() / 1000);
+    Block block = new Block(nextRequestNumber, tokenCount, clock.getAsLong() / 1000);
     nextRequestNumber += tokenCount;
     unreleasedBlocks.add(block);
     return block;

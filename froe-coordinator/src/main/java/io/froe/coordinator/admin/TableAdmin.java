@@ -17,6 +17,7 @@ import io.froe.coordinator.catalog.RestoreDecisions;
 import io.froe.coordinator.catalog.RoutingLimit;
 import io.froe.coordinator.catalog.TableDecisions;
 import io.froe.coordinator.gc.GcSettings;
+import io.froe.coordinator.session.ClusterTime;
 import io.froe.coordinator.session.Publisher;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.coordinator.store.CatalogSettings;
@@ -207,6 +208,10 @@ public final class TableAdmin {
         .setVersion(catalog.getVersion())
         .addAllTables(catalog.listVisibleTables())
         .build();
+  }
+
+  ClusterTime.Condition getTimeCondition() {
+    return publisher.getTime().getCondition();
   }
 
   TimeReport acceptTime(AcceptTimeRequest request) {

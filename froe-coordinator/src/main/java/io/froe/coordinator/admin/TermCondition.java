@@ -2,6 +2,7 @@ package io.froe.coordinator.admin;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import io.froe.coordinator.session.ClusterTime;
 import io.froe.protocol.CoordinatorStatus;
 import io.froe.protocol.DurabilityReport;
 import io.froe.protocol.NodeHealth;
@@ -32,7 +33,8 @@ public record TermCondition(
     List<RecoveryStatus> recoveries,
     List<String> deadServers,
     List<NodeHealth> evictedNodes,
-    List<String> serversWithWrongClock) {
+    List<String> serversWithWrongClock,
+    ClusterTime.Condition time) {
   private static final Duration DEAD_SERVER_REPORT_DURATION = Duration.ofHours(1);
 
   /** Runs on the event loop. */
@@ -63,6 +65,7 @@ public record TermCondition(
                 list.getUnhealthyDataNodesList().stream())
             .filter(node -> node.getState() == NodeHealth.State.EVICTED)
             .toList(),
-        List.copyOf(Maps.filterValues(newestByName, ServerStatus::getHasWrongClock).keySet()));
+        List.copyOf(Maps.filterValues(newestByName, ServerStatus::getHasWrongClock).keySet()),
+        term.tables().getTimeCondition());
   }
 }

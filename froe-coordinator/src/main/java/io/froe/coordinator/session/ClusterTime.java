@@ -8,6 +8,7 @@ import io.froe.protocol.CatalogRecord;
 import io.froe.protocol.TimeReport;
 import io.froe.runtime.ClusterClock;
 import io.froe.runtime.Environment;
+import io.froe.storage.row.GcPolicy;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -24,7 +25,18 @@ public final class ClusterTime {
   private static final long RECORD_INTERVAL_MICROS = 10_000_000;
   private static final Duration MAX_REGRESSION = Duration.ofMinutes(1);
 
+  /**
+   * What the verdict reports. Each duration is zero if it does not apply.
+   *
+   * @param unconfirmedDuration how long this term has lacked a cluster time
+   * @param regression how far the clocks are behind the retention time
+   * @param retentionLag how far they are ahead of it, if any data expires by it
+   */
+  public record Condition(
+      Duration unconfirmedDuration, Duration regression, Duration retentionLag) {}
+
   private final Environment environment;
+  private final long startNanos;
   private final CatalogLog log;
   private final SessionManager sessions;
   private final ClockQuorum quorum;
@@ -38,6 +50,7 @@ public final class ClusterTime {
   ClusterTime(
       Environment environment, CatalogLog log, SessionManager sessions, ClockQuorum quorum) {
     this.environment = environment;
+    startNanos = environment.getMonotonicNanos();
     this.log = log;
     this.sessions = sessions;
     this.quorum = quorum;
@@ -76,8 +89,33 @@ public final class ClusterTime {
     return offsetMicros.isPresent() && getRegression().compareTo(MAX_REGRESSION) > 0;
   }
 
+  public Condition getCondition() {
+    if (offsetMicros.isEmpty()) {
+      return new Condition(
+          Duration.ofNanos(environment.getMonotonicNanos() - startNanos),
+          Duration.ZERO,
+          Duration.ZERO);
+    }
+    return new Condition(
+        Duration.ZERO,
+        hasRegression() ? getRegression() : Duration.ZERO,
+        hasExpiringData() ? getRetentionLag() : Duration.ZERO);
+  }
+
+  private boolean hasExpiringData() {
+    return !log.getCatalog().getSavedTables().getTables().isEmpty()
+        || log.getCatalog().getTables().stream()
+            .flatMap(table -> table.getDescriptor().getFamiliesList().stream())
+            .anyMatch(family -> GcPolicy.compile(family.getGcRule()).hasMaxAge());
+  }
+
+  private Duration getRetentionLag() {
+    return Duration.ofMillis((clock.getMicros() - getRetentionMicros()) / 1000);
+  }
+
   private Duration getRegression() {
-    return Duration.ofMillis((log.getCatalog().getRetentionTimeMicros() - getClusterMicros()) / 1000);
+    return Duration.ofMillis(
+        (log.getCatalog().getRetentionTimeMicros() - getClusterMicros()) / 1000);
   }
 
   /** Returns the time by which data may be discarded permanently, or 0 without a cluster time. */
@@ -92,7 +130,7 @@ public final class ClusterTime {
    */
   public long decideRuleEndMicros() {
     long nowMicros = requireNonDecreasingMicros();
-    Duration lag = Duration.ofMillis((nowMicros - getRetentionMicros()) / 1000);
+    Duration lag = getRetentionLag();
     checkRequest(
         lag.compareTo(ClusterClock.MAX_RETENTION_LAG) <= 0,
         Status.FAILED_PRECONDITION,

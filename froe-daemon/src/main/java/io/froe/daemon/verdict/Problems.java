@@ -39,6 +39,7 @@ public final class Problems {
           SERVER_DOWN,
           NODE_EVICTED,
           WRONG_CLOCK,
+          RETENTION_LAG,
           LOW_SPACE,
           REPLICA_DEFICIT ->
           Level.DEGRADED;
@@ -53,6 +54,7 @@ public final class Problems {
           RECOVERY_BLOCKED,
           RANGES_UNAVAILABLE,
           SERVER_OVERLOADED,
+          NO_CLUSTER_TIME,
           LAST_REPLICA ->
           Level.CRITICAL;
       case NO_SERVER, WRITES_STOPPED -> Level.DOWN;
@@ -103,6 +105,11 @@ public final class Problems {
           "Check the machine's disks, processors and network. It returns once it passes its "
               + "probes.";
       case WRONG_CLOCK -> "Correct the machine's clock.";
+      case NO_CLUSTER_TIME ->
+          "Start the missing servers, and check all clocks. If they are right but behind the "
+              + "retention time, run `froe admin accept-time --confirm`.";
+      case RETENTION_LAG ->
+          "Check all clocks. If they are right, run `froe admin accept-time --confirm`.";
       case LOW_SPACE -> "Add DataNodes or disks, or delete backups and purge deleted tables.";
       case REPLICA_DEFICIT -> "Stop no DataNode until `froe admin await-replicas` returns.";
     };

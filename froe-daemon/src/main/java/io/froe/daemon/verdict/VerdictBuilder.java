@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.FormatMethod;
 import io.froe.coordinator.admin.TermCondition;
+import io.froe.coordinator.session.ClusterTime;
 import io.froe.protocol.ClusterProblem;
 import io.froe.protocol.ClusterProblem.Cause;
 import io.froe.protocol.ClusterVerdict;
@@ -11,6 +12,7 @@ import io.froe.protocol.ClusterVerdict.Level;
 import io.froe.protocol.CoordinatorStatus;
 import io.froe.protocol.DurabilityReport;
 import io.froe.protocol.ServerCondition;
+import io.froe.runtime.ClusterClock;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.storage.filestore.HdfsStatus;
 import io.froe.storage.wal.LogSettings;
@@ -103,6 +105,27 @@ final class VerdictBuilder {
         Cause.WRONG_CLOCK,
         "Servers get no ranges because of their clocks",
         term.serversWithWrongClock());
+    addTime(term.time());
+  }
+
+  private void addTime(ClusterTime.Condition time) {
+    if (isPersistent(time.unconfirmedDuration())
+        && verdict.getCoordinator().getConnectedServerCount() > 0) {
+      addProblem(
+          Cause.NO_CLUSTER_TIME,
+          "Requests that depend on the time can fail until most servers run and agree on it.");
+    } else if (!time.regression().isZero()) {
+      addProblem(
+          Cause.NO_CLUSTER_TIME,
+          "Requests that depend on the time fail: the clocks are %d s behind the retention time.",
+          time.regression().toSeconds());
+    } else if (time.retentionLag().compareTo(ClusterClock.MAX_RETENTION_LAG) > 0) {
+      addProblem(
+          Cause.RETENTION_LAG,
+          "The clocks are %d s ahead of the retention time, after an outage or a clock jump."
+              + " Expired data stays on disk, and requests that make expiry final fail.",
+          time.retentionLag().toSeconds());
+    }
   }
 
   /**

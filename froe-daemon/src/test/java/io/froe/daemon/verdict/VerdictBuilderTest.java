@@ -3,6 +3,7 @@ package io.froe.daemon.verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.coordinator.admin.TermCondition;
+import io.froe.coordinator.session.ClusterTime;
 import io.froe.protocol.ClusterProblem;
 import io.froe.protocol.ClusterProblem.Cause;
 import io.froe.protocol.ClusterVerdict;
@@ -17,8 +18,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class VerdictBuilderTest {
+  private ClusterTime.Condition time =
+      new ClusterTime.Condition(Duration.ZERO, Duration.ZERO, Duration.ZERO);
   private static final ServerCondition WORKING =
       ServerCondition.newBuilder().setLogStallMillis(900).build();
   private static final ServerCondition STOPPED =
@@ -93,6 +98,23 @@ final class VerdictBuilderTest {
     assertThat(builder.buildVerdict().getProblems(0).getDescription()).endsWith("no replica");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "5,0,0,CRITICAL,NO_CLUSTER_TIME",
+    "0,61,0,CRITICAL,NO_CLUSTER_TIME",
+    "0,0,3601,DEGRADED,RETENTION_LAG"
+  })
+  void reportsAMissingOrLaggingTime(
+      int unconfirmedSeconds, int regressionSeconds, int lagSeconds, Level level, Cause cause) {
+    time =
+        new ClusterTime.Condition(
+            Duration.ofSeconds(unconfirmedSeconds),
+            Duration.ofSeconds(regressionSeconds),
+            Duration.ofSeconds(lagSeconds));
+    addTerm(10, Duration.ZERO, List.of());
+    assertVerdict(level, cause);
+  }
+
   private void addTerm(
       int servingRangeCount, Duration unavailableDuration, List<RecoveryStatus> recoveries) {
     CoordinatorStatus status =
@@ -111,7 +133,8 @@ final class VerdictBuilderTest {
             recoveries,
             List.of(),
             List.of(),
-            List.of()),
+            List.of(),
+            time),
         "host:1");
   }
 

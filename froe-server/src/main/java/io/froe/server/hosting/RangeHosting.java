@@ -168,9 +168,9 @@ public final class RangeHosting implements RangeHost {
     if (message.getHasClockRegression()) {
       context.getClock().revokeConfirmation();
     } else {
-    context
-        .getClock()
-        .setClusterTime(message.getClusterTimeMicros(), message.getRetentionTimeMicros());
+      context
+          .getClock()
+          .setClusterTime(message.getClusterTimeMicros(), message.getRetentionTimeMicros());
     }
     CompletableFuture<Void> schemaChange = applier.applyMessage(message);
     if (message.hasRouting()) {

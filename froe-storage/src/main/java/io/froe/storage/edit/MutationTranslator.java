@@ -1,6 +1,5 @@
 package io.froe.storage.edit;
 
-import io.froe.storage.row.GcPolicy;
 import static io.froe.storage.edit.InvalidRequestException.formatInvalidArgument;
 
 import com.google.bigtable.admin.v2.Table.TimestampGranularity;
@@ -15,6 +14,7 @@ import io.froe.runtime.ClusterClock;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.EntryType;
 import io.froe.storage.row.Family;
+import io.froe.storage.row.GcPolicy;
 import io.froe.storage.row.TableSchema;
 import java.io.IOException;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.froe.testing.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.bigtable.admin.v2.ColumnFamily;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing irreversible depends on a time that is unconfirmed, has jumped, or has decreased. */
 final class UnconfirmedTimeTest {
@@ -146,6 +148,30 @@ final class UnconfirmedTimeTest {
     assertThat(table.readPresence(SERVER, "z")).contains(true);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void forwardsWritesFromAServerWithAWrongClock(int offsetHours) throws IOException {
+    table.createWithRows(Duration.ofDays(30));
+    cluster.setClockOffset("server-2", Duration.ofHours(offsetHours));
+
+    assertThat(table.writeCell("server-2", "a", AgedTable.FAMILY)).isEqualTo(Code.OK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-wrong-clocks-on-most-servers.md",
+      withExceptions = AssertionError.class)
+  void keepsCellsThroughARuleChangeWhileAllClocksAreLessThanAnHourAhead() throws IOException {
+    cluster.getSimulation().await(table.startCreation(Duration.ofMinutes(10), AgedTable.TIMEOUT));
+    runForSeconds(5);
+    checkState(table.writeCell(SERVER, "a", AgedTable.FAMILY) == Code.OK);
+    setClocks(Duration.ofMinutes(30));
+    table.awaitCode(table.startRuleChange(Duration.ofDays(1)));
+    setClocks(Duration.ZERO);
+
+    assertThat(table.readPresence(SERVER, "a").orElseThrow()).isTrue();
+  }
+
   private void createTable(GcRule.Builder rule) throws IOException {
     table.createWithRows(Duration.ofDays(30));
     cluster
@@ -211,7 +237,10 @@ final class UnconfirmedTimeTest {
 
   private static Mutation.Builder createCell(long timestampMicros) {
     Mutation.Builder mutation = Mutation.newBuilder();
-    mutation.getSetCellBuilder().setFamilyName(AgedTable.FAMILY).setTimestampMicros(timestampMicros);
+    mutation
+        .getSetCellBuilder()
+        .setFamilyName(AgedTable.FAMILY)
+        .setTimestampMicros(timestampMicros);
     return mutation;
   }
 

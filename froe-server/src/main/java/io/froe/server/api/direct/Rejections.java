@@ -48,7 +48,7 @@ final class Rejections {
       case TIME_UNCONFIRMED ->
           createUnavailable(
               "the request depends on the time, and waits until most servers run and agree on the time."
- + " After a jump of their clocks or a long outage, see `froe admin accept-time`");
+                  + " After a jump of their clocks or a long outage, see `froe admin accept-time`");
       default -> WRONG_OWNER;
     };
   }

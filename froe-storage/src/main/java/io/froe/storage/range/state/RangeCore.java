@@ -1,11 +1,11 @@
 package io.froe.storage.range.state;
 
-import io.froe.storage.edit.EditEncoder;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeState;
 import io.froe.protocol.RangeWork;
 import io.froe.runtime.RetentionClock;
 import io.froe.storage.cell.Sequence;
+import io.froe.storage.edit.EditEncoder;
 import io.froe.storage.edit.MutationTranslator;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.context.WorkTracker;
@@ -169,7 +169,8 @@ public final class RangeCore {
   public boolean lacksTime(EditEncoder edit, boolean wasUnconfirmed) {
     return edit.hasUnconfirmedDeleteTime()
         || (wasUnconfirmed
-            && (edit.needsServerTimestamp() || (edit.dependsOnTime() && getSchema().hasMaxAgeRule())));
+            && (edit.needsServerTimestamp()
+                || (edit.dependsOnTime() && getSchema().hasMaxAgeRule())));
   }
 
   /** Refuses a read if max-age rules need a time that the servers have not confirmed. */

@@ -75,7 +75,8 @@ public final class ConditionalWriter {
       if (start instanceof TransactionStart.Duplicate duplicate) {
         return createReply(workspace, operation, duplicate.result());
       } else if (start instanceof RowTransaction transaction) {
-        ByteString result = runTransaction(workspace, transaction, operation, budget, wasUnconfirmed);
+        ByteString result =
+            runTransaction(workspace, transaction, operation, budget, wasUnconfirmed);
         if (result != null) {
           return createReply(workspace, operation, result);
         }
@@ -101,7 +102,8 @@ public final class ConditionalWriter {
       EditWorkspace workspace,
       RowTransaction transaction,
       ConditionalOperation<?> operation,
-      ReadBudget budget, boolean wasUnconfirmed)
+      ReadBudget budget,
+      boolean wasUnconfirmed)
       throws InvalidRequestException, RangeUnavailableException, IOException {
     try (transaction) {
       ConditionalOperation.Decision decision;

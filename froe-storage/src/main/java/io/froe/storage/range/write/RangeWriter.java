@@ -60,7 +60,8 @@ public final class RangeWriter {
     if (!core.getBounds().containsKey(edit.getBuffer(), edit.getRowOffset(), rowKey.size())) {
       return WriteOutcome.NOT_OWNED;
     }
-    return stateMachine.applyBlindWrite(workspace, rowKey, token, core.lacksTime(edit, wasUnconfirmed));
+    return stateMachine.applyBlindWrite(
+        workspace, rowKey, token, core.lacksTime(edit, wasUnconfirmed));
   }
 
   /** Deletes the range's rows within {@code interval}. */
