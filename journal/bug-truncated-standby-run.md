@@ -8,6 +8,6 @@
 
 **Fix.** The limit is an argument of one pass, and a pass that exceeds it or fails yields no counter, token or entry. The standby skips the known counters in its first pass, so the only repeated pass is the one that has reserved its memory. A run is refused unless it has as many entries as were decoded, and a decompressed block or bundle unless it has its declared length.
 
-**Test.** `StandbyStoreTest.sortsEveryCellAfterTheFlushedCounter`.
+**Test.** `StandbyStoreTest.sortsEveryCellAfterTheFlushedCounter`, and `WideRowTest` with the new `--wide-rows` workload. Both fail on 6caa28a3. Random seeds of that workload rarely reach the defect: 1 of 60 failed there (seed 59), and 0 of 40 with more frequent flushes.
 
 **Cost.** None, by reasoning: the sort makes one pass fewer for a partly flushed block, and none for the blocks of ranges that it no longer covers. Cells that were already lost cannot be restored.
