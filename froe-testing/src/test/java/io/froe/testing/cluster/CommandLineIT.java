@@ -159,8 +159,7 @@ class CommandLineIT {
     runCommand("delete rows b ENDPOINT");
     assertThat(executeCommand("read rows b ENDPOINT").exitCode).isEqualTo(ExitCodes.NOT_FOUND);
     runCommand("family delete rows g ENDPOINT");
-    assertThat(executeCommand("set rows b g:y=1 ENDPOINT").exitCode)
-        .isEqualTo(ExitCodes.INVALID_INPUT);
+    assertThat(executeCommand("set rows b g:y=1 ENDPOINT").exitCode).isEqualTo(ExitCodes.NOT_FOUND);
     runCommand("table delete rows ENDPOINT");
     assertThat(executeCommand("count rows ENDPOINT").exitCode).isEqualTo(ExitCodes.NOT_FOUND);
   }
