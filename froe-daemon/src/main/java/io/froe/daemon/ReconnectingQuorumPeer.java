@@ -45,6 +45,8 @@ final class ReconnectingQuorumPeer extends QuorumPeerMain {
   void runServer(Path configFile) throws IOException {
     // Otherwise the pause between votes, and so between connection attempts, grows to a minute.
     System.setProperty("zookeeper.fastleader.maxNotificationInterval", "1000");
+    // A wiped ensemble reuses transaction ids, so a returning member would keep its old tree.
+    System.setProperty("zookeeper.forceSnapshotSync", "true");
     try {
       initializeAndRun(new String[] {configFile.toString()});
     } catch (ConfigException | AdminServerException e) {

@@ -13,11 +13,13 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryForever;
 import org.apache.curator.utils.ZKPaths;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.ha.ActiveStandbyElector;
 import org.apache.hadoop.ha.HAServiceProtocol;
 import org.apache.hadoop.ha.HAServiceProtocol.HAServiceState;
 import org.apache.hadoop.hdfs.DFSUtil;
@@ -29,6 +31,7 @@ import org.apache.hadoop.hdfs.tools.NNHAServiceTarget;
 import org.apache.hadoop.ipc.RPC;
 import org.apache.hadoop.net.NetUtils;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,8 +41,9 @@ import org.slf4j.LoggerFactory;
  * NameNode ends its ZooKeeper session, and supervises it.
  *
  * <p>The controller does not survive ZooKeeper's faults by itself: it exits during an outage, and
- * after a wipe it keeps offering its old session to servers that refuse it. The supervisor starts a
- * new one when it has exited, or when the election's parent node is not the one that it began with.
+ * after a wipe or rollback it keeps offering its old session to servers that refuse it. The
+ * supervisor starts a new one when it has exited, when it stays disconnected although ZooKeeper
+ * answers, or when the election's parent node is not the one that it began with.
  *
  * <p>The standby of a pair becomes active without ZooKeeper when the other has failed, because
  * ZooKeeper may have lost its leader with the same host. The JournalNodes fence the predecessor.
@@ -50,6 +54,7 @@ final class FailoverController {
   private static final String LOCK_NAME = "ActiveStandbyElectorLock";
   private static final String BREADCRUMB_NAME = "ActiveBreadCrumb";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final int MAX_DISCONNECTED_POLL_COUNT = 10;
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(30);
 
@@ -126,7 +131,7 @@ final class FailoverController {
     long creationTime = readCreationTime(electionPath);
     if (creationTime == 0) {
       // Without -force this creates the node with the configured ACL, and erases nothing.
-      runController("-formatZK", "-nonInteractive");
+      runController(DFSZKFailoverController.create(configuration), "-formatZK", "-nonInteractive");
       return;
     }
     deleteOutdatedBreadcrumb();
@@ -141,10 +146,17 @@ final class FailoverController {
       Polling.pollUntil(STANDBY_TIMEOUT, () -> readCreationTime(lockPath) != 0 || !hasActivePeer());
     }
 
-    Thread controller = DaemonThreads.startThread("froe-failover-controller", this::runController);
-    PeerFailover failover = new PeerFailover(settings, nameNode, controller::interrupt);
+    DFSZKFailoverController election = DFSZKFailoverController.create(configuration);
+    Thread controller =
+        DaemonThreads.startThread("froe-failover-controller", () -> runController(election));
+    PeerFailover failover =
+        new PeerFailover(settings, configuration, nameNode, controller::interrupt);
     try (failover) {
-      while (controller.isAlive() && readCreationTime(electionPath) == creationTime) {
+      int disconnectedCount = 0;
+      while (controller.isAlive()
+          && disconnectedCount < MAX_DISCONNECTED_POLL_COUNT
+          && readCreationTime(electionPath) == creationTime) {
+        disconnectedCount = isDisconnected(election) ? disconnectedCount + 1 : 0;
         Uninterruptibles.joinUninterruptibly(controller, POLL_INTERVAL);
         if (nameNode.isDemotionRefused()
             && readRecord(LOCK_NAME).filter(this::isOwnRecord).isPresent()) {
@@ -156,6 +168,17 @@ final class FailoverController {
         controller.interrupt();
         Uninterruptibles.joinUninterruptibly(controller, STOP_TIMEOUT);
       }
+    }
+  }
+
+  private static boolean isDisconnected(DFSZKFailoverController controller) {
+    ActiveStandbyElector elector = controller.getElectorForTests();
+    try {
+      return elector != null
+          && FieldUtils.readField(elector, "zkClient", true) instanceof ZooKeeper session
+          && !session.getState().isConnected();
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("this version of Hadoop is not supported", e);
     }
   }
 
@@ -221,9 +244,9 @@ final class FailoverController {
     return false;
   }
 
-  private void runController(String... arguments) {
+  private void runController(DFSZKFailoverController controller, String... arguments) {
     try {
-      int exitCode = DFSZKFailoverController.create(configuration).run(arguments);
+      int exitCode = controller.run(arguments);
       logger.info("The failover controller{} ended with exitCode={}", List.of(arguments), exitCode);
     } catch (Exception e) {
       logger.warn("The failover controller failed, and will be restarted: {}", e.toString());

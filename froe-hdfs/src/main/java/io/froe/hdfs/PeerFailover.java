@@ -1,6 +1,7 @@
 package io.froe.hdfs;
 
 import com.google.common.net.HostAndPort;
+import io.froe.hdfs.journalnode.JournalNodeClient;
 import io.froe.hdfs.namenode.GuardedNameNode;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
@@ -8,7 +9,7 @@ import io.froe.runtime.network.LeaderMonitor;
 import io.froe.storage.filestore.HdfsDefaults;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.ha.HAServiceProtocol.RequestSource;
 import org.apache.hadoop.ha.HAServiceProtocol.StateChangeRequestInfo;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the standby of two NameNodes active when the other has exited, or is silent or slow. Among
- * more than two, only ZooKeeper can choose the successor. Thread-safe.
+ * Makes the standby of two NameNodes active when the other has exited, or is silent, slow or cut
+ * off from the DataNodes. Among more than two, only ZooKeeper can choose the successor.
+ * Thread-safe.
  */
 final class PeerFailover implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(PeerFailover.class);
@@ -25,20 +27,41 @@ final class PeerFailover implements AutoCloseable {
   private final GuardedNameNode nameNode;
   private final Runnable electionStopper;
   private final @Nullable LeaderMonitor monitor;
+  private final @Nullable ActivePeerProbe probe;
   private boolean isClosed;
 
   /** {@code electionStopper} ends the failover controller, which would undo the transition. */
-  PeerFailover(Settings settings, GuardedNameNode nameNode, Runnable electionStopper) {
+  PeerFailover(
+      Settings settings,
+      Configuration configuration,
+      GuardedNameNode nameNode,
+      Runnable electionStopper) {
     this.nameNode = nameNode;
     this.electionStopper = electionStopper;
-    // A NameNode would log each probe of its RPC port.
-    List<String> peers =
+    List<HostAndPort> peers =
         HdfsDefaults.getNameNodeAddresses(settings).stream()
             .filter(address -> !address.equals(RuntimeSettings.getEndpoint(settings)))
             .map(HostAndPort::fromString)
-            .map(peer -> peer.getHost() + ":" + (peer.getPort() + RuntimeSettings.HTTP_PORT_OFFSET))
             .toList();
-    monitor = peers.size() == 1 ? new LeaderMonitor(peers.get(0), settings, this::checkPeer) : null;
+    if (peers.size() != 1) {
+      monitor = null;
+      probe = null;
+      return;
+    }
+    HostAndPort peer = peers.get(0);
+    // A NameNode would log each probe of its RPC port.
+    String probedEndpoint =
+        peer.getHost() + ":" + (peer.getPort() + RuntimeSettings.HTTP_PORT_OFFSET);
+    monitor = new LeaderMonitor(probedEndpoint, settings, this::checkPeer);
+    probe =
+        new ActivePeerProbe(
+            configuration,
+            nameNode,
+            peer.toString(),
+            settings.get(RuntimeSettings.LOCK_SESSION_TIMEOUT),
+            JournalNodeClient.createClients(
+                settings.get(HdfsDaemonSettings.JOURNAL_ENDPOINTS), configuration));
+    probe.startProbing(this::replacePeer);
   }
 
   /** Waits for a transition in progress. */
@@ -48,16 +71,22 @@ final class PeerFailover implements AutoCloseable {
     if (monitor != null) {
       monitor.close();
     }
+    if (probe != null) {
+      probe.close();
+    }
   }
 
   private synchronized void checkPeer(LeaderMonitor peer) {
-    Optional<String> fault = peer.findFault();
-    if (fault.isEmpty() || isClosed || !nameNode.isStandbyState()) {
+    peer.findFault().ifPresent(this::replacePeer);
+  }
+
+  private synchronized void replacePeer(String fault) {
+    if (isClosed || !nameNode.isStandbyState()) {
       return;
     }
     try {
       nameNode.getRpcServer().monitorHealth();
-      logger.warn("Replacing the other NameNode: {}", fault.get());
+      logger.warn("Replacing the other NameNode: {}", fault);
       electionStopper.run();
       nameNode.setDemotionRefused(true);
       nameNode

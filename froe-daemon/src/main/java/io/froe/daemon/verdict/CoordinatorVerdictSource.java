@@ -66,7 +66,7 @@ public final class CoordinatorVerdictSource implements VerdictSource {
             JournalNodeClient::isVoting);
     zooKeepers =
         MemberProbe.startProbes(
-            settings.get(RuntimeSettings.ZOOKEEPER_ENDPOINTS), MemberProbe.ZOOKEEPER_REQUEST);
+            settings.get(RuntimeSettings.ZOOKEEPER_ENDPOINTS), MemberProbe::isZooKeeperServing);
     startNanos = environment.getMonotonicNanos();
     electionNanos = startNanos;
   }
@@ -154,7 +154,7 @@ public final class CoordinatorVerdictSource implements VerdictSource {
         MemberProbe.listDownMembers(journalNodes));
     builder.addNodes(
         Cause.ZOOKEEPER_DOWN,
-        "ZooKeeper servers do not answer",
+        "ZooKeeper servers do not answer, or are outside the quorum",
         MemberProbe.listDownMembers(zooKeepers));
     if (!coordinator.reachesLockService() && hasExpired(startNanos)) {
       builder.addProblem(

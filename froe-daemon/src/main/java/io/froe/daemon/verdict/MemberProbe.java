@@ -4,18 +4,18 @@ import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.runtime.process.DaemonThreads;
 import io.froe.runtime.process.Ports;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.apache.zookeeper.client.FourLetterWordMain;
+import org.apache.zookeeper.common.X509Exception;
 
 /** Watches one member of a redundant group, whose failure no call of Froe reveals. Thread-safe. */
 final class MemberProbe {
   /** Hadoop's RPC port answers this with a short text, without authentication or a log entry. */
   static final String HADOOP_REQUEST = "GET / \n";
-
-  /** The one command that ZooKeeper allows by default. */
-  static final String ZOOKEEPER_REQUEST = "srvr";
 
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -44,6 +44,21 @@ final class MemberProbe {
                 .toList();
     probes.forEach(probe -> DaemonThreads.startThread("froe-member-probe", probe::repeatProbes));
     return probes;
+  }
+
+  /** Sends the one command that ZooKeeper allows by default. Outside a quorum it has no mode. */
+  static boolean isZooKeeperServing(HostAndPort endpoint) {
+    try {
+      return FourLetterWordMain.send4LetterWord(
+              endpoint.getHost(),
+              endpoint.getPort(),
+              "srvr",
+              /* secure= */ false,
+              (int) TIMEOUT.toMillis())
+          .contains("Mode: ");
+    } catch (IOException | X509Exception e) {
+      return false;
+    }
   }
 
   static List<String> listDownMembers(List<MemberProbe> probes) {

@@ -96,7 +96,8 @@ public final class Problems {
       case NAMENODE_DOWN -> "Start the NameNode again.";
       case JOURNALNODE_DOWN ->
           "Start the JournalNode again. If it runs, its log says what it waits for.";
-      case ZOOKEEPER_DOWN -> "Start the ZooKeeper server again.";
+      case ZOOKEEPER_DOWN ->
+          "Start the ZooKeeper server again, with an empty directory if need be.";
       case DATANODE_DOWN ->
           "Start the DataNode again, with its disk or an empty one, or retire it.";
       case NO_STANDBY_COORDINATOR -> "Start the other coordinator again.";

@@ -40,12 +40,18 @@ public record EpochMonitor(NameNode nameNode, JournalNodeClient journalNode) {
     long promisedEpoch = journalNode.fetchPromisedEpoch();
     long writerEpoch = getWriterEpoch();
     if (writerEpoch > 0 && promisedEpoch > writerEpoch && nameNode.isActiveState()) {
-      logger.error(
-          "Fatal: this NameNode has been replaced: writerEpoch={}, but journalNode={} has"
-              + " promisedEpoch={}",
-          writerEpoch,
-          journalNode,
-          promisedEpoch);
+      // The message blocks if a hung disk is the reason for the replacement.
+      Thread reporter =
+          DaemonThreads.startThread(
+              "froe-epoch-report",
+              () ->
+                  logger.error(
+                      "Fatal: this NameNode has been replaced: writerEpoch={}, but journalNode={} has"
+                          + " promisedEpoch={}",
+                      writerEpoch,
+                      journalNode,
+                      promisedEpoch));
+      Uninterruptibles.joinUninterruptibly(reporter, INTERVAL);
       Runtime.getRuntime().halt(1);
     }
   }

@@ -21,6 +21,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,13 +40,15 @@ import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
-import org.apache.curator.retry.RetryForever;
+import org.apache.curator.retry.RetryUntilElapsed;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.qjournal.protocolPB.QJournalProtocolPB;
 import org.apache.hadoop.hdfs.qjournal.protocolPB.QJournalProtocolTranslatorPB;
 import org.apache.hadoop.hdfs.server.namenode.ha.proto.HAZKInfoProtos.ActiveNodeInfo;
 import org.apache.hadoop.ipc.ProtobufRpcEngine2;
 import org.apache.hadoop.ipc.RPC;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,9 +59,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Replaced NameNodes, old JournalNode disks and shared directories, on one highly available HDFS.
- */
+/** Faults of NameNodes, JournalNodes and ZooKeeper, on one highly available HDFS. */
 @Tag("full")
 class HdfsMetadataFaultsIT {
   /** A loopback address on which no node listens. */
@@ -218,13 +219,13 @@ class HdfsMetadataFaultsIT {
 
   @Test
   void electsANameNodeAfterTheLastActiveOneHasChangedItsPort() throws Exception {
-    hdfs.killNodes(hdfs.cluster.getNodes(Role.NAMENODE));
-    String path =
-        hdfs.settings.get(RuntimeSettings.ZOOKEEPER_ROOT) + "/namenodes/froe/ActiveBreadCrumb";
-    String endpoint = hdfs.cluster.getNode("zookeeper-0").getEndpoint();
-    try (CuratorFramework client =
-        CuratorFrameworkFactory.newClient(endpoint, new RetryForever(100))) {
-      client.start();
+    String path = getElectionPath("ActiveBreadCrumb");
+    try (CuratorFramework client = connectToZooKeeper(hdfs.cluster.getNode("zookeeper-0"))) {
+      Polling.waitUntil(
+          "the election has ended",
+          TIMEOUT,
+          () -> catchThrowable(() -> client.getData().forPath(path)) == null);
+      hdfs.killNodes(hdfs.cluster.getNodes(Role.NAMENODE));
       ActiveNodeInfo record = ActiveNodeInfo.parseFrom(client.getData().forPath(path));
       client
           .setData()
@@ -253,10 +254,7 @@ class HdfsMetadataFaultsIT {
               "namenode.journal-endpoints", joinEndpoints(journalNodes, silentPort.getLocalPort()),
               "hdfs.dfs.qjournal.write-txns.timeout.ms", "600000",
               "hdfs.ipc.client.rpc-timeout.ms", "600000"));
-      Polling.waitUntil(
-          "the predecessor is active",
-          TIMEOUT,
-          () -> hdfs.cluster.findActiveNameNode().isPresent());
+      awaitActiveNameNode(predecessor);
       HttpServer probedPort =
           HttpServer.create(new InetSocketAddress(OTHER_HOST, predecessor.port() + 1), 0);
       probedPort.start();
@@ -267,10 +265,7 @@ class HdfsMetadataFaultsIT {
                 "namenode.journal-endpoints",
                     joinEndpoints(journalNodes, journalNodes.get(0).port()),
                 "store.namenodes", joinEndpoints(nameNodes, predecessor.port())));
-        HostAndPort controller = HostAndPort.fromParts(successor.host(), successor.port() + 2);
-        Polling.waitUntil(
-            "the standby's controller listens", TIMEOUT, () -> Ports.isListening(controller));
-        Thread.sleep(2000);
+        awaitStandbyController(successor);
       } finally {
         probedPort.stop(0);
       }
@@ -324,6 +319,183 @@ class HdfsMetadataFaultsIT {
         List.of(clone.getParent()));
 
     assertThat(ConfigFiles.readProperties(clone).get("id")).isNotEqualTo(values.get("id"));
+  }
+
+  @Test
+  void replacesANameNodeThatNoDataNodeReaches() throws IOException {
+    List<Node> nameNodes = hdfs.cluster.getNodes(Role.NAMENODE);
+    List<Node> dataNodes = hdfs.cluster.getNodes(Role.DATANODE);
+    Node active = hdfs.cluster.findActiveNameNode().orElseThrow();
+    Node standby = nameNodes.get(1 - nameNodes.indexOf(active));
+    String prefix = "hdfs.dfs.namenode.servicerpc-address.froe.nn";
+    hdfs.killNodes(dataNodes);
+    try {
+      for (Node node : dataNodes) {
+        hdfs.cluster.startNode(
+            node.name(),
+            Map.of(
+                prefix + nameNodes.indexOf(active),
+                OTHER_HOST + ":" + active.port(),
+                prefix + nameNodes.indexOf(standby),
+                standby.getEndpoint()));
+      }
+
+      awaitActiveNameNode(standby);
+    } finally {
+      hdfs.killNodes(dataNodes);
+      hdfs.killNodes(List.of(active));
+    }
+  }
+
+  @Test
+  void replacesANameNodeThatHangsOnItsDisk() throws Exception {
+    List<Node> nameNodes = hdfs.cluster.getNodes(Role.NAMENODE);
+    Node active = hdfs.cluster.findActiveNameNode().orElseThrow();
+    Node standby = nameNodes.get(1 - nameNodes.indexOf(active));
+    awaitStandbyController(standby);
+    // A roll of the edit log opens this file under the namespace lock, and a pipe blocks that.
+    Path pipe = active.dataDirectory().resolve("name/current/seen_txid.tmp");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    try (DFSClient admin =
+        new DFSClient(
+            URI.create("hdfs://" + active.getEndpoint()),
+            HdfsDefaults.createConfiguration(hdfs.settings))) {
+      startCall(() -> admin.getNamenode().rollEdits() > 0);
+
+      Polling.waitUntil(
+          "the active NameNode exits", TIMEOUT, () -> !hdfs.cluster.isRunning(active.name()));
+      awaitActiveNameNode(standby);
+    } finally {
+      hdfs.killNodes(List.of(active));
+      Files.delete(pipe);
+    }
+  }
+
+  @Test
+  void endsAJournalNodeAfterADiskError() throws Exception {
+    awaitFullJournalQuorum();
+    Node node = journalNodes.get(0);
+    long pid = hdfs.cluster.findProcess(node.name()).orElseThrow().pid();
+    assertThat(new ProcessBuilder("prlimit", "--pid=" + pid, "--fsize=1024:").start().waitFor())
+        .isZero();
+
+    // The NameNode starts a new segment for the JournalNode that it has excluded.
+    Polling.waitUntil("the JournalNode exits", TIMEOUT, () -> !hdfs.cluster.isRunning(node.name()));
+  }
+
+  @Test
+  void givesAReturningZooKeeperMemberTheTreeOfTheWipedEnsemble() throws Exception {
+    List<Node> members = hdfs.cluster.getNodes(Role.ZOOKEEPER);
+    hdfs.killNodes(hdfs.cluster.getNodes(Role.NAMENODE));
+    restartZooKeeperEmpty(members);
+    try (CuratorFramework client = connectToZooKeeper(members.get(2))) {
+      client.create().idempotent().forPath("/old");
+    }
+    restartZooKeeperEmpty(members.subList(0, 2));
+    try (CuratorFramework client = connectToZooKeeper(members.get(0))) {
+      // The new ensemble passes the last transaction id of the old one.
+      for (int index = 0; index < 20; index++) {
+        client.create().idempotent().forPath("/new-" + index);
+      }
+    }
+
+    hdfs.cluster.startNode(members.get(2).name());
+
+    try (CuratorFramework client = connectToZooKeeper(members.get(2))) {
+      assertThat(client.getChildren().forPath("/")).contains("new-0").doesNotContain("old");
+    }
+  }
+
+  @Test
+  void replacesAPausedNameNodeAfterARollbackOfZooKeeper() throws Exception {
+    List<Node> members = hdfs.cluster.getNodes(Role.ZOOKEEPER);
+    List<Node> nameNodes = hdfs.cluster.getNodes(Role.NAMENODE);
+    hdfs.killNodes(nameNodes);
+    hdfs.killNodes(members);
+    for (Node member : members) {
+      FileUtils.copyDirectory(
+          member.dataDirectory().toFile(), clusterDirectory.resolve(member.name()).toFile());
+      for (String name : List.of("acceptedEpoch", "currentEpoch")) {
+        Files.writeString(member.dataDirectory().resolve("version-2").resolve(name), "1000");
+      }
+      hdfs.cluster.startNode(member.name());
+    }
+    Node active = nameNodes.get(0);
+    Node standby = nameNodes.get(1);
+    hdfs.cluster.startNode(active.name());
+    awaitActiveNameNode(active);
+    // Its session outlasts the restart of ZooKeeper.
+    hdfs.cluster.startNode(standby.name(), Map.of("lock.session-timeout", "10s"));
+    awaitStandbyController(standby);
+    try {
+      hdfs.killNodes(members);
+      hdfs.cluster.pauseNode(active.name());
+      for (Node member : members) {
+        FileUtils.deleteDirectory(member.dataDirectory().toFile());
+        Files.move(clusterDirectory.resolve(member.name()), member.dataDirectory());
+        hdfs.cluster.startNode(member.name());
+      }
+
+      try (CuratorFramework client = connectToZooKeeper(members.get(0))) {
+        // The restored lock belongs to a session that is about to expire.
+        client.delete().quietly().forPath(getElectionPath("ActiveStandbyElectorLock"));
+        Polling.waitUntil(
+            "the standby takes the lock",
+            TIMEOUT,
+            () ->
+                catchThrowable(
+                        () -> client.getData().forPath(getElectionPath("ActiveStandbyElectorLock")))
+                    == null);
+      }
+      awaitActiveNameNode(standby);
+    } finally {
+      hdfs.killNodes(nameNodes);
+    }
+  }
+
+  private static String getElectionPath(String name) {
+    return hdfs.settings.get(RuntimeSettings.ZOOKEEPER_ROOT) + "/namenodes/froe/" + name;
+  }
+
+  private static void awaitActiveNameNode(Node node) throws IOException {
+    Polling.waitUntil(
+        node.name() + " is active",
+        TIMEOUT,
+        () -> hdfs.cluster.findActiveNameNode().equals(Optional.of(node)));
+  }
+
+  /** Also leaves the controller time to join the election and to probe its peer. */
+  private static void awaitStandbyController(Node node) throws IOException, InterruptedException {
+    HostAndPort controller = HostAndPort.fromParts(node.host(), node.port() + 2);
+    Polling.waitUntil(
+        "the standby's controller listens", TIMEOUT, () -> Ports.isListening(controller));
+    Thread.sleep(4000);
+  }
+
+  /** Stops the ensemble, and starts {@code members} empty until their first election succeeds. */
+  private static void restartZooKeeperEmpty(List<Node> members) throws Exception {
+    long epoch;
+    do {
+      hdfs.killNodes(hdfs.cluster.getNodes(Role.ZOOKEEPER));
+      for (Node member : members) {
+        hdfs.cluster.destroyNode(member.name());
+        hdfs.cluster.startNode(member.name());
+      }
+      try (CuratorFramework client = connectToZooKeeper(members.get(0))) {
+        epoch = ZxidUtils.getEpochFromZxid(client.setData().forPath("/").getMzxid());
+      }
+    } while (epoch != 1);
+  }
+
+  private static CuratorFramework connectToZooKeeper(Node member) {
+    CuratorFramework client =
+        CuratorFrameworkFactory.builder()
+            .connectString(member.getEndpoint())
+            .retryPolicy(new RetryUntilElapsed((int) TIMEOUT.toMillis(), 100))
+            .ensembleTracker(false)
+            .build();
+    client.start();
+    return client;
   }
 
   /** Joins the endpoints, with {@link #OTHER_HOST} for the node at {@code redirectedPort}. */

@@ -36,9 +36,7 @@ class OldNameNodeDiskIT {
       hdfs.cluster.startNode(nameNode.name());
 
       Polling.waitUntil(
-          "the NameNode exits or deletes the block",
-          TIMEOUT,
-          () -> !hdfs.cluster.isRunning(nameNode.name()) || Files.notExists(blockFile));
+          "the NameNode exits", TIMEOUT, () -> !hdfs.cluster.isRunning(nameNode.name()));
       assertThat(blockFile).exists();
       assertThat(hdfs.cluster.getLogFile(nameNode.name())).content().contains("has an old disk");
       FileUtils.deleteDirectory(disk.toFile());

@@ -1,0 +1,152 @@
+package io.froe.hdfs;
+
+import static com.google.common.collect.ImmutableMap.toImmutableMap;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.hdfs.journalnode.JournalNodeClient;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.process.DaemonThreads;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.ha.HAServiceProtocol.HAServiceState;
+import org.apache.hadoop.hdfs.NameNodeProxies;
+import org.apache.hadoop.hdfs.protocol.ClientProtocol;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
+import org.apache.hadoop.hdfs.server.namenode.NameNode;
+import org.apache.hadoop.ipc.RPC;
+import org.apache.hadoop.net.NetUtils;
+import org.apache.hadoop.security.UserGroupInformation;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets a standby NameNode find that the active one cannot serve, although its host and its
+ * ZooKeeper session live: it hangs with its namespace locked, or is cut off from the DataNodes.
+ * Thread-safe.
+ */
+final class ActivePeerProbe implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(ActivePeerProbe.class);
+  private static final long MIN_INTERVAL_MILLIS = 1000;
+  private static final int REQUIRED_SAMPLE_COUNT = 6;
+
+  private final Configuration configuration;
+  private final NameNode nameNode;
+  private final String peerAddress;
+  private final List<JournalNodeClient> journalNodes;
+  private final HeartbeatCounter ownCounter = new HeartbeatCounter();
+  private final HeartbeatCounter peerCounter = new HeartbeatCounter();
+  private int cutOffSampleCount;
+  private boolean wasPeerActive;
+  private volatile boolean isClosed;
+
+  ActivePeerProbe(
+      Configuration configuration,
+      NameNode nameNode,
+      String peerAddress,
+      Duration callTimeout,
+      List<JournalNodeClient> journalNodes) {
+    this.configuration = new Configuration(configuration);
+    this.configuration.setLong("ipc.client.rpc-timeout.ms", callTimeout.toMillis());
+    this.nameNode = nameNode;
+    this.peerAddress = peerAddress;
+    this.journalNodes = journalNodes;
+  }
+
+  /** Starts a thread, which gives {@code listener} the evidence for replacing the peer. */
+  void startProbing(Consumer<String> listener) {
+    long heartbeatMillis =
+        configuration.getTimeDuration("dfs.heartbeat.interval", 0, SECONDS, MILLISECONDS);
+    long intervalMillis = Math.max(MIN_INTERVAL_MILLIS, 2 * heartbeatMillis);
+    DaemonThreads.startThread(
+        "froe-active-peer-probe",
+        () -> {
+          while (!isClosed) {
+            // The peer also stalls without a journal quorum, which may just have returned.
+            boolean isSuspected = findFault().isPresent() && reachesJournalQuorum();
+            Uninterruptibles.sleepUninterruptibly(intervalMillis, MILLISECONDS);
+            if (isSuspected) {
+              findFault().ifPresent(listener);
+            }
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+
+  private Optional<String> findFault() {
+    try {
+      if (nameNode.isStandbyState()) {
+        cutOffSampleCount = isPeerCutOff() ? cutOffSampleCount + 1 : 0;
+        return cutOffSampleCount < REQUIRED_SAMPLE_COUNT
+            ? Optional.empty()
+            : Optional.of("it gets no heartbeats from the DataNodes that reach this one");
+      }
+    } catch (IOException | RuntimeException e) {
+      // A transition to active may lock the namespace for long.
+      if (e instanceof SocketTimeoutException && wasPeerActive) {
+        return Optional.of("it hangs: " + e.getMessage());
+      }
+      logger.debug("Cannot probe nameNode={}", peerAddress, e);
+    }
+    cutOffSampleCount = 0;
+    wasPeerActive = false;
+    return Optional.empty();
+  }
+
+  private boolean isPeerCutOff() throws IOException {
+    ClientProtocol peer =
+        NameNodeProxies.createNonHAProxy(
+                configuration,
+                NetUtils.createSocketAddr(peerAddress),
+                ClientProtocol.class,
+                UserGroupInformation.getLoginUser(),
+                /* withRetries= */ false)
+            .getProxy();
+    try {
+      boolean isActive = peer.getHAServiceState() == HAServiceState.ACTIVE;
+      int peerCount = peerCounter.countHeartbeatingNodes(peer);
+      int ownCount = ownCounter.countHeartbeatingNodes(nameNode.getRpcServer());
+      wasPeerActive = isActive;
+      return isActive
+          && ownCount >= FileStore.REPLICA_COUNT
+          && (peerCount < FileStore.REPLICA_COUNT || ownCount > 2 * peerCount);
+    } finally {
+      RPC.stopProxy(peer);
+    }
+  }
+
+  private boolean reachesJournalQuorum() {
+    int majority = journalNodes.size() / 2 + 1;
+    return journalNodes.stream().filter(JournalNodeClient::isVoting).limit(majority).count()
+        == majority;
+  }
+
+  private static final class HeartbeatCounter {
+    private Map<String, Long> heartbeatTimesByUuid = Map.of();
+
+    /** Returns the number of DataNodes with a heartbeat since the previous call. */
+    int countHeartbeatingNodes(ClientProtocol source) throws IOException {
+      Map<String, Long> previousTimes = heartbeatTimesByUuid;
+      heartbeatTimesByUuid =
+          Arrays.stream(source.getDatanodeReport(DatanodeReportType.LIVE))
+              .collect(
+                  toImmutableMap(
+                      DatanodeInfo::getDatanodeUuid, DatanodeInfo::getLastUpdateMonotonic));
+      return Maps.difference(previousTimes, heartbeatTimesByUuid).entriesDiffering().size();
+    }
+  }
+}
