@@ -8,6 +8,6 @@
 
 **Fix.** The replay copies the unflushed entries of that run into its segments, and the hiding cursor is removed. Charging its steps was rejected: each row of a reversed scan would still have cost a pass over the run.
 
-**Test.** `StandbyStoreTest.leavesNoFlushedEntryForReadsToSkip`. `StandbyReplayTest.runThatSpansAFlushRepeatsNoSumAndRestoresNoDeletedRow` checks the content.
+**Test.** `StandbyStoreTest.leavesNoFlushedEntryForReadsToSkip`. `RunAssemblerTest.copiesExactlyTheUnflushedEntriesOfEveryType`, which has the cases of the removed cursor's test, and `StandbyReplayTest.runThatSpansAFlushRepeatsNoSumAndRestoresNoDeletedRow` check the content.
 
 **Cost.** By reasoning, a warm recovery reads and sorts one more run for each range: about as much as one more spool.
