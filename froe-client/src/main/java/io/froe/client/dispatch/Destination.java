@@ -359,7 +359,7 @@ final class Destination {
         isRejected[index] = true;
         rejectedEntries.add(entries.get(index));
       }
-      dispatcher.handleRejection(rejectedEntries, rejected.getRejection());
+      handleRejection(rejectedEntries, rejected.getRejection());
     }
     for (int index = 0; index < entries.size(); index++) {
       if (!isRejected[index]) {
@@ -384,7 +384,7 @@ final class Destination {
       countTimeout(List.of(request), failure);
       dispatcher.handleRejection(List.of(request), createRejection(failure));
     } else if (response.hasRejection()) {
-      dispatcher.handleRejection(List.of(request), response.getRejection());
+      handleRejection(List.of(request), response.getRejection());
     } else if (response.getResponseCase() == RangeResponse.ResponseCase.RESPONSE_NOT_SET) {
       // Its default values would read as "no row" or "not matched".
       dispatcher.handleRejection(
@@ -398,6 +398,13 @@ final class Destination {
     if (Throwables.getRootCause(failure) instanceof TimeoutException) {
       operations.forEach(operation -> operation.timeoutCount++);
     }
+  }
+
+  private void handleRejection(List<? extends Operation> operations, Rejection rejection) {
+    if (tokenSession != null && rejection.getMinTokenTimeMillis() > 0) {
+      tokenSession.setMinTime(rejection.getMinTokenTimeMillis());
+    }
+    dispatcher.handleRejection(operations, rejection);
   }
 
   private Rejection createRejection(Throwable failure) {

@@ -79,12 +79,7 @@ public final class DataApi {
                         connection, host.getRangeContext().getLog(), host.getIncarnation()));
     CallDeadlines deadlines = new CallDeadlines(environment, settings.get(ClientSettings.TIMEOUT));
     BigtableService bigtableService =
-        new BigtableService(
-            environment,
-            dispatcher,
-            deadlines,
-            stalledScans,
-            memory.getBudget(MemoryUse.PREFETCHED_PAGES));
+        new BigtableService(environment, dispatcher, deadlines, stalledScans, memory);
     RoutingService routingService = new RoutingService(environment, routingTable, routes);
     routingService.start();
     registerGauge(environment, "froe.api.forwarded.bytes", dispatcher::getBufferedBytes);

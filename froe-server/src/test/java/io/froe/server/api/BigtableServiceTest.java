@@ -367,6 +367,24 @@ final class BigtableServiceTest {
   }
 
   @Test
+  void boundsTheBatchesThatAwaitAMissingTable() {
+    MutateRowsRequest.Builder batch =
+        createBatch(List.of("a")).toBuilder().setTableName(TABLE + "2");
+    batch
+        .getEntriesBuilder(0)
+        .addMutations(createSetCell("f", "", 0, ByteString.copyFrom(new byte[900_000])));
+
+    List<RecordedCall<?>> calls = new ArrayList<>();
+    for (int index = 0; index < 8; index++) {
+      calls.add(startCall(BigtableGrpc.getMutateRowsMethod(), batch.build(), 1));
+    }
+
+    assertThat(calls.stream().map(call -> call.awaitStatus().getCode()))
+        .containsOnly(Status.Code.NOT_FOUND, Status.Code.UNAVAILABLE);
+    assertRefusal(executeCall(BigtableGrpc.getMutateRowsMethod(), batch.build()), "NOT_FOUND");
+  }
+
+  @Test
   void sendsTheClassicPythonClientNoStatusBeforeTheLast() {
     headers.put("x-goog-api-client", "gl-python/3.12.1 grpc/1.62.2 gccl/2.26.0");
     cluster.assignRange(1, 1, /* isRecovering= */ true);

@@ -4,7 +4,7 @@ import com.google.errorprone.annotations.FormatMethod;
 import com.google.rpc.Code;
 
 /** Refuses a request; this attempt changed nothing. Has no stack trace. */
-public final class InvalidRequestException extends Exception {
+public class InvalidRequestException extends Exception {
   private static final long serialVersionUID = 1;
 
   private final Code code;

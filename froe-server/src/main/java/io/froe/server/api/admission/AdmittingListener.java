@@ -31,7 +31,7 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
   private static final Logger logger = LoggerFactory.getLogger(AdmittingListener.class);
 
   /** The heap size of a request of small cells, relative to its serialized size. */
-  private static final int PARSED_SIZE_FACTOR = 12;
+  static final int PARSED_SIZE_FACTOR = 12;
 
   /** The threads for requests that exceed a network thread's time slice, and its size limit. */
   record Pools(Executor overflow, Executor large) {}
@@ -75,7 +75,7 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
           eventExecutor =
               Context.current().fixedContextExecutor(MoreExecutors.newSequentialExecutor(pool));
         }
-      } catch (StatusException | IOException e) {
+      } catch (StatusException | IOException | RuntimeException e) {
         request.close();
         refuseRequest(e);
         return;

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** The unparsed bytes of one request, and the memory that is reserved for it. Not thread-safe. */
 final class LargeRequest implements Closeable, RequestReservation {
   /** A larger request would occupy a network thread for over 10 ms. */
-  private static final int MAX_INLINE_BYTES = 1 << 20;
+  static final int MAX_INLINE_BYTES = 1 << 20;
 
   private static final int MAX_INLINE_OBJECT_BYTES = 8 << 20;
 

@@ -1,5 +1,6 @@
 package io.froe.server.api.admission;
 
+import com.google.protobuf.MessageLite;
 import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryPool;
 import io.froe.runtime.memory.MemoryUse;
@@ -50,6 +51,12 @@ public final class RequestAdmission {
             environment.createExecutor("request", environment.getProcessorCount()),
             environment.createExecutor(
                 "large-request", Math.max(2, environment.getProcessorCount() / 2)));
+  }
+
+  /** Returns the heap of a batch that no budget counts after its handler has returned. */
+  public static long estimateUnreservedBytes(MessageLite batch) {
+    return (long) AdmittingListener.PARSED_SIZE_FACTOR
+        * Math.min(batch.getSerializedSize(), LargeRequest.MAX_INLINE_BYTES);
   }
 
   public ServerServiceDefinition guardDataService(ServerServiceDefinition service) {

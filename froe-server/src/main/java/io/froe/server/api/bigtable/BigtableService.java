@@ -28,10 +28,14 @@ import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemoryPool;
+import io.froe.runtime.memory.MemoryUse;
+import io.froe.server.api.admission.RequestAdmission;
 import io.froe.server.api.stream.PacedStream;
 import io.froe.server.api.stream.StalledScans;
 import io.froe.transport.CallerConfirmer;
 import io.froe.transport.CallerLease;
+import io.froe.transport.Refusals;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -53,18 +57,20 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
   private final CallDeadlines deadlines;
   private final StalledScans stalledScans;
   private final MemoryBudget prefetchBudget;
+  private final MemoryBudget waitBudget;
 
   public BigtableService(
       Environment environment,
       Dispatcher dispatcher,
       CallDeadlines deadlines,
       StalledScans stalledScans,
-      MemoryBudget prefetchBudget) {
+      MemoryPool memory) {
     this.environment = environment;
     this.dispatcher = dispatcher;
     this.deadlines = deadlines;
     this.stalledScans = stalledScans;
-    this.prefetchBudget = prefetchBudget;
+    prefetchBudget = memory.getBudget(MemoryUse.PREFETCHED_PAGES);
+    waitBudget = memory.getBudget(MemoryUse.WAITING_WRITES);
   }
 
   /** Returns all methods; {@link #bindService} lacks ReadRows. */
@@ -117,7 +123,7 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
     setCancelHandler(observer, () -> cancellation.complete(null));
     MutateRowsStream stream = new MutateRowsStream(environment, request, observer);
     runWithTable(
-        request.getTableName(),
+        request,
         deadlineNanos,
         observer,
         table -> {
@@ -226,12 +232,24 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
   }
 
   private void runWithTable(
-      String tableName,
+      MutateRowsRequest request,
       long deadlineNanos,
       StreamObserver<?> observer,
       Consumer<TableRoutes> action) {
-    dispatcher
-        .awaitTable(tableName, deadlineNanos)
+    CompletableFuture<TableRoutes> table =
+        dispatcher.awaitTable(request.getTableName(), deadlineNanos);
+    if (!table.isDone()) {
+      if (waitBudget.isExceeded()) {
+        observer.onError(
+            Refusals.createOverloaded("batches that await their table exceed " + waitBudget)
+                .asException());
+        return;
+      }
+      long byteCount = RequestAdmission.estimateUnreservedBytes(request);
+      waitBudget.addUsedBytes(byteCount);
+      table = table.whenComplete((unused, failure) -> waitBudget.releaseBytes(byteCount));
+    }
+    table
         .thenAccept(action)
         .whenComplete(
             (unused, failure) -> {

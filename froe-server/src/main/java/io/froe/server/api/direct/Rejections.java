@@ -4,6 +4,7 @@ import com.google.rpc.Code;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.Rejection;
 import io.froe.runtime.Failures;
+import io.froe.storage.edit.ExpiredTokenException;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.state.RangeUnavailableException;
 import io.froe.storage.range.state.WriteOutcome;
@@ -67,6 +68,11 @@ final class Rejections {
   static Rejection convertException(Exception exception, boolean isWrite) {
     if (exception instanceof RangeUnavailableException unavailable) {
       return convertOutcome(unavailable.getOutcome());
+    }
+    if (exception instanceof ExpiredTokenException expired) {
+      return createUnavailable(getMessage(expired)).toBuilder()
+          .setMinTokenTimeMillis(expired.getOwnerMicros() / 1000)
+          .build();
     }
     if (exception instanceof InvalidRequestException invalid) {
       // Froe's own tokens are recent, so a wrong clock causes their refusal, and it can be

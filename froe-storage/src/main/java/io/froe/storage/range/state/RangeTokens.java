@@ -3,6 +3,7 @@ package io.froe.storage.range.state;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import io.froe.storage.edit.EditReader;
+import io.froe.storage.edit.ExpiredTokenException;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.context.TokenMemory;
@@ -100,12 +101,12 @@ public final class RangeTokens {
     }
     if (status != TokenTable.Status.NEW) {
       context.getEnvironment().reachProbe("token.rejected");
-      throw new InvalidRequestException(
-          Code.FAILED_PRECONDITION,
+      throw new ExpiredTokenException(
           String.format(
               "idempotency token with clientId=%d and requestNumber=%d has status=%s in %s; this"
                   + " attempt was not applied, but an earlier one may have been",
-              token.clientId(), token.requestNumber(), status, core));
+              token.clientId(), token.requestNumber(), status, core),
+          core.getTokenMicros());
     }
     if (!context.getTokenMemory().hasCapacity(token, accountedBytes)
         && !table.advancesWatermark(token)) {

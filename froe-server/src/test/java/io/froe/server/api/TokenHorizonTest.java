@@ -1,0 +1,49 @@
+package io.froe.server.api;
+
+import static io.froe.server.api.ApiCluster.createAppend;
+import static io.froe.server.api.ApiCluster.createWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.bigtable.v2.ReadModifyWriteRowRequest;
+import com.google.protobuf.ByteString;
+import io.froe.client.FroeClient;
+import io.froe.runtime.Settings;
+import io.froe.simulation.SimulatedProcess;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class TokenHorizonTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsAClientWithALateClockAfterForgettingAnIdleOne(boolean isConditional)
+      throws IOException {
+    try (ApiCluster cluster = new ApiCluster(Map.of("token.memory-fraction", "0.001"))) {
+      ReadModifyWriteRowRequest.Builder append = createAppend("i").toBuilder();
+      append.getRulesBuilder(0).setAppendValue(ByteString.copyFrom(new byte[200_000]));
+      cluster.simulation.await(cluster.createClient(0).readModifyWriteRow(append.build()));
+      cluster.simulation.runFor(Duration.ofSeconds(25));
+      assertThat(cluster.simulation.getProbeCount("token.expire-idle-clients")).isPositive();
+      SimulatedProcess process = cluster.simulation.createProcess("late-client");
+      process.setClockOffset(Duration.ofMinutes(-5));
+      FroeClient client =
+          FroeClient.create(
+              process,
+              Settings.DEFAULTS,
+              cluster.network.connect(process),
+              List.of(ApiCluster.getEndpoint(0)));
+
+      CompletableFuture<?> write =
+          isConditional
+              ? client.readModifyWriteRow(createAppend("h"))
+              : client.mutateRow(createWrite("h"));
+      cluster.simulation.runFor(Duration.ofSeconds(5));
+
+      assertThat(write).isCompleted();
+    }
+  }
+}
