@@ -6,7 +6,7 @@
 
 **Cause.** Any `IOException` ended a file's readable prefix, also a transient one of the NameNode. An open file was cut to its longest responding replica without being listed. `PrefixCopier` likewise took any missing file for the deletion of its source.
 
-**Fix.** After a failed read, each replica must be damaged at that offset, reported lost, or on a node in `--lost-datanodes`. For a closed file, that includes every silent DataNode that the NameNode knows. A NameNode that has restarted does not know a stopped node to which it had earlier copied the file. `PrefixCopier` gives up only if its source is gone.
+**Fix.** After a failed read, each replica must be damaged at that offset, reported lost, or on a node in `--lost-datanodes`. For a closed file, that includes every silent DataNode that the NameNode knows. The first version [missed the nodes that a restarted NameNode has forgotten](bug-accept-loss-ignores-copied-replica.md). `PrefixCopier` gives up only if its source is gone.
 
 **Test.** `AcceptLossTest.discardsAFileOnStoppedDataNodesOnlyIfTheyAreNamedAsLost`, `LogSalvagerTest`, and `ReplicaLossTest.repeatsAPrefixCopyWhoseUnfinishedFileHasDisappeared`.
 

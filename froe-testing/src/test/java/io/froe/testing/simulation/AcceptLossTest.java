@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,7 +96,9 @@ class AcceptLossTest {
     nodes.forEach(StorageNode::kill);
     cluster.getProcess(owner).crash();
     cluster.getSimulation().runFor(Duration.ofSeconds(30));
-    String[] hosts = nodes.stream().map(StorageNode::getHost).toArray(String[]::new);
+    String[] hosts =
+        Stream.concat(nodes.stream().map(StorageNode::getHost), Stream.of("unlisted"))
+            .toArray(String[]::new);
 
     assertThatThrownBy(() -> acceptLoss(incarnation, /* isConfirmed= */ true))
         .hasMessageContaining("--lost-datanodes")

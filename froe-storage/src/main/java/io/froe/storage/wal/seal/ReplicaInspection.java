@@ -25,9 +25,7 @@ import java.util.TreeSet;
  * <p>Not thread-safe; every method blocks.
  */
 final class ReplicaInspection {
-  /**
-   * Stands for the nodes of a file that does not name them, and that the NameNode does not list.
-   */
+  /** Stands for the stopped nodes that a restarted NameNode has forgotten. */
   private static final String UNLISTED_NODE_NAME = "unlisted";
 
   private final FileStore fileStore;
@@ -87,11 +85,17 @@ final class ReplicaInspection {
     if (fileStore.isFileClosed(path)) {
       // HDFS may have copied it to any node.
       unresponsiveNodes.addAll(fileStore.listUnresponsiveNodes());
+      if (responses.size() < FileStore.REPLICA_COUNT) {
+        unresponsiveNodes.add(UNLISTED_NODE_NAME);
+      }
     }
     if (!lostNodes.containsAll(unresponsiveNodes)) {
       throw new IOException(
           String.format(
-              "logFile=%s may be intact on nodes=%s, which do not respond. Start those DataNodes. If their disks are gone for good, repeat the command with --lost-datanodes %s",
+              "logFile=%s may be intact on nodes=%s, which do not respond; `unlisted` stands for any"
+                  + " DataNode that has not run since the NameNode's start. Start every DataNode of"
+                  + " the cluster. If the disks of the missing ones are gone for good, repeat the"
+                  + " command with --lost-datanodes %s",
               path,
               Sets.difference(unresponsiveNodes, lostNodes),
               String.join(",", new TreeSet<>(Sets.union(unresponsiveNodes, lostNodes)))));

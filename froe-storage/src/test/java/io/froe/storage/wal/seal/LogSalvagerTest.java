@@ -3,6 +3,7 @@ package io.froe.storage.wal.seal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.froe.runtime.filestore.WritableFile;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
 import io.froe.simulation.SimulatedProcess;
@@ -67,6 +68,23 @@ class LogSalvagerTest {
     assertThat(salvage.lostFiles().get(0).getReadableLength()).isEqualTo(2 * Chunks.LENGTH);
     assertThat(salvage.lostFiles().get(0).getExtent().getLength())
         .isEqualTo(log.hdfs.getFileBytes(PATH).length);
+  }
+
+  @Test
+  void assumesUnlistedCopiesOfAClosedFileWhoseOriginalReplicasAreLost() throws IOException {
+    String path = LogFixture.getPath(3);
+    WritableFile file = log.directStore.createLogFile(path, Chunks.LENGTH, Set.of());
+    file.write(new byte[Chunks.LENGTH], 0, Chunks.LENGTH);
+    file.close();
+    List<StorageNode> nodes = log.hdfs.getReplicaNodes(path);
+    nodes.forEach(StorageNode::destroyDisk);
+    nodes.forEach(StorageNode::restart);
+
+    assertThatIOException()
+        .isThrownBy(() -> salvageLog(Set.of()))
+        .withMessageEndingWith("--lost-datanodes unlisted");
+    assertThat(salvageLog(Set.of("unlisted")).lostFiles())
+        .anyMatch(lost -> lost.getExtent().getPath().equals(path));
   }
 
   private Salvage salvageLog(Set<String> lostNodes) throws IOException {
