@@ -6,7 +6,7 @@
 
 **Cause.** Only the rename was confirmed by a write. The listing was a separate read, which Hadoop's proxy may send to either NameNode. The same held for every "no block" and "not found", at about twenty call sites.
 
-**Fix.** The NameNode itself withholds listings, the state of open files, extended attributes and every "not found" or "already exists" until a later edit of its own is synced (`ConfirmingRpcServer`). So no caller can forget it. A confirming write from the client was rejected: it costs a second round trip, and the process at that address may have restarted between the two calls. That a path exists, and the blocks of a closed file, stay unconfirmed; `confirmExists` serves the callers that depend on the former. A stock NameNode has none of this.
+**Fix.** The NameNode itself withholds listings, the state of open files, extended attributes and every "not found" or "already exists" until a later edit of its own is synced (`ConfirmingRpcServer`). So no caller can forget it. A confirming write from the client was rejected: it costs a second round trip, and the process at that address may have restarted between the two calls. That a path exists, and the blocks of a closed file, stay unconfirmed; `confirmExists` serves the callers that depend on the former.
 
 **Test.** `HdfsMetadataFaultsIT.decidesNothingWithoutTheJournalNodes`.
 

@@ -65,7 +65,7 @@ public final class Problems {
     return switch (cause) {
       case NO_ANSWER, UNRECOGNIZED ->
           "Pass other servers or a coordinator with --endpoint. If no node runs, start the "
-              + "cluster.";
+              + "cluster, with all JournalNodes.";
       case NO_NAMENODE ->
           "Start the NameNode. A pair also needs most JournalNodes and ZooKeeper servers,"
               + " and all JournalNodes after a reboot.";
