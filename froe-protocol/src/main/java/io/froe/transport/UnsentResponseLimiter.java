@@ -46,6 +46,9 @@ final class UnsentResponseLimiter extends ServerStreamTracer.Factory implements 
   private final Set<Responses> stalledCalls = new LinkedHashSet<>();
   private long totalBytes;
 
+  /** The bytes of calls that were reset, and that their network threads have not yet freed. */
+  private long totalResetBytes;
+
   UnsentResponseLimiter(long limitBytes, Ticker ticker) {
     this.limitBytes = limitBytes;
     this.ticker = ticker;
@@ -75,6 +78,9 @@ final class UnsentResponseLimiter extends ServerStreamTracer.Factory implements 
 
           @Override
           public void sendMessage(R message) {
+            if (responses.isReset) {
+              return;
+            }
             responses.checkProgress();
             super.sendMessage(message);
             responses.checkStall();
@@ -83,7 +89,12 @@ final class UnsentResponseLimiter extends ServerStreamTracer.Factory implements 
           @Override
           public void close(Status status, Metadata trailers) {
             responses.markClosed();
-            super.close(status, trailers);
+            // This status can overtake the reset, and must not confirm discarded messages.
+            super.close(
+                responses.isReset
+                    ? ResetReplacer.createAbortStatus(getMethodDescriptor().getFullMethodName())
+                    : status,
+                trailers);
           }
         },
         headers);
@@ -118,19 +129,36 @@ final class UnsentResponseLimiter extends ServerStreamTracer.Factory implements 
           if (nowNanos - oldest.stallNanos < MIN_STALL_NANOS && totalBytes <= 2 * limitBytes) {
             break;
           }
-          oldest.isFinished = true;
-          victims.add(oldest);
+          addVictim(oldest, victims);
         }
         oldestFirst.remove();
         totalBytes -= oldest.countedBytes;
         oldest.countedBytes = 0;
       }
+      if (!stalled.isFinished && totalBytes + totalResetBytes > 3 * limitBytes) {
+        addVictim(stalled, victims);
+        removeCountedBytes(stalled);
+      }
     }
     victims.forEach(Responses::resetStream);
   }
 
+  private void addVictim(Responses victim, List<Responses> victims) {
+    victim.isFinished = true;
+    victim.isReset = true;
+    victim.resetBytes = victim.countedBytes;
+    totalResetBytes += victim.resetBytes;
+    victims.add(victim);
+  }
+
   private synchronized void removeStall(Responses responses, boolean isFinished) {
     responses.isFinished |= isFinished;
+    totalResetBytes -= responses.resetBytes;
+    responses.resetBytes = 0;
+    removeCountedBytes(responses);
+  }
+
+  private void removeCountedBytes(Responses responses) {
     stalledCalls.remove(responses);
     totalBytes -= responses.countedBytes;
     responses.countedBytes = 0;
@@ -150,9 +178,11 @@ final class UnsentResponseLimiter extends ServerStreamTracer.Factory implements 
     private volatile boolean isClosed;
     private volatile boolean mayBeCounted;
     private volatile boolean hasEnded;
+    volatile boolean isReset;
 
     // Guarded by the limiter.
     long countedBytes;
+    long resetBytes;
     long stallNanos;
     boolean isFinished;
 

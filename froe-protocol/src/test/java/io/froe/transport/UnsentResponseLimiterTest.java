@@ -15,6 +15,7 @@ import io.grpc.InsecureServerCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
@@ -28,6 +29,8 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,9 +40,16 @@ import org.junit.jupiter.api.Test;
 final class UnsentResponseLimiterTest {
   private static final int RESPONSE_BYTES = 1 << 20;
   private static final int LIMIT_RESPONSE_COUNT = 4;
+  private static final ReadRowsResponse RESPONSE =
+      ReadRowsResponse.newBuilder()
+          .setLastScannedRowKey(ByteString.copyFrom(new byte[RESPONSE_BYTES]))
+          .build();
 
   private final BlockingQueue<Status.Code> codes = new LinkedBlockingQueue<>();
   private final Semaphore answeredCalls = new Semaphore(0);
+  private final AtomicInteger serializedCount = new AtomicInteger();
+  private volatile Consumer<StreamObserver<ReadRowsResponse>> handler =
+      observer -> sendResponses(observer, 1);
   private Server server;
   private ManagedChannel channel;
 
@@ -51,9 +61,7 @@ final class UnsentResponseLimiterTest {
         new BigtableGrpc.BigtableImplBase() {
           @Override
           public void readRows(ReadRowsRequest request, StreamObserver<ReadRowsResponse> observer) {
-            ByteString key = ByteString.copyFrom(new byte[RESPONSE_BYTES]);
-            observer.onNext(ReadRowsResponse.newBuilder().setLastScannedRowKey(key).build());
-            observer.onCompleted();
+            handler.accept(observer);
             answeredCalls.release();
           }
         };
@@ -65,6 +73,7 @@ final class UnsentResponseLimiterTest {
                     (connection, http2) -> ResetReplacer.installHandler(http2)))
             .directExecutor()
             .addStreamTracerFactory(limiter)
+            .addStreamTracerFactory(new MessageCounter())
             .intercept(limiter)
             .addService(service)
             .build()
@@ -111,6 +120,41 @@ final class UnsentResponseLimiterTest {
 
     stalledCall.request(2);
     assertThat(codes.poll(30, SECONDS)).isEqualTo(Status.Code.OK);
+  }
+
+  @Test
+  void boundsResponsesWhileTheNetworkThreadIsTooBusyToFreeThem() throws InterruptedException {
+    int callCount = 20;
+    List<StreamObserver<ReadRowsResponse>> observers = new ArrayList<>();
+    handler =
+        observer -> {
+          observers.add(observer);
+          if (observers.size() == callCount) {
+            observers.forEach(each -> sendResponses(each, LIMIT_RESPONSE_COUNT));
+          }
+        };
+
+    startStalledCalls(callCount);
+
+    assertThat(answeredCalls.tryAcquire(callCount, 30, SECONDS)).isTrue();
+    assertThat(serializedCount).hasValueLessThanOrEqualTo(3 * LIMIT_RESPONSE_COUNT + callCount);
+  }
+
+  private static void sendResponses(StreamObserver<ReadRowsResponse> observer, int responseCount) {
+    Collections.nCopies(responseCount, RESPONSE).forEach(observer::onNext);
+    observer.onCompleted();
+  }
+
+  private final class MessageCounter extends ServerStreamTracer.Factory {
+    @Override
+    public ServerStreamTracer newServerStreamTracer(String methodName, Metadata headers) {
+      return new ServerStreamTracer() {
+        @Override
+        public void outboundMessage(int index) {
+          serializedCount.incrementAndGet();
+        }
+      };
+    }
   }
 
   private List<ClientCall<?, ?>> startStalledCalls(int callCount) {
