@@ -6,7 +6,7 @@
 
 **Cause.** Each delimiter was scored on 100 records from its own header, so both tied, and more fields won.
 
-**Fix.** `DelimiterChoice` takes the earliest header that fits the records below it. A later one wins only if the earlier one does not fit its line, or if it alone names the key. If both are plausible, the file is refused. Trailing delimiters no longer count against a row.
+**Fix.** `DelimiterChoice` takes the earliest header that fits the records below it. A later one wins only if the earlier one does not fit its line, or if it alone names the key. If both are plausible, the file is refused. Trailing delimiters no longer count against a row. The test of this fix found that a title with a comma still hid the real header; that file is now refused too.
 
 **Test.** `CsvLayoutTest.selectsTheSameDelimiterForAnyRowCount` and `refusesAFileWithTwoReadings`.
 

@@ -25,8 +25,7 @@ public final class ConfirmationOptions {
    */
   public void confirmRemoval(String effect) throws IOException {
     System.err.println(effect);
-    if (isConfirmed
-        || !new File("/dev/stdin").getCanonicalPath().matches("/dev/(pts/|tty|console).*")) {
+    if (isConfirmed || !isInputTerminal()) {
       return;
     }
     String prompt = "Continue? [y/N] ";
@@ -39,5 +38,16 @@ public final class ConfirmationOptions {
     if (!Strings.nullToEmpty(answer).strip().matches("(?i)y|yes")) {
       throw new IOException("canceled; nothing has changed");
     }
+  }
+
+  /**
+   * The console needs standard output on the terminal too, and in a chroot a terminal has no name.
+   */
+  @SuppressWarnings("SystemConsoleNull")
+  private static boolean isInputTerminal() throws IOException {
+    // The default console of JDK 22 to 24 also exists without a terminal.
+    System.setProperty("jdk.console", "java.base");
+    return System.console() != null
+        || new File("/dev/stdin").getCanonicalPath().matches("/dev/(pts/|tty|console).*");
   }
 }

@@ -84,11 +84,15 @@ record CsvTable(CSVFormat format, Entry header, List<Entry> rows) {
     List<Entry> preamble = rows.subList(0, recordCount);
     Entry firstRow = rows.get(recordCount);
     boolean hasUnits = preamble.stream().anyMatch(entry -> hasUnit(entry, keyIndex));
-    if (hasUnits && preamble.stream().allMatch(entry -> isAnnotation(entry, keyIndex))) {
+    if (hasUnits && preamble.stream().allMatch(entry -> isAnnotation(entry, keyIndex, firstRow))) {
       return firstRow.lineNumber();
     }
     checkArgument(
-        isHeaderCertain && !hasUnits && !resemblesUnits(preamble.get(recordCount - 1), firstRow),
+        isHeaderCertain
+            && !hasUnits
+            && preamble.stream()
+                .noneMatch(entry -> FieldPatterns.isUnitsLabel(entry.getField(keyIndex)))
+            && !resemblesUnits(preamble.get(recordCount - 1), firstRow),
         "line %s may be units, a header or a row: a column has text above line %s, and only"
             + " numbers or times from there. Pass --data-line %s to skip the text, --data-line %s"
             + " to import it, or --header-line N",
@@ -136,8 +140,11 @@ record CsvTable(CSVFormat format, Entry header, List<Entry> rows) {
   }
 
   /** Any text in a column named "key" may be a row key. */
-  private boolean isAnnotation(Entry entry, int keyIndex) {
+  private boolean isAnnotation(Entry entry, int keyIndex, Entry firstRow) {
     String key = entry.getField(keyIndex);
+    if (key.matches("m?s") && FieldPatterns.isText(firstRow.getField(keyIndex))) {
+      return false;
+    }
     return entry.fields().stream().noneMatch(FieldPatterns::isNumberOrTime)
         && (key.isEmpty()
             || (!header.getField(keyIndex).equalsIgnoreCase("key")

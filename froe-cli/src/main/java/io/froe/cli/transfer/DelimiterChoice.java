@@ -40,8 +40,27 @@ final class DelimiterChoice {
                         .noneMatch(rival -> isPreferred(rival, /* other= */ table, namesKey)))
             .toList();
     checkArgument(
-        preferred.size() == 1, "several delimiters fit the file; name one with --delimiter");
+        preferred.size() == 1
+            && tables.stream()
+                .noneMatch(
+                    other -> hasTableBelowTitle(other, preferred.get(0).header().lineNumber())),
+        "several delimiters fit the file; name one with --delimiter");
     return preferred.get(0);
+  }
+
+  /**
+   * Returns whether the record above {@code lineNumber} can be a header that a title has hidden.
+   */
+  private static boolean hasTableBelowTitle(CsvTable reading, int lineNumber) {
+    List<CsvSample.Entry> rows = reading.rows();
+    int precedingCount = (int) rows.stream().filter(row -> row.lineNumber() < lineNumber).count();
+    if (precedingCount == 0) {
+      return false;
+    }
+    CsvTable hidden =
+        CsvTable.createTable(reading.format(), rows.subList(precedingCount - 1, rows.size()));
+    return hidden.header().countValues() > 1
+        && 2 * hidden.countMatchingRows() > hidden.rows().size();
   }
 
   private static boolean isRuledOut(CsvTable table, CsvTable other) {

@@ -44,10 +44,16 @@ public final class ImportCommand implements Callable<Integer> {
         throw new IllegalArgumentException(e.getMessage() + "\nNothing was imported.", e);
       }
       writeRows(inputFile, connection);
-      long collectedCellCount =
-          result.needsReadBack()
-              ? HiddenCellCounter.countHiddenCells(inputFile, connection::scanRows)
-              : result.collectedCellCount();
+      long collectedCellCount = result.collectedCellCount();
+      if (result.needsReadBack()) {
+        try {
+          collectedCellCount = HiddenCellCounter.countHiddenCells(inputFile, connection::scanRows);
+        } catch (IOException | IllegalArgumentException e) {
+          throw new IOException(
+              "every row is imported, but the collected cells could not be counted: "
+                  + ExitCodes.describeFailure(e));
+        }
+      }
       if (collectedCellCount > 0) {
         System.err.printf(
             "froe: warning: %s cells exceed the max-age or max-versions of their family, and will"

@@ -156,6 +156,9 @@ a;Sat, 1 Mar 2025 14:05 GMT;x/b;March 2, 2025 2:05 PM;y/   ! --columns
 key,m:value/unit,C/min,5/max,30/                           ! --data-line
 key,time,flow/id,local time,cfs/a,2025-03-01,7/            ! --data-line
 key,flow,turbidity/id,cfs,NTU/a,6,7/                       ! --data-line
+          key,turbidity/unit,NTU/a,1/b,2/                            ! --data-line
+          name,grade/s,A/t,1/u,2/                                    ! --data-line
+          Report, May/id,t,peers/d0,31,a;b/d1,5,c;d/d2,8,e;f/        ! --delimiter
 """)
   void refusesAFileWithTwoReadings(String content, String expectedOption) {
     assertThatIllegalArgumentException()

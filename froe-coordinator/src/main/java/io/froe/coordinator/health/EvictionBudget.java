@@ -42,12 +42,15 @@ final class EvictionBudget {
             dataNodes.size() / DATANODES_PER_EVICTION, dataNodes.size() - FileStore.REPLICA_COUNT);
   }
 
-  boolean canEvictDataNode() {
+  /** A partition breaks every pipeline that crosses it, so any minority may be evicted for one. */
+  boolean canEvictDataNode(Cause cause) {
     return dataNodes.stream()
             .map(historiesByNode::get)
             .filter(history -> history != null && history.isEvicted())
             .count()
-        < computeLimit(Role.DATANODE);
+        < (cause == Cause.PARTITIONED
+            ? Math.min((dataNodes.size() - 1) / 2, dataNodes.size() - FileStore.REPLICA_COUNT)
+            : computeLimit(Role.DATANODE));
   }
 
   /** {@code reportingServers} are those that have shown in this round that they run. */

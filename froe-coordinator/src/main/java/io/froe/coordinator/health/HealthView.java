@@ -306,6 +306,12 @@ final class HealthView {
     } else if (finding == null) {
       return;
     } else if (history.isEvicted()) {
+      if (finding.cause() == Cause.PARTITIONED) {
+        // Its DataNodes would pass their probation on pipelines that do not cross the partition.
+        servers.stream()
+            .filter(server -> server.id.equals(node))
+            .forEach(server -> evictDataNodesOfHost(server, finding));
+      }
       // The deadline of a drain ends with its term, and an evicted server can get ranges again.
       if (history.isPersistentlyBad() && !reportingServers.stream().allMatch(this::isEvicted)) {
         servers.stream()
@@ -316,7 +322,7 @@ final class HealthView {
     } else if (history.isPersistentlyBad()
         && (node.isServer()
             ? budget.canEvictServer(finding.cause(), reportingServers)
-            : budget.canEvictDataNode())) {
+            : budget.canEvictDataNode(finding.cause()))) {
       evictNode(node, finding);
       servers.stream()
           .filter(server -> server.id.equals(node))
@@ -418,7 +424,8 @@ final class HealthView {
     }
     hostsByDataNode.forEach(
         (node, nodeHost) -> {
-          if (nodeHost.equals(host) && budget.canEvictDataNode()) {
+          if (nodeHost.equals(host)
+              && (isEvicted(node) || budget.canEvictDataNode(finding.cause()))) {
             evictNode(node, finding);
           }
         });

@@ -47,6 +47,30 @@ final class HealthViewTest {
   }
 
   @Test
+  void evictsEveryDataNodeOfAPartitionedMinority() {
+    // Three hosts of eight have no connection with any of the others.
+    IntPredicate isPartitioned = host -> host % 8 % 3 == 0;
+    reportEditor =
+        report ->
+            report
+                .getPeersBuilderList()
+                .forEach(
+                    peer ->
+                        peer.setFailedConnectCount(
+                            isPartitioned.test((int) report.getIncarnation() - 1)
+                                    != isPartitioned.test((int) peer.getIncarnation() - 1)
+                                ? 5
+                                : 0));
+
+    assertThat(runRounds(8, host -> false))
+        .containsAll(
+            IntStream.range(0, HOST_COUNT)
+                .filter(isPartitioned)
+                .mapToObj(host -> "datanode-" + host)
+                .toList());
+  }
+
+  @Test
   void evictsExactlyTheNodesOfSlowRack() {
     List<String> evictedNames = runRounds(8, host -> host % RACK_COUNT == 7);
 
