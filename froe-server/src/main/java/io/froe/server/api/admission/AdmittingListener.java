@@ -70,11 +70,7 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
   public void onMessage(Object message) {
     if (message instanceof LargeRequest request && eventExecutor == null) {
       try {
-        Executor pool = choosePool(request);
-        if (pool != null) {
-          eventExecutor =
-              Context.current().fixedContextExecutor(MoreExecutors.newSequentialExecutor(pool));
-        }
+        moveEventsTo(choosePool(request));
       } catch (StatusException | IOException | RuntimeException e) {
         request.close();
         refuseRequest(e);
@@ -90,6 +86,10 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
 
   @Override
   public void onHalfClose() {
+    // All requests that have waited for one ping continue at once.
+    if (eventExecutor == null && admittedRequest != null && !isClosed && CallerConfirmer.findLease() != null) {
+      moveEventsTo(chooseOverflowPool(admittedRequest));
+    }
     runEvent(AdmittingListener::deliverHalfClose);
   }
 
@@ -125,6 +125,16 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
       environment.reachProbe("api.large-request");
       return pools.large;
     }
+    return chooseOverflowPool(request);
+  }
+
+  private void moveEventsTo(@Nullable Executor pool) {
+    if (pool != null) {
+      eventExecutor = Context.current().fixedContextExecutor(MoreExecutors.newSequentialExecutor(pool));
+    }
+  }
+
+  private @Nullable Executor chooseOverflowPool(LargeRequest request) {
     // Without memory for the queue, the busy thread slows the sender, which is better than a
     // refusal.
     return request.fitsTimeSlice() || !request.tryReserveForQueue() ? null : pools.overflow;
