@@ -65,6 +65,21 @@ public final class CallerConfirmer implements ServerInterceptor {
     return ARRIVAL_NUMBER_KEY.get();
   }
 
+  /**
+   * Returns how long the current request may have travelled, by which its deadline here is later
+   * than its client's. That is at least the round trip of a ping; 0 if the call changes nothing.
+   */
+  public static long estimateTransitNanos() {
+    CallerLease lease = findLease();
+    return lease == null ? 0 : lease.getAgeNanos();
+  }
+
+  /** Returns the deadline of the current call, less its time in transit. */
+  public static @Nullable Deadline findClientDeadline() {
+    Deadline deadline = Context.current().getDeadline();
+    return deadline == null ? null : deadline.offset(-estimateTransitNanos(), TimeUnit.NANOSECONDS);
+  }
+
   public static boolean isAdministrativeChange(MethodDescriptor<?, ?> method) {
     return choosePolicy(method) == Policy.NEW_PING;
   }

@@ -52,6 +52,10 @@ public final class CallerLease {
     return confirmedNanos;
   }
 
+  long getAgeNanos() {
+    return connection.getMonotonicNanos() - confirmedNanos;
+  }
+
   /** Returns the monotonic time from which the client may have repeated its calls elsewhere. */
   public long getExpiryNanos() {
     return expiryNanos;

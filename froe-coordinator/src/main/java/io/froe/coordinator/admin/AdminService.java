@@ -268,7 +268,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
   /** Returns whether the current call has ended. After a pause, its timer may not have run yet. */
   private static BooleanSupplier watchCall() {
     Context context = Context.current();
-    Deadline deadline = context.getDeadline();
+    Deadline deadline = CallerConfirmer.findClientDeadline();
     return () -> context.isCancelled() || (deadline != null && deadline.isExpired());
   }
 

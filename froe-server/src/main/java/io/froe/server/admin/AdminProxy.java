@@ -7,7 +7,6 @@ import io.froe.transport.CallerConfirmer;
 import io.froe.transport.ChangeOutcomes;
 import io.froe.transport.Refusals;
 import io.froe.transport.UnaryCalls;
-import io.grpc.Context;
 import io.grpc.Deadline;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
@@ -39,7 +38,7 @@ public final class AdminProxy {
 
   /** Calls the coordinator with the deadline of the call that the current thread handles. */
   <Q, R> CompletableFuture<R> forwardCall(MethodDescriptor<Q, R> method, Q request) {
-    Deadline deadline = Context.current().getDeadline();
+    Deadline deadline = CallerConfirmer.findClientDeadline();
     return CallerConfirmer.isAdministrativeChange(method)
         ? relayChange(method, request, deadline, new CallRelay())
         : locator.forwardCall(method, request, computeTimeout(deadline));

@@ -24,6 +24,7 @@ import com.google.protobuf.Empty;
 import io.froe.client.FroeClient;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.FenceServerRequest;
+import io.froe.simulation.LinkQuality;
 import io.froe.simulation.NetworkFault;
 import io.froe.simulation.SimulatedNetwork;
 import io.froe.simulation.SimulatedProcess;
@@ -39,6 +40,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -107,6 +109,19 @@ final class LateRequestTest {
         .isEqualTo(Code.UNKNOWN);
 
     assertLaterWriteSurvives(network::healAllLinks);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void ignoresRequestWhoseSlowLinkHasUsedUpItsTimeout(Deletion deletion) throws IOException {
+    assertWriteAfterTimeoutOnSlowLinkSurvives(
+        () -> startDeletion(deletion, "server-0", Duration.ofSeconds(4)));
+  }
+
+  @Test
+  void ignoresFamilyDropWhoseSlowLinkHasUsedUpItsTimeout() throws IOException {
+    assertWriteAfterTimeoutOnSlowLinkSurvives(
+        () -> startFamilyDrop("server-0", Duration.ofSeconds(7)));
   }
 
   /**
@@ -361,6 +376,14 @@ final class LateRequestTest {
   private void writeRow(String server) throws IOException {
     Code code = table.writeCell(server, "a", FAMILY);
     checkState(code == Code.OK, "the write failed with code=%s", code);
+  }
+
+  private void assertWriteAfterTimeoutOnSlowLinkSurvives(Supplier<CompletableFuture<?>> caller)
+      throws IOException {
+    network.setLinkQuality(CLIENT_HOST, LinkQuality.createDelayed(Duration.ofMillis(1500)));
+    assertThat(table.awaitCode(caller.get())).isEqualTo(Code.DEADLINE_EXCEEDED);
+    network.healAllLinks();
+    assertLaterWriteSurvives(() -> {});
   }
 
   private void assertLaterWriteSurvives(Runnable delivery) throws IOException {

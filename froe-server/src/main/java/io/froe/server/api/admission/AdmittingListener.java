@@ -87,7 +87,10 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
   @Override
   public void onHalfClose() {
     // All requests that have waited for one ping continue at once.
-    if (eventExecutor == null && admittedRequest != null && !isClosed && CallerConfirmer.findLease() != null) {
+    if (eventExecutor == null
+        && admittedRequest != null
+        && !isClosed
+        && CallerConfirmer.findLease() != null) {
       moveEventsTo(chooseOverflowPool(admittedRequest));
     }
     runEvent(AdmittingListener::deliverHalfClose);
@@ -130,7 +133,8 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
 
   private void moveEventsTo(@Nullable Executor pool) {
     if (pool != null) {
-      eventExecutor = Context.current().fixedContextExecutor(MoreExecutors.newSequentialExecutor(pool));
+      eventExecutor =
+          Context.current().fixedContextExecutor(MoreExecutors.newSequentialExecutor(pool));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.froe.server.api.bigtable;
 
 import io.froe.runtime.Environment;
+import io.froe.transport.CallerConfirmer;
 import io.grpc.Context;
 import io.grpc.Deadline;
 import java.time.Duration;
@@ -32,7 +33,8 @@ public final class CallDeadlines {
     }
     long timeoutNanos = deadline.timeRemaining(TimeUnit.NANOSECONDS);
     // The margin lets the status reach the client, whose own timeout would hide the outcome.
-    long usableNanos = timeoutNanos - Math.min(timeoutNanos / 10, MAX_MARGIN_NANOS);
+    long marginNanos = Math.min(timeoutNanos / 10, MAX_MARGIN_NANOS);
+    long usableNanos = timeoutNanos - Math.max(marginNanos, CallerConfirmer.estimateTransitNanos());
     long startNanos = environment.getMonotonicNanos();
     return () -> {
       long now = environment.getMonotonicNanos();
