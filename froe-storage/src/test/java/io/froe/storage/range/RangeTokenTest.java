@@ -7,6 +7,7 @@ import static io.froe.storage.range.RangeFixture.scanValues;
 import static io.froe.storage.range.RangeFixture.setCell;
 import static io.froe.storage.range.RangeFixture.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.bigtable.v2.Mutation;
@@ -32,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RangeTokenTest extends RangeTestBase {
   /** What happens to a range between a write and its retry. */
@@ -198,6 +200,27 @@ class RangeTokenTest extends RangeTestBase {
           .extracting(cell -> Longs.fromByteArray(cell.value().toByteArray()))
           .containsExactly(1L);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-token-horizon-in-future.md",
+      withExceptions = AssertionError.class)
+  void acceptsNewTokensAfterClocksThatWereAheadAreCorrected() throws Exception {
+    fixture.setSetting(RangeSettings.TOKEN_WINDOW, "10s");
+    Range range = fixture.createRange();
+    fixture.getOwner(range).process.setClockOffset(Duration.ofMinutes(1));
+    simulation.runFor(Duration.ofSeconds(70));
+    WriteToken futureToken =
+        WriteToken.fromExternal(
+            toBytes("12345678"), toBytes("a"), fixture.getOwner(range).process.getWallMicros());
+    fixture.writeRow(range, "a", futureToken, setCell(1000, "1"));
+    simulation.runFor(Duration.ofSeconds(20));
+    fixture.getOwner(range).process.setClockOffset(Duration.ZERO);
+
+    assertThatCode(
+            () -> fixture.writeRow(range, "b", fixture.createToken(1, 1), setCell(1000, "2")))
+        .doesNotThrowAnyException();
   }
 
   @Test
