@@ -117,3 +117,140 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Baseline](baseline.md) | The first untuned commit that verified every write |
 | [Release 0.1.0 on one machine](figures-0.1.0-one-machine.md) | Every run of heal time, writes, reads and balancing |
 | [Release 0.1.0 at scale](figures-0.1.0-scaling.md) | Every run on up to 401 servers, and of the control plane |
+
+## Open bugs
+
+- [A CSV export that has lost whole lines imports as complete](bug-csv-export-lacks-row-count.md)
+- [Five unrelated kills during one range's recovery close it for 5 minutes](bug-five-kills-isolate-range.md)
+- [After a power loss and two lost disks, a recovery waited for an operator](bug-k29-lone-rebooted-replica.md)
+- [A change at the start of a mirror stall closes its table or range until the stall ends](bug-mirror-stall-suspends-table.md)
+- [One call of a Google Python client can be applied twice](bug-python-retry-applies-twice.md)
+- [A numbered retry can restore a value that was overwritten at the same timestamp](bug-retry-restores-overwritten-cell.md)
+- [Two disks that roll back by less than one counter interval can shorten a log](bug-two-recent-disk-images.md)
+- [A corrupt replica that nothing has read counts as usable](bug-unread-corrupt-replica-counts.md)
+- [A write of one of Google's clients can follow its own retry by less than a second](bug-write-follows-closed-connection.md)
+- [Wrong clocks on most servers deleted cells early](bug-wrong-clocks-on-most-servers.md)
+
+## Fixed bugs
+
+- [`accept-loss` discarded a closed file that HDFS had copied to a stopped DataNode](bug-accept-loss-ignores-copied-replica.md)
+- [The text `12345678` added 3544952156018063160 to a sum](bug-aggregate-text-read-as-binary.md)
+- [A client without any credential took all calls of a TLS server](bug-anonymous-watches-block-calls.md)
+- [A client without any credential ended a TLS server with health watches](bug-anonymous-watches-exhaust-heap.md)
+- [`deploy` moved the control roles when a host in a new rack was appended](bug-appended-host-moves-control-roles.md)
+- [Under a locale that is not installed, `set` merged different keys](bug-arguments-garbled-by-locale.md)
+- [A family drop or a stricter rule removed earlier writes from a backup that was being created](bug-backup-follows-later-schema-change.md)
+- [Batches that waited for a missing table had no memory limit](bug-batches-await-missing-table.md)
+- [A finalized replica that lacked its last byte dropped an acknowledged batch](bug-block-file-lacks-last-byte.md)
+- [A cancelled DropRowRange deleted rows after a recovery](bug-cancelled-drop-row-range.md)
+- [Applied writes ended with CANCELLED, which means "not applied"](bug-cancelled-write-applied.md)
+- [After a cluster was replaced, an open client reported an existing table as missing](bug-client-keeps-old-routes.md)
+- [The correction of clocks that were behind deleted backups at once](bug-clock-correction-deletes-backups.md)
+- [The clone of a DataNode's disk shared its rollback counter](bug-cloned-datanode-disk.md)
+- [A cluster in a directory with a space or a non-ASCII letter failed, and wrote outside it](bug-cluster-directory-not-ascii.md)
+- [A conditional write lost its cell in a family that was re-created meanwhile](bug-conditional-write-spans-family-change.md)
+- [A hung local disk under the active coordinator blocked all recoveries](bug-coordinator-blocks-on-logging.md)
+- [Corrupt replicas were not replaced on three or four DataNodes](bug-corrupt-replicas-stay.md)
+- [Deleted tables exceeded `backup.max-entries`, and then blocked every backup](bug-deleted-tables-exceed-max-entries.md)
+- [A replaced NameNode had all three replicas of acknowledged log files deleted](bug-deposed-namenode-deletes.md)
+- [A ZooKeeper member that returned to a wiped ensemble served its old tree](bug-diverged-zookeeper-member.md)
+- [The documented restart of a drained server evicted it as partitioned](bug-drained-restart-evicts.md)
+- [A partly applied DropRowRange reported NOT_FOUND](bug-drop-rows-not-found-but-applied.md)
+- [Early writes filled the memtables, and stopped the new owner's healthy ranges](bug-early-writes-fill-memtables.md)
+- [Expired cells stayed on disk indefinitely in three plain schemas](bug-expired-cells-retained.md)
+- [A family drop was committed after its deadline, and removed the re-created family](bug-expired-table-change.md)
+- [After a long outage, a time-range delete brought an expired version back](bug-expired-version-returns.md)
+- [A finished export was empty after a power loss](bug-export-not-synced.md)
+- [Overlapping exports published a corrupt file](bug-export-overlap-corrupts-file.md)
+- [`export` erased a file that it should append to, and widened a file's mode](bug-export-replaces-destination.md)
+- [Stored text reached the terminal as control sequences](bug-export-text-not-inert.md)
+- [`backup export --verify` repaired nothing on HDFS](bug-export-verify-fails-on-hdfs.md)
+- [`backup export --verify` passed a copy that could not be imported](bug-export-verify-keeps-bad-manifest.md)
+- [One truncated, finalized replica overruled two intact ones](bug-finalized-replica-truncated.md)
+- [When HDFS was full, nothing could be deleted](bug-full-store-blocks-deletions.md)
+- [One call of Google's Java, HBase or Node client counted twice, or restored a deleted value](bug-google-retry-applies-twice.md)
+- [An HA cluster never served again after a NameNode's port had changed](bug-ha-cluster-changed-options.md)
+- [Safe mode ended a call after 2 s, and a changed session timeout went unreported](bug-hdfs-and-zookeeper-retries.md)
+- [The import summary miscounted the cells that a max-versions rule hides](bug-import-collected-count-wrong.md)
+- [`import` dropped a first row, as a header or as units](bug-import-drops-first-row.md)
+- [`import` refused a Windows file without a final newline](bug-import-refuses-notepad-csv.md)
+- [`import` wrote unchecked lines of a file that changed](bug-import-rereads-changed-file.md)
+- [`import` stored a line of unknown units as a sample](bug-import-stores-units-line.md)
+- [`import` read the time in `2025-03-01-0930` as an offset](bug-import-time-read-as-offset.md)
+- [`import` selected the wrong delimiter for a valid file](bug-import-wrong-delimiter.md)
+- [`import` stored timestamps with a zone name 1 to 10 hours wrong](bug-import-zone-abbreviation.md)
+- [After a disk error, a JournalNode closed its ports and never exited](bug-journalnode-hangs-after-disk-error.md)
+- [Two truncated, rebooted replicas overruled a late, intact third](bug-k1-late-third-replica.md)
+- [`accept-loss` discarded logs on DataNodes that were only stopped](bug-k11-accept-loss-stopped-datanodes.md)
+- [A shared timeout let two truncated replicas seal a log within 1.4 s](bug-k2-shared-replica-wait.md)
+- [A seal kept a tail that only one replica had intact](bug-k3-corrupt-tail-kept.md)
+- [The output of a killed CSV export could import as complete](bug-killed-csv-export-accepted.md)
+- [A large row could not be read while another scan ran on its server](bug-large-row-read-evicted.md)
+- [A dead forwarder's delayed delete erased a later write](bug-late-attempt-erases-write.md)
+- [The first attempt of a repeated DropRowRange deleted later writes](bug-late-drop-row-range.md)
+- [An abandoned warm-up leaked the replay budget, and a later cold recovery never ended](bug-leaked-replay-budget.md)
+- [ListBackups listed an older, imported backup first](bug-list-backups-order.md)
+- [Logs kept replacing their files while all DataNodes were slow](bug-logs-sustain-overload.md)
+- [A DropRowRange with a prefix of 64 KiB was logged, and could never be replayed](bug-long-drop-prefix.md)
+- [Concurrent reads of files with qualifiers of 16 KiB exhausted the heap](bug-long-key-index-heap.md)
+- [`--max-age 6M` meant six minutes](bug-max-age-uppercase-m.md)
+- [A range that moved during a rule change read with the old rule](bug-moved-range-uses-old-rule.md)
+- [An active NameNode that was cut off from the workers was never replaced](bug-namenode-cut-off-from-workers.md)
+- [A hung disk under the active NameNode stopped the cluster](bug-namenode-disk-hang-stops-cluster.md)
+- [One broken link between the NameNode hosts undid a failover](bug-namenode-failover-undone.md)
+- [A GC rule with nested unknown fields kept every server from joining](bug-nested-gc-rule.md)
+- [One deeply nested entry failed other clients' writes](bug-nested-value-fails-batch.md)
+- [`delete --all | tee log` did not ask](bug-no-prompt-with-redirected-output.md)
+- [A scan of Google's Node client that reached its timeout ended successfully with rows missing](bug-node-scan-truncated-at-timeout.md)
+- [A scan of Google's Node client ended successfully with rows missing under memory pressure](bug-node-scan-truncated.md)
+- [A JournalNode with an old disk voted, and the file system went back in time](bug-old-journalnode-disk.md)
+- [A single NameNode started on an old disk](bug-old-namenode-disk.md)
+- [After ZooKeeper had restarted from older disks, a hung NameNode was not replaced](bug-old-zookeeper-disk.md)
+- [An outdated catalog started, and deleted the files of a table that it lacked](bug-outdated-catalog-starts.md)
+- [Partitions or unrelated kills closed a healthy range until an operator acted](bug-partitions-isolate-range.md)
+- [The classic Python client's batch failed when its server was killed after a partial response](bug-python-batch-fails-on-kill.md)
+- [A partition between two racks caused no verdict](bug-rack-partition-without-verdict.md)
+- [Reads of unopened files failed in the first seconds of a NameNode outage](bug-read-during-namenode-outage.md)
+- [The overlong start key of a read became a range bound, which scans, replays and compactions could not handle](bug-read-key-becomes-split-key.md)
+- [A read with a family filter returned half of an atomic write](bug-read-spans-family-change.md)
+- [Reads failed while writes filled the sender's buffer](bug-reads-fail-behind-writes.md)
+- [A regular expression lost the case sensitivity of an alternative's first letter](bug-regex-case-alternation.md)
+- [One read with a regular expression of 29 bytes ended each owner in turn](bug-regex-expansion.md)
+- [A valid regular expression that repeats a literal brace was refused](bug-regex-literal-brace.md)
+- [The runbook's repair let an empty JournalNode vote](bug-repaired-journalnode-votes.md)
+- [A replay loaded every expired token of the backlog, and the new owner ran out of memory](bug-replayed-expired-tokens.md)
+- [The internal call ReportNode was open to the admin role](bug-report-node-role.md)
+- [`catalog restore` lost the writes of a range that had just been assigned](bug-restore-loses-assigned-range.md)
+- [`catalog restore` lost a confirmed family and its writes, and reported no loss](bug-restore-loses-family-unlisted.md)
+- [`catalog restore` reported `keeps_all_edits: true` although files had no replica](bug-restore-report-omits-unreadable-files.md)
+- [Retired servers still counted in the clock quorum](bug-retired-servers-block-cluster-time.md)
+- [One write was applied to a table and to its successor](bug-retry-into-recreated-table.md)
+- [The verdict was `healthy` while a ZooKeeper member was outside the quorum](bug-returning-zookeeper-member.md)
+- [Reversed scans of a recovered range stalled reads of healthy ranges](bug-reversed-read-of-standby-run.md)
+- [Valid tables together exceeded the size of the routes message](bug-route-limit.md)
+- [Overlong keys of reads got INTERNAL, and were retained until the heap was exhausted](bug-sampled-read-keys-heap.md)
+- [A scanner reported an outage that had ended, and could not continue](bug-scanner-keeps-failed-prefetch.md)
+- [A sealer listed a log on a replaced NameNode, and sealed it short](bug-seal-lists-replaced-namenode.md)
+- [A second DataNode process in the same directory removed the running one's open replicas](bug-second-datanode-process.md)
+- [A slow server was never evicted while another served a long probation](bug-second-slow-server.md)
+- [A server with another `store.root` acknowledged writes that could not be recovered](bug-server-with-wrong-root.md)
+- [A row that took over 10 s to send was never written](bug-slow-write-never-applied.md)
+- [The files that a replay had spilled stopped all writes of the new owner](bug-spilled-files-stop-writes.md)
+- [An earlier, repaired outage made a coordinator block all recoveries for minutes](bug-stale-yield-count.md)
+- [Stalled reads of many keys kept the whole request budget](bug-stalled-multi-gets.md)
+- [A stock HDFS was a documented deployment, and could lose writes and miss the heal limit](bug-stock-hdfs.md)
+- [`bench telemetry` reported correct answers as wrong](bug-telemetry-benchmark-false-errors.md)
+- [Concurrent reads of a column with many time-range deletes exhausted the heap](bug-time-range-delete-heap.md)
+- [A token without start_time was applied again, although it was repeated 2 s before](bug-token-expires-without-start-time.md)
+- [A CSV export that was truncated after a space or a quote imported with an altered value](bug-truncated-csv-export-unrecognized.md)
+- [A standby's sort dropped acknowledged cells, and one crash then lost them](bug-truncated-standby-run.md)
+- [An applied table change ended with UNAVAILABLE, and tools repeated it](bug-unavailable-change-applied.md)
+- [After a restart, an unchecked clock assigned timestamps](bug-unchecked-server-timestamp.md)
+- [A deleted table with an isolated range could be neither released nor undeleted](bug-undelete-blocked-by-isolated-range.md)
+- [One compressed status query ended a server or a coordinator](bug-unguarded-parse.md)
+- [Responses to calls that were already reset had no memory limit](bug-unread-streams-direct-memory.md)
+- [Several steps of recovery and flush trusted their input, or had no bound](bug-unverified-recovery-steps.md)
+- [After one large append, a range refused new writes whose tokens were within the window](bug-valid-token-refused.md)
+- [The recovery warm-up exhausted the heap after plain writes of rows with long keys](bug-warm-up-heap-exhaustion.md)
+- [A server with a wrong clock failed every write that it forwarded](bug-wrong-clock-forwarder-stays-ready.md)
+- [Commands exited with 0 although they failed or changed nothing](bug-wrong-exit-codes.md)

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class CatalogRestoreTest {
   private static final String EVIDENCE = "/evidence";
@@ -308,6 +309,21 @@ final class CatalogRestoreTest {
 
     table.putRows("a", 5);
     table.verifyRows();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-mirror-stall-suspends-table.md",
+      withExceptions = AssertionError.class)
+  void servesATableWhoseChangeWaitsForTheMirror() {
+    stallMirror();
+    startFamilyCreation("new");
+    simulation.runFor(Duration.ofSeconds(1));
+
+    CompletableFuture<Void> put = table.startPut("b", "value");
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(put).isCompleted();
   }
 
   private Cancellable stallMirror() {

@@ -1,5 +1,6 @@
 package io.froe.testing.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,7 @@ import io.froe.protocol.RangeState;
 import io.froe.runtime.Cancellable;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.Simulation;
+import io.froe.testing.history.CheckReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Work that kills its server at a probe. A supervisor restarts the servers. */
 class WorkIsolationTest {
@@ -241,6 +244,23 @@ class WorkIsolationTest {
 
     assertThat(deathCount).isEqualTo(5);
     table.verifyRows();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-five-kills-isolate-range.md",
+      withExceptions = AssertionError.class)
+  void healsWithinTheLimitAfterFiveUnrelatedKills() {
+    injectDefect("range.replay-step", Death.CRASH, 5);
+    cluster.getProcess(table.findOwner("row")).crash();
+    for (int second = 0; second < 300 && deathCount < 5; second++) {
+      runWithSupervisor(Duration.ofSeconds(1));
+    }
+    checkState(deathCount == 5, "deathCount=%s", deathCount);
+
+    runWithSupervisor(CheckReport.HEAL_LIMIT);
+
+    assertThat(table.findRange("row").getState()).isEqualTo(RangeState.SERVING);
   }
 
   private void setControlRolesReachable(String name, boolean isReachable) {
