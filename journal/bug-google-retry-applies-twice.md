@@ -21,6 +21,6 @@ Three options were rejected. Refusing every numbered retry would fail ordinary w
 
 **Cost.** All by reasoning.
 
-- Availability: the writes above fail with `UNKNOWN` when they are in flight at a server's death, even if their first attempt never arrived, and for Node also after an `UNAVAILABLE`. Minimum and maximum aggregates are refused like sums. Deletes are tracked in 1,500 buckets, so in a range with that many recent deletes most retries are refused. A marked retry waits for its range's replay.
+- Availability: the writes above fail with `UNKNOWN` when they are in flight at a server's death, even if their first attempt never arrived, and for Node also after an `UNAVAILABLE`. Minimum and maximum aggregates are refused like sums. Deletes are tracked in 1,500 buckets, so in a range with that many recent deletes most retries are refused, and after a DropRowRange all are. A marked retry waits for its range's replay.
 - Format: version 2 of the token table. A compaction keeps a small file for a range whose rows were all deleted within the window.
 - Speed: one more pass over the mutation types of each edit, also in a replay.

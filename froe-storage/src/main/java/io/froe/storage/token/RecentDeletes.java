@@ -31,9 +31,9 @@ public final class RecentDeletes {
     buckets.addToken(bucket, 0, seconds, /* isDirty= */ true);
   }
 
-  /** Dates the deletes of unknown time at {@code nowSeconds}, which is after all of them. */
-  public void limitTimes(long nowSeconds) {
-    buckets.replaceTime(UNKNOWN_SECONDS, nowSeconds);
+  /** Dates the deletes of unknown time, or over a window in the future, at {@code nowSeconds}. */
+  public void limitTimes(long nowSeconds, long windowSeconds) {
+    buckets.replaceLaterTimes(nowSeconds + windowSeconds, nowSeconds);
   }
 
   /** Frees the memory of many buckets, by recording the latest delete for every row. */

@@ -48,12 +48,12 @@ final class StandaloneTokens {
     return tokenCount == 0 ? -1 : getCreatedSeconds(findSlot(clientId, requestNumber));
   }
 
-  /** Changes each creation time that equals {@code lastSeconds}, which none exceeds. */
-  void replaceTime(long lastSeconds, long newSeconds) {
-    if (lastCreatedSeconds == lastSeconds) {
+  /** Changes each creation time that exceeds {@code maxSeconds}. */
+  void replaceLaterTimes(long maxSeconds, long newSeconds) {
+    if (lastCreatedSeconds > maxSeconds) {
       lastCreatedSeconds = 0;
       for (int slot = 0; slot < times.length; slot++) {
-        if (getCreatedSeconds(slot) == lastSeconds) {
+        if (getCreatedSeconds(slot) > maxSeconds) {
           times[slot] = (int) (newSeconds + 1);
         }
         lastCreatedSeconds = Math.max(lastCreatedSeconds, getCreatedSeconds(slot));

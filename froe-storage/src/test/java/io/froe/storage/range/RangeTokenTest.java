@@ -113,6 +113,20 @@ class RangeTokenTest extends RangeTestBase {
   }
 
   @Test
+  void forgetsADeleteThatAWrongClockDatedInTheFuture() throws Exception {
+    fixture.setSetting(RangeSettings.TOKEN_WINDOW, "60s");
+    Range range = fixture.createRange();
+    fixture.getOwner(range).process.setClockOffset(Duration.ofDays(1));
+    fixture.mutateRow(range, "a", deleteRow());
+    fixture.getOwner(range).process.setClockOffset(Duration.ZERO);
+
+    simulation.runFor(Duration.ofSeconds(50));
+    assertRefusal(range, createRetryMark("a"), Code.UNKNOWN);
+    simulation.runFor(Duration.ofSeconds(50));
+    retryWrite(range, "a", createRetryMark("a"), setCell(1000, "1"));
+  }
+
+  @Test
   void remembersTokenOfDeletedRowAfterCompaction() throws Exception {
     Range range = fixture.createRange();
     WriteToken token = fixture.createToken(1, 1);

@@ -132,7 +132,7 @@ public final class RangeTokens {
 
   void addTokens(TokenTable tokens) {
     table.mergeFrom(tokens);
-    table.getRecentDeletes().limitTimes(nowSeconds.getAsLong());
+    limitDeleteTimes();
     updateAccounting();
   }
 
@@ -153,6 +153,7 @@ public final class RangeTokens {
   }
 
   void expireTokens() {
+    limitDeleteTimes();
     table.expireTokens(getCutoffSeconds(core));
     updateAccounting();
   }
@@ -165,6 +166,12 @@ public final class RangeTokens {
   /** Returns the creation time before which tokens have left the window. */
   static long getCutoffSeconds(RangeCore core) {
     return (core.getTokenMicros() - core.getContext().getTokenWindowMicros()) / MICROS_PER_SECOND;
+  }
+
+  private void limitDeleteTimes() {
+    table
+        .getRecentDeletes()
+        .limitTimes(nowSeconds.getAsLong(), context.getTokenWindowMicros() / MICROS_PER_SECOND);
   }
 
   private void updateAccounting() {
