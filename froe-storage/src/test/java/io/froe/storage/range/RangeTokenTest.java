@@ -25,6 +25,7 @@ import io.froe.storage.range.state.CommitCondition;
 import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
+import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.WriteToken;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -124,6 +125,32 @@ class RangeTokenTest extends RangeTestBase {
     assertRefusal(range, createRetryMark("a"), Code.UNKNOWN);
     simulation.runFor(Duration.ofSeconds(50));
     retryWrite(range, "a", createRetryMark("a"), setCell(1000, "1"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-retry-survives-family-drop.md",
+      withExceptions = AssertionError.class)
+  void refusesAMarkedRetryAfterItsFamilyWasCreatedAgain() throws Exception {
+    Range range = fixture.createRange();
+    fixture.putRow(range, "a", "1");
+    var table = RangeFixture.createTable().toBuilder().setSchemaVersion(3);
+    table.getFamiliesBuilder(0).setId(3);
+    simulation.await(range.setSchema(new TableSchema(table.build())));
+
+    assertRefusal(range, createRetryMark("a"), Code.UNKNOWN);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-puts-fail-after-unrelated-delete.md",
+      withExceptions = AssertionError.class)
+  void acceptsAMarkedRetryAfterADropOfOtherRows() throws Exception {
+    Range range = fixture.createRange();
+    simulation.await(range.dropRows(toBytes("b"), toBytes("d"), CommitCondition.NONE));
+
+    assertThatCode(() -> retryWrite(range, "a", createRetryMark("a"), setCell(1000, "1")))
+        .doesNotThrowAnyException();
   }
 
   @Test
