@@ -6,7 +6,7 @@
 
 **Cause.** The count ignored the table's versions, and took repeats for versions.
 
-**Fix.** Where either can matter, the import reads the rows back without values, and counts the distinct cells that are missing.
+**Fix.** Where either can matter, the import reads the rows back without values, and counts the distinct cells that are missing. The test of this fix found that a row too large to read then failed a complete import; the count is now null instead.
 
 **Test.** `HiddenCellCounterTest`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Java has a console only if standard output is a terminal too.
 
-**Fix.** A command asks whenever standard input is a terminal device. The prompt goes to standard error, or to `/dev/tty` if that is redirected.
+**Fix.** A command asks whenever standard input is a terminal device. The test of this fix found that a terminal has no name in another mount namespace, so a console counts too. The prompt goes to standard error, or to `/dev/tty` if that is redirected.
 
 **Test.** `BackupIT.protectsUndeletesAndPurgesATable`.
 

@@ -4,7 +4,7 @@ Every run behind that release's [Performance](../docs/performance.md) page, with
 
 ## Heal time
 
-`bin/froe bench recovery` kills a server that holds 42 million unflushed writes (6.8 GB in 30 files and 200 ranges), under 100,000 writes/s and 5,000 reads/s. The heal ends when every range has returned a row of the backlog and acknowledged a write. It is the first recovery of a fresh cluster, after the servers' [warm-up](../docs/internals/log-splitting.md#warm-up). The command sets `log.file-size=224MB` and turns off the balancer and range splits. Every run then checked all of its 79 to 82 million acknowledged writes.
+`bin/froe bench recovery` kills a server that holds 42 million unflushed writes (6.8 GB in 30 files and 200 ranges), under 100,000 writes/s and 5,000 reads/s. The heal ends when every range has returned a row of the backlog and acknowledged a write. It is the first recovery of a fresh cluster, after the servers' [warm-up](warm-ups.md). The command sets `log.file-size=224MB` and turns off the balancer and range splits. Every run then checked all of its 79 to 82 million acknowledged writes.
 
 One idle VM with 32 AMD EPYC cores, 128 GB and one disk ran everything: the client, 6 servers and 6 DataNodes. Its memory was touched once beforehand. Three rounds, each of Froe (`700c7ee`), tuned HBase 2.6.4 and the tag `baseline`:
 

@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -44,17 +45,11 @@ public final class ImportCommand implements Callable<Integer> {
         throw new IllegalArgumentException(e.getMessage() + "\nNothing was imported.", e);
       }
       writeRows(inputFile, connection);
-      long collectedCellCount = result.collectedCellCount();
-      if (result.needsReadBack()) {
-        try {
-          collectedCellCount = HiddenCellCounter.countHiddenCells(inputFile, connection::scanRows);
-        } catch (IOException | IllegalArgumentException e) {
-          throw new IOException(
-              "every row is imported, but the collected cells could not be counted: "
-                  + ExitCodes.describeFailure(e));
-        }
-      }
-      if (collectedCellCount > 0) {
+      Long collectedCellCount =
+          result.needsReadBack()
+              ? countHiddenCells(inputFile, connection::scanRows)
+              : Long.valueOf(result.collectedCellCount());
+      if (collectedCellCount != null && collectedCellCount > 0) {
         System.err.printf(
             "froe: warning: %s cells exceed the max-age or max-versions of their family, and will"
                 + " not be readable; see `froe family update`%n",
@@ -63,6 +58,19 @@ public final class ImportCommand implements Callable<Integer> {
       output.printReport(result.summary().addField("collected_cell_count", collectedCellCount));
     }
     return ExitCodes.SUCCESS;
+  }
+
+  /** Returns null if the rows cannot be read back, which does not fail their import. */
+  static @Nullable Long countHiddenCells(
+      InputFile inputFile, HiddenCellCounter.TableReader reader) {
+    try {
+      return HiddenCellCounter.countHiddenCells(inputFile, reader);
+    } catch (IOException | IllegalArgumentException e) {
+      System.err.println(
+          "froe: warning: every row is imported, but the collected cells cannot be counted: "
+              + ExitCodes.describeFailure(e));
+      return null;
+    }
   }
 
   private static void writeRows(InputFile inputFile, TableConnection connection)

@@ -33,4 +33,17 @@ class HiddenCellCounterTest extends ImportFixture {
                 file, (request, consumer) -> consumer.acceptRow(storedRow.build())))
         .isOne();
   }
+
+  @Test
+  void failedReadLeavesTheCountUnknownAndTheImportSuccessful() throws IOException {
+    InputFile file = createFile("rows.csv", "key,v\nd,7\n".getBytes(UTF_8));
+
+    assertThat(
+            ImportCommand.countHiddenCells(
+                file,
+                (request, consumer) -> {
+                  throw new IOException("the row is too large");
+                }))
+        .isNull();
+  }
 }
