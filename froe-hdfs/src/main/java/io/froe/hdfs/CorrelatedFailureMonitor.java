@@ -1,6 +1,7 @@
 package io.froe.hdfs;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.process.DaemonThreads;
@@ -9,10 +10,12 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.apache.hadoop.hdfs.server.blockmanagement.DatanodeDescriptor;
 import org.apache.hadoop.hdfs.server.blockmanagement.DatanodeManager;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
+import org.apache.hadoop.hdfs.util.RwLockMode;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -96,13 +99,22 @@ final class CorrelatedFailureMonitor {
     if (nameNode.isActiveState()
         && !nameNode.isInSafeMode()
         && shouldRemoveSilentNodes(List.copyOf(observations.values()))) {
-      for (Map.Entry<DatanodeDescriptor, Observation> entry : observations.entrySet()) {
-        if (entry.getValue().isSilent()) {
-          logger.warn(
-              "Declaring node={} dead: it is one of several silent DataNodes", entry.getKey());
-          manager.removeDatanode(entry.getKey());
-        }
+      removeNodes(Maps.filterValues(observations, Observation::isSilent).keySet());
+    }
+  }
+
+  /** Holds the lock throughout, or HDFS could choose one of the nodes as the source of a copy. */
+  private void removeNodes(Set<DatanodeDescriptor> nodes) throws IOException {
+    for (DatanodeDescriptor node : nodes) {
+      logger.warn("Declaring node={} dead: it is one of several silent DataNodes", node);
+    }
+    nameNode.getNamesystem().writeLock(RwLockMode.BM);
+    try {
+      for (DatanodeDescriptor node : nodes) {
+        manager.removeDatanode(node);
       }
+    } finally {
+      nameNode.getNamesystem().writeUnlock(RwLockMode.BM, "removeSilentNodes");
     }
   }
 
