@@ -6,7 +6,9 @@
 
 **Cause.** HDFS copies no block to a node with a corrupt replica of it, and deletes those only once three are intact.
 
-**Fix.** `CorruptReplicaRemover` in the NameNode deletes one corrupt replica of such a block while an intact one is reachable, and the next only after the copy.
+**Fix.** `CorruptReplicaRemover` in the NameNode deletes one replica with a wrong length while an unreported one is reachable, and the next only after the copy.
+
+**Open.** Replicas with a checksum failure still stay. Deleting those too [destroyed an intact one](bug-remover-deletes-last-intact-replica.md).
 
 **Test.** `ReplicaFenceIT.replacesTruncatedReplicasWithoutASpareDataNode`.
 

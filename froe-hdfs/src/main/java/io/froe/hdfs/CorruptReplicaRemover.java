@@ -23,9 +23,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes one corrupt replica of a complete block whose repair has stopped. HDFS copies no block to
- * a node with a corrupt replica, and deletes none before three are intact, so a small cluster runs
- * out of targets.
+ * Deletes one truncated replica of a complete block whose repair has stopped. HDFS copies no block
+ * to a node with a corrupt replica, and deletes none before three are intact, so a small cluster
+ * runs out of targets.
  *
  * <p>The next replica is deleted only after HDFS has replaced the last. Confined to its own thread.
  */
@@ -113,7 +113,15 @@ final class CorruptReplicaRemover {
   }
 
   private void removeCorruptReplica(BlockInfo block) throws ReflectiveOperationException {
-    DatanodeDescriptor node = manager.getCorruptReplicas(block).iterator().next();
+    // A checksum report can be wrong, and the unreported replicas can be the corrupt ones.
+    DatanodeDescriptor node =
+        manager.getCorruptReplicas(block).stream()
+            .filter(each -> "SIZE_MISMATCH".equals(manager.getCorruptReason(block, each)))
+            .findFirst()
+            .orElse(null);
+    if (node == null) {
+      return;
+    }
     logger.warn(
         "Deleting the corrupt replica of block={} on node={}, so that HDFS replaces it",
         block,
