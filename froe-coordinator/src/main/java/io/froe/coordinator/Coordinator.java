@@ -167,7 +167,9 @@ public final class Coordinator {
                   startTakeoverIfElected();
                 }));
     scheduleFollow();
-    environment.scheduleRepeatedly(HEALTH_CHECK_INTERVAL, this::checkEventThread);
+    environment
+        .withOwnTimer("event-thread-check")
+        .scheduleRepeatedly(HEALTH_CHECK_INTERVAL, this::checkEventThread);
   }
 
   /** Logs nothing, because a hung disk under the message log is one cause of a hung thread. */
