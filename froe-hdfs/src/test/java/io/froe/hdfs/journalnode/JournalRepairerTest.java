@@ -1,6 +1,7 @@
 package io.froe.hdfs.journalnode;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.base.Ticker;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JournalRepairerTest {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(20);
@@ -69,6 +71,19 @@ class JournalRepairerTest {
     createRepairer(/* trustsMajority= */ false).repairJournal();
 
     assertSameState(currentPeer);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-power-loss-needs-every-journalnode.md",
+      withExceptions = AssertionError.class)
+  void votesWithOneIntactPeerAfterAPowerLoss() throws IOException {
+    local.formatJournal("cluster", 3);
+    local.writeOpenSegment(21, 25);
+    stalePeer.isRunning = false;
+
+    assertThatCode(createRepairer(/* trustsMajority= */ false)::repairJournal)
+        .doesNotThrowAnyException();
   }
 
   @Test

@@ -6,7 +6,6 @@ import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.client.FroeClient;
 import io.froe.client.status.FroeException;
-import io.froe.daemon.JavaCommand;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.memory.MemoryPlan;
@@ -49,7 +48,7 @@ public record ExtremeLoad(
                 "-XX:+UseSerialGC",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-cp",
-                JavaCommand.getClassPath(),
+                System.getProperty("java.class.path"),
                 ExtremeLoad.class.getName(),
                 String.join(",", endpoints),
                 tableName,
