@@ -120,12 +120,19 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 ## Open bugs
 
+- [Corrupt replicas were not replaced on three or four DataNodes](bug-corrupt-replicas-stay.md)
 - [A CSV export that has lost whole lines imports as complete](bug-csv-export-lacks-row-count.md)
 - [Five unrelated kills during one range's recovery close it for 5 minutes](bug-five-kills-isolate-range.md)
+- [A quoted 8-digit number in `cells` is stored in an aggregate as its bytes](bug-import-json-aggregate-text.md)
 - [After a power loss and two lost disks, a recovery waited for an operator](bug-k29-lone-rebooted-replica.md)
 - [A change at the start of a mirror stall closes its table or range until the stall ends](bug-mirror-stall-suspends-table.md)
+- [One stock DataNode makes every restarted coordinator exit](bug-one-stock-datanode.md)
+- [After a power loss, the cluster waits for every JournalNode](bug-power-loss-needs-every-journalnode.md)
+- [After a delete of other rows, plain puts fail with UNKNOWN at a server's death](bug-puts-fail-after-unrelated-delete.md)
 - [One call of a Google Python client can be applied twice](bug-python-retry-applies-twice.md)
 - [A numbered retry can restore a value that was overwritten at the same timestamp](bug-retry-restores-overwritten-cell.md)
+- [A numbered retry restores a value that the drop of its family or table deleted](bug-retry-survives-family-drop.md)
+- [After clocks that were ahead are corrected, writes with tokens are refused](bug-token-horizon-in-future.md)
 - [Two disks that roll back by less than one counter interval can shorten a log](bug-two-recent-disk-images.md)
 - [A corrupt replica that nothing has read counts as usable](bug-unread-corrupt-replica-counts.md)
 - [A write of one of Google's clients can follow its own retry by less than a second](bug-write-follows-closed-connection.md)
@@ -150,7 +157,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A cluster in a directory with a space or a non-ASCII letter failed, and wrote outside it](bug-cluster-directory-not-ascii.md)
 - [A conditional write lost its cell in a family that was re-created meanwhile](bug-conditional-write-spans-family-change.md)
 - [A hung local disk under the active coordinator blocked all recoveries](bug-coordinator-blocks-on-logging.md)
-- [Corrupt replicas were not replaced on three or four DataNodes](bug-corrupt-replicas-stay.md)
+- [A silent DataNode could become the source of a copy while its peer was declared dead](bug-copy-from-silent-datanode.md)
 - [Deleted tables exceeded `backup.max-entries`, and then blocked every backup](bug-deleted-tables-exceed-max-entries.md)
 - [A replaced NameNode had all three replicas of acknowledged log files deleted](bug-deposed-namenode-deletes.md)
 - [A ZooKeeper member that returned to a wiped ensemble served its old tree](bug-diverged-zookeeper-member.md)
@@ -217,6 +224,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A regular expression lost the case sensitivity of an alternative's first letter](bug-regex-case-alternation.md)
 - [One read with a regular expression of 29 bytes ended each owner in turn](bug-regex-expansion.md)
 - [A valid regular expression that repeats a literal brace was refused](bug-regex-literal-brace.md)
+- [The repair of corrupt replicas deleted the last intact one](bug-remover-deletes-last-intact-replica.md)
 - [The runbook's repair let an empty JournalNode vote](bug-repaired-journalnode-votes.md)
 - [A replay loaded every expired token of the backlog, and the new owner ran out of memory](bug-replayed-expired-tokens.md)
 - [The internal call ReportNode was open to the admin role](bug-report-node-role.md)
@@ -234,11 +242,13 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A second DataNode process in the same directory removed the running one's open replicas](bug-second-datanode-process.md)
 - [A slow server was never evicted while another served a long probation](bug-second-slow-server.md)
 - [A server with another `store.root` acknowledged writes that could not be recovered](bug-server-with-wrong-root.md)
+- [A delete on a slow link was applied after its timeout](bug-slow-link-late-delete.md)
 - [A row that took over 10 s to send was never written](bug-slow-write-never-applied.md)
 - [The files that a replay had spilled stopped all writes of the new owner](bug-spilled-files-stop-writes.md)
 - [An earlier, repaired outage made a coordinator block all recoveries for minutes](bug-stale-yield-count.md)
 - [Stalled reads of many keys kept the whole request budget](bug-stalled-multi-gets.md)
 - [A stock HDFS was a documented deployment, and could lose writes and miss the heal limit](bug-stock-hdfs.md)
+- [`froe stress` and the fault `extreme-requests` could not start their clients](bug-stress-lacks-class-path.md)
 - [`bench telemetry` reported correct answers as wrong](bug-telemetry-benchmark-false-errors.md)
 - [Concurrent reads of a column with many time-range deletes exhausted the heap](bug-time-range-delete-heap.md)
 - [A token without start_time was applied again, although it was repeated 2 s before](bug-token-expires-without-start-time.md)

@@ -10,6 +10,7 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files with several samples of one device. */
 class SampleImportTest extends ImportFixture {
@@ -185,6 +186,17 @@ class SampleImportTest extends ImportFixture {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> readCsv("key,total\nd,12345.67\n"))
         .withMessageContaining("decimal integer");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-import-json-aggregate-text.md",
+      withExceptions = AssertionError.class)
+  void refusesAQuotedNumberForAnAggregateFamilyInCells() {
+    family.getValueTypeBuilder().getAggregateTypeBuilder().getSumBuilder();
+    String line = "{'key':'a','cells':[{'family':'m','qualifier':'q','value':'12345678'}]}";
+
+    assertThatIllegalArgumentException().isThrownBy(() -> readJson(line.replace('\'', '"')));
   }
 
   private long readTimestamp(String text, String options) throws IOException {
