@@ -164,6 +164,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The documented restart of a drained server evicted it as partitioned](bug-drained-restart-evicts.md)
 - [A partly applied DropRowRange reported NOT_FOUND](bug-drop-rows-not-found-but-applied.md)
 - [Early writes filled the memtables, and stopped the new owner's healthy ranges](bug-early-writes-fill-memtables.md)
+- [A replaced NameNode with a hung disk sometimes did not exit](bug-epoch-monitor-ends-at-activation.md)
 - [Expired cells stayed on disk indefinitely in three plain schemas](bug-expired-cells-retained.md)
 - [A family drop was committed after its deadline, and removed the re-created family](bug-expired-table-change.md)
 - [After a long outage, a time-range delete brought an expired version back](bug-expired-version-returns.md)

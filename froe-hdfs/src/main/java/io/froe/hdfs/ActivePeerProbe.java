@@ -4,6 +4,7 @@ import static com.google.common.collect.ImmutableMap.toImmutableMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.hdfs.journalnode.JournalNodeClient;
@@ -40,6 +41,9 @@ final class ActivePeerProbe implements AutoCloseable {
   private static final long MIN_INTERVAL_MILLIS = 1000;
   private static final int REQUIRED_SAMPLE_COUNT = 6;
 
+  /** A transition to active may lock the namespace for this long. */
+  private static final Duration TRANSITION_TIMEOUT = Duration.ofSeconds(35);
+
   private final Configuration configuration;
   private final NameNode nameNode;
   private final String peerAddress;
@@ -48,6 +52,7 @@ final class ActivePeerProbe implements AutoCloseable {
   private final HeartbeatCounter peerCounter = new HeartbeatCounter();
   private int cutOffSampleCount;
   private boolean wasPeerActive;
+  private final Stopwatch sinceAnswer = Stopwatch.createStarted();
   private volatile boolean isClosed;
 
   ActivePeerProbe(
@@ -91,19 +96,22 @@ final class ActivePeerProbe implements AutoCloseable {
     try {
       if (nameNode.isStandbyState()) {
         cutOffSampleCount = isPeerCutOff() ? cutOffSampleCount + 1 : 0;
+        sinceAnswer.reset().start();
         return cutOffSampleCount < REQUIRED_SAMPLE_COUNT
             ? Optional.empty()
             : Optional.of("it gets no heartbeats from the DataNodes that reach this one");
       }
     } catch (IOException | RuntimeException e) {
-      // A transition to active may lock the namespace for long.
-      if (e instanceof SocketTimeoutException && wasPeerActive) {
-        return Optional.of("it hangs: " + e.getMessage());
+      if (e instanceof SocketTimeoutException) {
+        return wasPeerActive || sinceAnswer.elapsed().compareTo(TRANSITION_TIMEOUT) >= 0
+            ? Optional.of("it hangs: " + e.getMessage())
+            : Optional.empty();
       }
       logger.debug("Cannot probe nameNode={}", peerAddress, e);
     }
     cutOffSampleCount = 0;
     wasPeerActive = false;
+    sinceAnswer.reset().start();
     return Optional.empty();
   }
 

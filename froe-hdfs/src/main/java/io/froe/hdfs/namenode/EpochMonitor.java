@@ -64,7 +64,8 @@ public record EpochMonitor(NameNode nameNode, JournalNodeClient journalNode) {
           (List<?>) MethodUtils.invokeMethod(journals, true, "getJournalManagers")) {
         if (manager instanceof QuorumJournalManager) {
           Object loggers = FieldUtils.readField(manager, "loggers", true);
-          return (Long) MethodUtils.invokeMethod(loggers, true, "getEpoch");
+          // Its getter throws during a transition to active, while the field is still negative.
+          return (Long) FieldUtils.readField(loggers, "myEpoch", true);
         }
       }
       return -1;
