@@ -1,11 +1,15 @@
-# A change at the start of a mirror stall closes its table or range until the stall ends
+# A change at the start of a mirror stall closed its table or range until the stall ended
 
 **Found by.** The independent test of the [mirror's fix](bug-restore-loses-assigned-range.md), which introduced it. The loss of writes before that fix was worse.
 
-**Symptom.** Requests for the table wait, although its servers are healthy. The verdict has `catalog_stalled`.
+**Symptom.** After a quota was set on the mirror, one `family create` stopped all requests of its table, on healthy servers. A move or a split did the same to a range.
 
-**Cause.** A recorded change cannot be withdrawn, and is published only after the mirror has it. Changes are refused only from 5 s into a stall.
+**Cause.** A recorded change cannot be withdrawn, and is published only after the mirror has it. Changes were refused only once a write had failed for 5 s, and an idle catalog writes every 10 s.
 
-**Open.** Untried: a mirror write before each change would leave only a stall that begins between the two writes.
+**Fix.** A table is suspended only directly after a new, successful mirror write. A range is closed only within 0.5 s of one; a write before each close would have doubled the mirror writes of a drain.
 
-**Test.** `CatalogRestoreTest.servesATableWhoseChangeWaitsForTheMirror`, expected to fail.
+**Test.** `CatalogRestoreTest.servesATableWhoseChangeWaitsForTheMirror` and `servesARangeWhoseOperationStartsWithAMirrorStall`.
+
+**Cost.** Reasoned: a change, and the first move of a series, take one small HDFS file longer. Requests are served meanwhile.
+
+**Open.** A stall that begins during the suspension or the close itself still holds that table or range, under the verdict `catalog_stalled`. Publishing without the mirror would bring the loss back. Mirroring the change before its record would let a restore apply a family drop that was never committed. `servesATableIfTheMirrorStallsDuringItsSuspension` is expected to fail.

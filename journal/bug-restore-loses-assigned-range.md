@@ -16,4 +16,4 @@ The coordinators' local copies still lag by a second. That matters only if the c
 
 The original case now ends at its first write, which waits for the mirror; its adapted copy repairs the mirror at that point.
 
-**Cost.** Each assignment, and so each heal and move, waits for one small HDFS file. While the mirror cannot be written, nothing is assigned, and a server that reconnects meanwhile is not answered and may be fenced.
+**Cost.** Each assignment, and so each heal and move, waits for one small HDFS file. While the mirror cannot be written, nothing is assigned.

@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * The protocol is that of model/schema_change.pml. A round handles all queued changes:
  *
  * <ol>
- *   <li>It waits until every server answers or is dead, so that a failed one suspends no table.
+ *   <li>It waits until every server answers or is dead, and then for a write of the mirror, so that
+ *       an earlier fault of either suspends no table.
  *   <li>Every server suspends the tables. If one does not confirm that in time, they resume, and
  *       the round starts again.
  *   <li>The changes are recorded. The message that resumes a table carries its new schema.
@@ -97,7 +98,7 @@ public final class SchemaChanges {
           QUEUE_TIMEOUT,
           isAnswered -> {
             if (isAnswered) {
-              suspendTables(suspensionTimeout);
+              log.runAfterMirrorWrite(() -> suspendTables(suspensionTimeout));
             } else {
               startRound(suspensionTimeout);
             }
@@ -169,9 +170,13 @@ public final class SchemaChanges {
       change.result.completeExceptionally(
           createError(
               Status.UNAVAILABLE,
-              "table=%s is unchanged, because incarnations=%s neither answer nor are declared dead",
+              "table=%s is unchanged, because %s",
               change.tableName,
-              barrier.listLaggingServers()));
+              log.isMirrorStalled()
+                  ? "the catalog's mirror cannot be written"
+                  : "incarnations="
+                      + barrier.listLaggingServers()
+                      + " neither answer nor are declared dead"));
     }
   }
 }

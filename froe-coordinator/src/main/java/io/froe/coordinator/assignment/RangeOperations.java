@@ -51,6 +51,7 @@ public final class RangeOperations implements CatalogListener, SessionListener {
   private static final Duration MERGE_TIMEOUT = Duration.ofMillis(500);
 
   private static final int MISSED_HEARTBEAT_COUNT = 3;
+  private static final Duration MIRROR_TIMEOUT = Duration.ofSeconds(10);
 
   /** Applies an operation to its closed ranges, or returns false if it no longer can. */
   private interface Effect {
@@ -61,6 +62,7 @@ public final class RangeOperations implements CatalogListener, SessionListener {
     final List<RangeDescriptor> ranges;
     final Effect effect;
     final CompletableFuture<Void> result = new CompletableFuture<>();
+    boolean isAwaitingMirror;
 
     Operation(List<RangeDescriptor> ranges, Effect effect) {
       this.ranges = ranges;
@@ -244,6 +246,35 @@ public final class RangeOperations implements CatalogListener, SessionListener {
   }
 
   private void requestCloses(Operation operation) {
+    if (log.hasRecentMirrorWrite()) {
+      sendCloseDirectives(operation);
+      return;
+    }
+    operation.isAwaitingMirror = true;
+    log.runAfterMirrorWrite(
+        () -> {
+          operation.isAwaitingMirror = false;
+          if (!operation.result.isDone()
+              && operation.ranges.stream().allMatch(this::hasSameOwner)) {
+            sendCloseDirectives(operation);
+          }
+        });
+    log.getLoop()
+        .schedule(
+            MIRROR_TIMEOUT,
+            () -> {
+              if (operation.isAwaitingMirror) {
+                abandonOperation(operation, "the catalog's mirror cannot be written");
+              }
+            });
+  }
+
+  private boolean hasSameOwner(RangeDescriptor range) {
+    RangeDescriptor current = catalog.findRange(range.getId());
+    return current != null && current.getOwner() == range.getOwner();
+  }
+
+  private void sendCloseDirectives(Operation operation) {
     operation.ranges.forEach(range -> publisher.setDirective(range, Directive.CLOSE));
     environment.reachProbe("assignment.close-requested");
   }

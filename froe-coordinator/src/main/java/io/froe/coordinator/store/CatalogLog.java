@@ -157,6 +157,20 @@ public final class CatalogLog {
     return end;
   }
 
+  /**
+   * Runs {@code action} in a later event, once a new write of the mirror has succeeded. It precedes
+   * each step that stops requests until a record is mirrored.
+   */
+  public void runAfterMirrorWrite(Runnable action) {
+    appendBarrier();
+    awaitMirror().thenRun(() -> loop.execute(action));
+  }
+
+  /** See {@link MirrorWriter#hasRecentWrite}. */
+  public boolean hasRecentMirrorWrite() {
+    return mirror.hasRecentWrite();
+  }
+
   /** Adds a step to the end of each batch. Its own records are part of that batch. */
   public void addBatchListener(Runnable listener) {
     batchListeners.add(listener);

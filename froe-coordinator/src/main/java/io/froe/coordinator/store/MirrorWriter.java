@@ -139,6 +139,11 @@ final class MirrorWriter {
         : Duration.ZERO;
   }
 
+  /** Returns whether a write has succeeded within the write interval, and none has failed since. */
+  boolean hasRecentWrite() {
+    return !pause.isDone() && failureCount == 0;
+  }
+
   /** Has the current records written without a pause. */
   void skipPause(CatalogLog log) {
     urgentIndex = log.getCatalog().getIndex();

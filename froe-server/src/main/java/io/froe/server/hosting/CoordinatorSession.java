@@ -69,7 +69,12 @@ public final class CoordinatorSession implements CoordinatorLink {
 
   /** Returns whether a heartbeat would be sent now, without being queued behind earlier ones. */
   boolean isReady() {
-    return stream != null && stream.isAccepted && stream.call.isReady();
+    return stream != null && stream.call.isReady();
+  }
+
+  /** Returns whether the coordinator has answered the registration, which may await its mirror. */
+  boolean isAccepted() {
+    return stream != null && stream.isAccepted;
   }
 
   void sendHeartbeat(Heartbeat heartbeat) {

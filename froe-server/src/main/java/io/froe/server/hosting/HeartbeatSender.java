@@ -63,7 +63,7 @@ final class HeartbeatSender {
       return;
     }
     long nowNanos = environment.getMonotonicNanos();
-    if (nowNanos - fullReportNanos >= reportIntervalNanos) {
+    if (!session.isAccepted() || nowNanos - fullReportNanos >= reportIntervalNanos) {
       fullReportNanos = nowNanos;
       resetReports();
     }

@@ -312,9 +312,6 @@ final class CatalogRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-mirror-stall-suspends-table.md",
-      withExceptions = AssertionError.class)
   void servesATableWhoseChangeWaitsForTheMirror() {
     stallMirror();
     startFamilyCreation("new");
@@ -322,6 +319,75 @@ final class CatalogRestoreTest {
 
     CompletableFuture<Void> put = table.startPut("b", "value");
     simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(put).isCompleted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesARangeWhoseOperationStartsWithAMirrorStall(boolean isSplit) {
+    simulation.runFor(Duration.ofSeconds(2));
+    stallMirror();
+    CompletableFuture<?> operation =
+        isSplit
+            ? cluster
+                .getAdmin()
+                .startCall(AdminServiceGrpc.getSplitRangeMethod(), table.createSplit("c"))
+            : cluster
+                .getAdmin()
+                .startCall(AdminServiceGrpc.getMoveRangeMethod(), table.createMove("a", ""));
+    simulation.runFor(Duration.ofSeconds(2));
+
+    CompletableFuture<Void> put = table.startPut("b", "value");
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(put).isCompleted();
+    assertThatThrownBy(() -> simulation.await(operation)).hasMessageContaining("mirror");
+  }
+
+  @Test
+  void keepsTheNewCoordinatorAndItsServersWhileAnAssignmentWaitsForTheMirror() throws IOException {
+    stallMirror();
+    cluster.getProcess(table.findOwner("a")).crash();
+    simulation.runFor(Duration.ofSeconds(3));
+    cluster.awaitActiveCoordinator().crash();
+    cluster.awaitActiveCoordinator();
+    cluster.startStoppedNodes();
+
+    simulation.runFor(Duration.ofSeconds(45));
+
+    assertThat(simulation.getProbeCount("coordinator.yielded")).isZero();
+    assertThat(simulation.getProbeCount("recovery.fencing-durable")).isEqualTo(1);
+    assertThat(table.getRow("z-1")).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-mirror-stall-suspends-table.md",
+      withExceptions = AssertionError.class)
+  void servesATableIfTheMirrorStallsDuringItsSuspension() {
+    startFamilyCreation("new");
+    cluster.runUntilProbe("schema.suspending");
+    stallMirror();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    CompletableFuture<Void> put = table.startPut("b", "value");
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(put).isCompleted();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-change-waits-for-takeover.md",
+      withExceptions = AssertionError.class)
+  void servesATableIfAllCoordinatorsCrashDuringItsSuspension() {
+    startFamilyCreation("new");
+    cluster.runUntilProbe("schema.suspended");
+    cluster.getCoordinatorNames().forEach(name -> cluster.getProcess(name).crash());
+
+    CompletableFuture<Void> put = table.startPut("b", "value");
+    simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(put).isCompleted();
   }
