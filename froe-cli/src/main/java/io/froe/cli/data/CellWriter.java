@@ -90,14 +90,21 @@ public final class CellWriter {
   }
 
   /**
-   * Returns the value for text that a person or a logger wrote. In an aggregate family, printable
-   * text is a decimal number: a stored integer of realistic size starts with a control character.
+   * Returns whether {@code value} is printable text in an aggregate family. A stored integer of
+   * realistic size starts with a control character.
+   */
+  public boolean isAggregateText(String familyName, ByteString value) {
+    FamilyDescriptor family = familiesByName.get(familyName);
+    return family != null
+        && family.getValueType().hasAggregateType()
+        && CharMatcher.javaIsoControl().indexIn(value.toStringUtf8()) != 0;
+  }
+
+  /**
+   * Returns the value for text that a person or a logger wrote. Aggregate text is a decimal number.
    */
   public ByteString parseValue(String familyName, ByteString text) {
-    FamilyDescriptor family = familiesByName.get(familyName);
-    if (family == null
-        || !family.getValueType().hasAggregateType()
-        || CharMatcher.javaIsoControl().indexIn(text.toStringUtf8()) == 0) {
+    if (!isAggregateText(familyName, text)) {
       return text;
     }
     Long number = Longs.tryParse(text.toStringUtf8().strip());

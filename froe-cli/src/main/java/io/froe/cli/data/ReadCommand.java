@@ -61,7 +61,8 @@ public final class ReadCommand implements Callable<Integer> {
 
   private void printRow(Writer writer, Row row) throws IOException {
     if (output.isJson()) {
-      writer.write((rowCount == 0 ? "" : ",\n") + RowFormats.formatJson(row));
+      writer.write(
+          (rowCount == 0 ? "" : ",\n") + RowFormats.formatJson(row, (family, value) -> false));
     } else {
       writer.write(RowFormats.formatText(row));
     }

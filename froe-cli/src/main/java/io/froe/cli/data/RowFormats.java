@@ -13,13 +13,19 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
+import java.util.function.BiPredicate;
 
 /** The printed forms of a row. */
 public final class RowFormats {
   private RowFormats() {}
 
-  /** Returns one line of JSON with every byte of the row, which {@code froe import} reads. */
-  public static String formatJson(Row row) throws IOException {
+  /**
+   * Returns one line of JSON with every byte of the row, which {@code froe import} reads.
+   *
+   * @param needsBase64 selects, by family and value, the cells that use base64 even for valid UTF-8
+   */
+  public static String formatJson(Row row, BiPredicate<String, ByteString> needsBase64)
+      throws IOException {
     StringBuilder text = new StringBuilder();
     JsonWriter json = new JsonWriter(CharStreams.asWriter(text)).beginObject();
     writeBytes(json, "key", row.getKey());
@@ -30,7 +36,11 @@ public final class RowFormats {
           json.beginObject().name("family").value(family.getName());
           writeBytes(json, "qualifier", column.getQualifier());
           json.name("timestamp_micros").value(cell.getTimestampMicros());
-          writeBytes(json, "value", cell.getValue());
+          if (needsBase64.test(family.getName(), cell.getValue())) {
+            writeBase64(json, "value", cell.getValue());
+          } else {
+            writeBytes(json, "value", cell.getValue());
+          }
           json.endObject();
         }
       }
@@ -78,7 +88,12 @@ public final class RowFormats {
     if (bytes.isValidUtf8()) {
       json.name(name).value(bytes.toStringUtf8());
     } else {
-      json.name(name + "_base64").value(Base64.getEncoder().encodeToString(bytes.toByteArray()));
+      writeBase64(json, name, bytes);
     }
+  }
+
+  private static void writeBase64(JsonWriter json, String name, ByteString bytes)
+      throws IOException {
+    json.name(name + "_base64").value(Base64.getEncoder().encodeToString(bytes.toByteArray()));
   }
 }

@@ -86,12 +86,21 @@ final class DelimiterChoice {
     }
     boolean hasKey = namesKey.test(table.header());
     if (table.header().lineNumber() == other.header().lineNumber()) {
-      // Names and decimal numbers contain commas, so more fields are no evidence for a comma.
       return table.getFieldCount() > other.getFieldCount()
-          && (hasKey || !table.format().getDelimiterString().equals(","));
+          && (hasKey || isFieldCountDecisive(table, other));
     }
     return hasKey
         || (table.header().lineNumber() < other.header().lineNumber()
             && (other.hasValueInHeader() || !other.hasTextAboveNumbers()));
+  }
+
+  private static boolean isFieldCountDecisive(CsvTable table, CsvTable other) {
+    return switch (table.format().getDelimiterString()) {
+      // Names and decimal numbers contain commas.
+      case "," -> false;
+      case "\t" -> true;
+      // After the other delimiter, this one may separate the elements of one value.
+      default -> !table.header().getField(0).contains(other.format().getDelimiterString());
+    };
   }
 }

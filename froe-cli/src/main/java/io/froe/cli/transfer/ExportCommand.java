@@ -64,7 +64,7 @@ public final class ExportCommand implements Callable<Integer> {
     if (FileFormat.selectFormat(format, fileName) == FileFormat.CSV) {
       return exportCsv(connection, writer);
     }
-    JsonExportWriter json = new JsonExportWriter(writer);
+    JsonExportWriter json = new JsonExportWriter(writer, connection.getTable());
     long rowCount = scanWithProgress(connection, "Exporting", json::writeRow);
     json.finishExport();
     return rowCount;

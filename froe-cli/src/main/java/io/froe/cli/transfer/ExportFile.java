@@ -43,8 +43,10 @@ final class ExportFile {
       return writeStream(new StandardOutput(), content);
     }
     Path file = Path.of(fileName).toAbsolutePath();
-    if (!Files.exists(file)) {
-      return replaceFile(file, content);
+    if (Files.notExists(file)) {
+      return Files.isSymbolicLink(file)
+          ? writeFile(file.resolveSibling(Files.readSymbolicLink(file)).toString(), content)
+          : replaceFile(file, content);
     }
     if (Files.isRegularFile(file) && !isDescriptor(file)) {
       return replaceFile(file.toRealPath(), content);

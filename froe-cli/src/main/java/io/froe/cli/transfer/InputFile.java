@@ -145,7 +145,7 @@ final class InputFile implements AutoCloseable {
 
   private RowSource openSource(TextInput input) throws IOException {
     if (FileFormat.selectFormat(options.format, fileName) == FileFormat.JSONL) {
-      return new JsonRowSource(input, mapping);
+      return new JsonRowSource(input, mapping, options.aggregateText);
     }
     try (TextInput sampleInput = TextInput.openFile(file, options.charset)) {
       CsvLayoutDetector detector =

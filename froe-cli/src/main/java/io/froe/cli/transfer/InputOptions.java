@@ -14,6 +14,12 @@ final class InputOptions {
     LAST
   }
 
+  /** The meaning of 8 characters in "cells" for an aggregate family. */
+  enum AggregateText {
+    DECIMAL,
+    BYTES
+  }
+
   @Option(names = "--format", paramLabel = "csv|jsonl", description = FileFormat.DESCRIPTION)
   @Nullable FileFormat format;
 
@@ -37,6 +43,12 @@ final class InputOptions {
 
   @Option(names = "--allow-partial", description = "Accept a truncated or filtered export.")
   boolean allowsPartialExport;
+
+  @Option(
+      names = "--aggregate-text",
+      paramLabel = "decimal|bytes",
+      description = "Meaning of a string of 8 bytes in \"cells\" for an aggregate family.")
+  @Nullable AggregateText aggregateText;
 
   @Mixin CsvOptions csv = new CsvOptions();
 }

@@ -1,7 +1,9 @@
 package io.froe.cli.transfer;
 
 import com.google.bigtable.v2.Row;
+import io.froe.cli.data.CellWriter;
 import io.froe.cli.data.RowFormats;
+import io.froe.protocol.TableDescriptor;
 import java.io.IOException;
 import java.io.Writer;
 
@@ -15,10 +17,12 @@ final class JsonExportWriter {
   static final int VERSION = 1;
 
   private final Writer writer;
+  private final CellWriter cellWriter;
   private long rowCount;
 
-  JsonExportWriter(Writer writer) {
+  JsonExportWriter(Writer writer, TableDescriptor table) {
     this.writer = writer;
+    this.cellWriter = new CellWriter(table);
   }
 
   /** Leaves the row's object open, because it may be the last. */
@@ -26,7 +30,7 @@ final class JsonExportWriter {
     if (rowCount++ > 0) {
       writer.write("}\n");
     }
-    String json = RowFormats.formatJson(row);
+    String json = RowFormats.formatJson(row, cellWriter::isAggregateText);
     writer.write(json, 0, json.length() - "}".length());
     if (rowCount == 1) {
       writeField(VERSION_FIELD, VERSION);

@@ -18,6 +18,7 @@ import com.google.gson.stream.JsonReader;
 import com.google.gson.stream.JsonToken;
 import com.google.gson.stream.MalformedJsonException;
 import com.google.protobuf.ByteString;
+import io.froe.cli.command.ByteText;
 import io.froe.cli.command.Report;
 import io.froe.storage.edit.ApiLimits;
 import java.io.EOFException;
@@ -52,16 +53,19 @@ final class JsonRowSource implements RowSource {
   private final TextInput input;
   private final LineReader lines;
   private final RowMapping mapping;
+  private final InputOptions.@Nullable AggregateText aggregateText;
 
   // Totals, so that exports may be concatenated or sorted.
   private long rowCount;
   private long expectedRowCount;
   private long unfinishedExportCount;
 
-  JsonRowSource(TextInput input, RowMapping mapping) {
+  JsonRowSource(
+      TextInput input, RowMapping mapping, InputOptions.@Nullable AggregateText aggregateText) {
     this.input = input;
     this.lines = new LineReader(input);
     this.mapping = mapping;
+    this.aggregateText = aggregateText;
   }
 
   @Override
@@ -217,7 +221,8 @@ final class JsonRowSource implements RowSource {
     String family = getBytes(fields, "family").toStringUtf8();
     ByteString value = getBytes(fields, "value");
     boolean isNumber =
-        fields.get("value") instanceof JsonPrimitive primitive && primitive.isNumber();
+        fields.get("value") instanceof JsonPrimitive primitive
+            && (primitive.isNumber() || isDecimalString(family, value));
     return mapping
         .cellWriter()
         .buildMutations(
@@ -227,6 +232,24 @@ final class JsonRowSource implements RowSource {
                 ? mapping.cellWriter().getDefaultTimestamp()
                 : mapping.timestamps().truncateTimestamp(timestamp),
             isNumber ? mapping.cellWriter().parseValue(family, value) : value);
+  }
+
+  /**
+   * Earlier releases exported the 8 bytes of an aggregate as a string, if they were valid UTF-8.
+   */
+  private boolean isDecimalString(String family, ByteString value) {
+    if (!mapping.cellWriter().isAggregateText(family, value)) {
+      return false;
+    }
+    if (value.size() != Long.BYTES) {
+      return true;
+    }
+    checkArgument(
+        aggregateText != null,
+        "the value '%s' of the aggregate family '%s' may be text or the 8 bytes of an integer; pass --aggregate-text decimal or bytes",
+        ByteText.formatBytes(value),
+        family);
+    return aggregateText == InputOptions.AggregateText.DECIMAL;
   }
 
   private static void readField(JsonReader reader, String name, Map<String, JsonElement> fields)

@@ -159,6 +159,7 @@ key,flow,turbidity/id,cfs,NTU/a,6,7/                       ! --data-line
           key,turbidity/unit,NTU/a,1/b,2/                            ! --data-line
           name,grade/s,A/t,1/u,2/                                    ! --data-line
           Report, May/id,t,peers/d0,31,a;b/d1,5,c;d/d2,8,e;f/        ! --delimiter
+          device,x;y;z/d0,1;2;3/d1,4;5;6/                            ! --delimiter
 """)
   void refusesAFileWithTwoReadings(String content, String expectedOption) {
     assertThatIllegalArgumentException()

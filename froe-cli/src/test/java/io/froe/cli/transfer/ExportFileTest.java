@@ -38,6 +38,16 @@ class ExportFileTest {
   }
 
   @Test
+  void createsTheMissingTargetOfASymbolicLink() throws IOException {
+    Path link = Files.createSymbolicLink(directory.resolve("link"), Path.of("target"));
+
+    writeText(link, "new");
+
+    assertThat(link).isSymbolicLink();
+    assertThat(directory.resolve("target")).hasContent("new");
+  }
+
+  @Test
   void keepsTheModeOfAReplacedFile() throws IOException {
     Path file = Files.createFile(directory.resolve("rows"));
     Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));

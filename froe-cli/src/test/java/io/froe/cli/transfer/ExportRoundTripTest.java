@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.bigtable.v2.Row;
+import io.froe.protocol.TableDescriptor;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.List;
@@ -132,6 +133,14 @@ class ExportRoundTripTest extends ImportFixture {
     assertThat(readJson(json)).containsExactly("d m:a=\\xc2\\x9b31m");
   }
 
+  @Test
+  void importsAnExportedAggregateWhoseBytesAreDigits() throws IOException {
+    family.getValueTypeBuilder().getAggregateTypeBuilder().getSumBuilder();
+    String export = exportRows("rows.jsonl", List.of(createRow("d1", "a", "12345678")));
+
+    assertThat(readJson(export)).containsExactly("d1 m:a=12345678");
+  }
+
   private String drawText(int minTokenCount) {
     return random
         .ints(minTokenCount + random.nextInt(3), 0, TOKENS.size())
@@ -150,10 +159,11 @@ class ExportRoundTripTest extends ImportFixture {
     return row.build();
   }
 
-  private static String exportRows(String fileName, List<Row> rows) throws IOException {
+  private String exportRows(String fileName, List<Row> rows) throws IOException {
     StringWriter output = new StringWriter();
     if (fileName.endsWith(".jsonl")) {
-      JsonExportWriter writer = new JsonExportWriter(output);
+      JsonExportWriter writer =
+          new JsonExportWriter(output, TableDescriptor.newBuilder().addFamilies(family).build());
       for (Row row : rows) {
         writer.writeRow(row);
       }

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files with several samples of one device. */
 class SampleImportTest extends ImportFixture {
@@ -189,14 +189,33 @@ class SampleImportTest extends ImportFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-import-json-aggregate-text.md",
-      withExceptions = AssertionError.class)
   void refusesAQuotedNumberForAnAggregateFamilyInCells() {
     family.getValueTypeBuilder().getAggregateTypeBuilder().getSumBuilder();
     String line = "{'key':'a','cells':[{'family':'m','qualifier':'q','value':'12345678'}]}";
 
-    assertThatIllegalArgumentException().isThrownBy(() -> readJson(line.replace('\'', '"')));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readJson(line.replace('\'', '"')))
+        .withMessageContaining("--aggregate-text");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "12345678, decimal, 12345678",
+    "12345678, bytes, 3544952156018063160",
+    "42, bytes, 42"
+  })
+  void readsAQuotedAggregateValueAsTheOptionSays(String text, String option, long expectedValue)
+      throws IOException {
+    family.getValueTypeBuilder().getAggregateTypeBuilder().getSumBuilder();
+    String line = "{'key':'a','cells':[{'family':'m','qualifier':'q','value':'" + text + "'}]}";
+
+    assertThat(
+            importCells(
+                "rows.jsonl",
+                line.replace('\'', '"').getBytes(UTF_8),
+                "--aggregate-text=" + Ascii.toUpperCase(option)))
+        .map(cell -> cell.value().asReadOnlyByteBuffer().getLong())
+        .containsExactly(expectedValue);
   }
 
   private long readTimestamp(String text, String options) throws IOException {
