@@ -6,9 +6,13 @@ import io.froe.client.dispatch.Dispatcher;
 import io.froe.client.scan.PageScanner;
 import io.froe.client.status.FroeException;
 import io.froe.protocol.ScanPage;
+import io.froe.runtime.Failures;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Reads a result of any size in bounded memory. It holds nothing on the servers, so it need not be
  * closed or read to its end.
  *
+ * <p>After a call has failed or was cancelled, the next one continues with the first row that the
+ * program has not received.
+ *
  * <p>Not thread-safe: the next call may start when the previous future has completed.
  */
 public final class RowScanner {
@@ -24,6 +31,14 @@ public final class RowScanner {
   private final ReadRowsRequest request;
   private final LongSupplier deadlineSupplier;
   private @Nullable PageScanner pages;
+  private CompletableFuture<?> previousCall = CompletableFuture.completedFuture(null);
+  private @Nullable RuntimeException visitorFailure;
+
+  /** The pages in the result of the running call. */
+  private final Deque<ScanPage> consumedPages = new ArrayDeque<>();
+
+  /** The pages of calls that failed or were cancelled. */
+  private final Deque<ScanPage> undeliveredPages = new ArrayDeque<>();
 
   RowScanner(Dispatcher dispatcher, ReadRowsRequest request, LongSupplier deadlineSupplier) {
     this.dispatcher = dispatcher;
@@ -46,24 +61,70 @@ public final class RowScanner {
    * exception from the visitor ends the scan and fails the future.
    */
   public CompletableFuture<Void> visitRemainingCells(CellVisitor visitor) {
-    return consumePages(
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    startCall(
+        result,
+        () -> result.complete(null),
         page -> {
-          ChunkDecoder.visitPage(page, visitor, /* isAliasing= */ true);
+          consumedPages.clear(); // The visit delivers this page.
+          try {
+            ChunkDecoder.visitPage(page, visitor, /* isAliasing= */ true);
+          } catch (RuntimeException e) {
+            visitorFailure = e;
+            throw e;
+          }
           return true;
         });
+    return result;
   }
 
   private CompletableFuture<List<Row>> readRows(boolean readsToEnd) {
+    CompletableFuture<List<Row>> result = new CompletableFuture<>();
     List<Row> rows = new ArrayList<>();
-    return consumePages(
-            page -> {
-              rows.addAll(RowAssembler.parseRows(page));
-              return readsToEnd || rows.isEmpty();
-            })
-        .thenApply(unused -> rows);
+    startCall(
+        result,
+        () -> result.complete(rows),
+        page -> {
+          rows.addAll(RowAssembler.parseRows(page));
+          return readsToEnd || rows.isEmpty();
+        });
+    return result;
+  }
+
+  /**
+   * Consumes pages after the previous call has stopped, which can be after its caller has given up.
+   *
+   * @param delivery completes {@code result}, and returns false if the caller already has
+   */
+  private void startCall(
+      CompletableFuture<?> result, BooleanSupplier delivery, Predicate<ScanPage> consumer) {
+    previousCall =
+        previousCall
+            .thenCompose(unused -> consumePages(page -> !result.isDone() && consumer.test(page)))
+            .handle(
+                (unused, failure) -> {
+                  if (failure != null) {
+                    result.completeExceptionally(Failures.unwrapFailure(failure));
+                  } else if (delivery.getAsBoolean()) {
+                    consumedPages.clear();
+                  }
+                  while (!consumedPages.isEmpty()) {
+                    undeliveredPages.addFirst(consumedPages.removeLast());
+                  }
+                  return null;
+                });
   }
 
   private CompletableFuture<Void> consumePages(Predicate<ScanPage> consumer) {
+    if (visitorFailure != null) {
+      return CompletableFuture.failedFuture(visitorFailure);
+    }
+    Predicate<ScanPage> recordingConsumer = page -> consumedPages.add(page) && consumer.test(page);
+    while (!undeliveredPages.isEmpty()) {
+      if (!recordingConsumer.test(undeliveredPages.remove())) {
+        return CompletableFuture.completedFuture(null);
+      }
+    }
     if (pages == null) {
       try {
         pages = new PageScanner(dispatcher, request, deadlineSupplier);
@@ -71,6 +132,6 @@ public final class RowScanner {
         return CompletableFuture.failedFuture(e);
       }
     }
-    return pages.consumePages(consumer);
+    return pages.consumePages(recordingConsumer);
   }
 }

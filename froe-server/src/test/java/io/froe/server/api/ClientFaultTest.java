@@ -9,6 +9,7 @@ import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.bigtable.v2.Cell;
@@ -17,9 +18,11 @@ import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.Row;
 import com.google.bigtable.v2.Value;
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.rpc.Code;
 import com.google.rpc.Status;
+import io.froe.client.CellVisitor;
 import io.froe.client.FroeClient;
 import io.froe.client.RowScanner;
 import io.froe.client.dispatch.SharedStream;
@@ -265,13 +268,7 @@ final class ClientFaultTest {
 
   @Test
   void continuesScanWhosePrefetchFailedDuringAnEndedOutage() throws IOException {
-    startCluster(Map.of());
-    await(client.mutateRows(createBatch(List.of("h", "p"))));
-    cluster.servers.get(2).process.pause();
-    RowScanner scanner =
-        client
-            .withTimeout(ofSeconds(1))
-            .scanRows(ReadRowsRequest.newBuilder().setTableName(TABLE).build());
+    RowScanner scanner = scanWithPausedOwner();
     assertThat(await(scanner.readNextRows())).hasSize(1);
     cluster.simulation.runFor(ofSeconds(2));
     cluster.servers.get(2).process.resume();
@@ -279,6 +276,56 @@ final class ClientFaultTest {
     assertThat(await(scanner.readRemainingRows()))
         .extracting(Row::getKey)
         .containsExactly(toBytes("p"));
+  }
+
+  @Test
+  void returnsTheRowsOfAFailedCallInTheNextOne() throws IOException {
+    RowScanner scanner = scanWithPausedOwner();
+    assertThatThrownBy(() -> await(scanner.readRemainingRows())).isInstanceOf(FroeException.class);
+    cluster.servers.get(2).process.resume();
+
+    assertThat(await(scanner.readRemainingRows()))
+        .extracting(Row::getKey)
+        .containsExactly(toBytes("h"), toBytes("p"));
+  }
+
+  @Test
+  void returnsTheRowsOfACancelledCallInTheNextOne() throws IOException {
+    RowScanner scanner = scanWithPausedOwner();
+    assertThat(await(scanner.readNextRows())).hasSize(1);
+    assertThat(scanner.readNextRows().cancel(false)).isTrue();
+    cluster.servers.get(2).process.resume();
+    cluster.simulation.runFor(ofSeconds(1));
+
+    assertThat(await(scanner.readNextRows())).extracting(Row::getKey).containsExactly(toBytes("p"));
+    assertThat(await(scanner.readNextRows())).isEmpty();
+  }
+
+  @Test
+  void continuesNoScanAfterItsVisitorHasFailed() throws IOException {
+    RowScanner scanner = scanWithPausedOwner();
+    cluster.servers.get(2).process.resume();
+    CompletableFuture<Void> visit =
+        scanner.visitRemainingCells(
+            Reflection.newProxy(
+                CellVisitor.class,
+                (proxy, method, arguments) -> {
+                  throw new IllegalStateException("visitor failure");
+                }));
+    assertThatThrownBy(() -> await(visit)).hasMessageContaining("visitor failure");
+
+    assertThatThrownBy(() -> await(scanner.readRemainingRows()))
+        .hasMessageContaining("visitor failure");
+  }
+
+  /** Returns a scanner of the rows "h" and "p". The owner of "p" is paused. */
+  private RowScanner scanWithPausedOwner() throws IOException {
+    startCluster(Map.of());
+    await(client.mutateRows(createBatch(List.of("h", "p"))));
+    cluster.servers.get(2).process.pause();
+    return client
+        .withTimeout(ofSeconds(1))
+        .scanRows(ReadRowsRequest.newBuilder().setTableName(TABLE).build());
   }
 
   @Test
