@@ -1,5 +1,6 @@
 package io.froe.storage.range;
 
+import static org.assertj.core.api.Assertions.tuple;
 import static io.froe.storage.range.RangeFixture.deleteRow;
 import static io.froe.storage.range.RangeFixture.openScan;
 import static io.froe.storage.range.RangeFixture.readCells;
@@ -41,21 +42,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RangeCompactionTest extends RangeTestBase {
   @Test
   void releasesInputsOnlyAfterTheirLastReader() throws Exception {
-    fixture.setSetting(RangeSettings.TOKEN_WINDOW, "10s");
     Range range = fixture.createRange();
     fixture.putRow(range, "a", "1");
     range.flush();
     try (RowCursor snapshot = openScan(range)) {
       fixture.mutateRow(range, "a", deleteRow());
-      // Within the window, a file would remain to record the delete.
-      simulation.runFor(Duration.ofSeconds(20));
       range.compact(true);
 
-      assertThat(fixture.catalog.getRange(1).getFilesList()).isEmpty();
+      // The output only records the time of the delete, for token.window.
+      assertThat(fixture.catalog.getRange(1).getFilesList())
+          .extracting(
+              file -> file.getStatistics().getCellCount(),
+              file -> file.getStatistics().getTombstoneCount())
+          .containsExactly(tuple(0L, 0L));
       assertThat(fixture.catalog.releasedFiles).hasSize(1);
       assertThat(readValues(snapshot)).containsExactly("a=1");
     }
     assertThat(fixture.catalog.releasedFiles).hasSize(2);
+
+    simulation.runFor(Settings.DEFAULTS.get(RangeSettings.TOKEN_WINDOW).multipliedBy(2));
+    range.compact(true);
+    assertThat(fixture.catalog.getRange(1).getFilesList()).isEmpty();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.froe.storage.sstable;
 
+import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -61,8 +62,8 @@ class SsTableTest {
       assertThat(
               table.getRangeEdits(readMode).toList().stream()
                   .map(edit -> TestEntries.toBytes(edit.getEntry())))
-          .containsExactlyInAnyOrderElementsOf(
-              entries.stream().filter(Entry::isRangeEdit).map(TestEntries::toBytes).toList());
+          .isEqualTo(
+              entries.stream().filter(Entry::isRangeEdit).sorted(Comparator.comparing(Entry::getSequence)).map(TestEntries::toBytes).toList());
       for (Entry entry : entries) {
         assertThat(entry.isRangeEdit() || table.mayContainRow(entry.copyRow(), readMode)).isTrue();
       }

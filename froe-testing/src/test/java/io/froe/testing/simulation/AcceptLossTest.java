@@ -1,5 +1,8 @@
 package io.froe.testing.simulation;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.regex.Pattern;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A log file has no intact replica: its ranges stay closed until an operator accepts the loss. */
 class AcceptLossTest {
   private static final int ROW_COUNT = 60;
+  private static final Pattern ROW_KEY = Pattern.compile("row-[0-9]+");
 
   /** The first leaves the log sealable; the second does not. */
   enum Damage {
@@ -73,13 +77,7 @@ class AcceptLossTest {
 
     assertThat(acceptLoss(incarnation, /* isConfirmed= */ true).getIsAccepted()).isTrue();
     cluster.getAdmin().awaitRecoveriesRetired();
-    int lostCount = 0;
-    for (int i = 0; i < ROW_COUNT; i++) {
-      Optional<String> value = table.getRow("row-" + i);
-      assertThat(value.orElse("value-" + i)).isEqualTo("value-" + i);
-      lostCount += value.isEmpty() ? 1 : 0;
-    }
-    assertThat(lostCount).isBetween(1, ROW_COUNT / 3);
+    assertThat(listLostKeys()).hasSizeBetween(1, ROW_COUNT / 3);
     assertThat(table.getRow("row-" + (ROW_COUNT - 1))).isPresent();
     assertThat(cluster.getAdmin().findCatalogProblems()).isEmpty();
   }
@@ -103,14 +101,41 @@ class AcceptLossTest {
     assertThatThrownBy(() -> acceptLoss(incarnation, /* isConfirmed= */ true))
         .hasMessageContaining("--lost-datanodes")
         .hasMessageContainingAll(hosts);
+    for (String omittedHost : hosts) {
+      String[] otherHosts =
+          Stream.of(hosts).filter(host -> !host.equals(omittedHost)).toArray(String[]::new);
+      assertThatThrownBy(() -> acceptLoss(incarnation, /* isConfirmed= */ true, otherHosts))
+          .hasMessageContaining("nodes=[" + omittedHost + "]");
+    }
 
     if (isLost) {
-      assertThat(acceptLoss(incarnation, /* isConfirmed= */ true, hosts).getIsAccepted()).isTrue();
+      LossReport report = acceptLoss(incarnation, /* isConfirmed= */ true, hosts);
+      assertThat(report.getIsAccepted()).isTrue();
+      List<String> expectedKeys = new ArrayList<>();
+      for (var file : report.getFilesList()) {
+        String path = file.getExtent().getPath();
+        assertThat(cluster.getHdfs().getReplicaNodes(path)).isSubsetOf(nodes);
+        ROW_KEY.matcher(new String(cluster.getHdfs().getFileBytes(path), ISO_8859_1)).results().forEach(key -> expectedKeys.add(key.group()));
+      }
       cluster.getAdmin().awaitServing();
+      assertThat(listLostKeys()).isNotEmpty().hasSameElementsAs(expectedKeys);
     } else {
       nodes.forEach(StorageNode::restart);
       table.verifyRows();
     }
+  }
+
+  /** Also checks the values of the other rows. */
+  private List<String> listLostKeys() throws IOException {
+    List<String> keys = new ArrayList<>();
+    for (int i = 0; i < ROW_COUNT; i++) {
+      Optional<String> value = table.getRow("row-" + i);
+      assertThat(value.orElse("value-" + i)).isEqualTo("value-" + i);
+      if (value.isEmpty()) {
+        keys.add("row-" + i);
+      }
+    }
+    return keys;
   }
 
   private void damageFile(String path, Damage damage) throws IOException {

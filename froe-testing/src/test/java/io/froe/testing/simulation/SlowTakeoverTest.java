@@ -1,5 +1,6 @@
 package io.froe.testing.simulation;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.simulation.Breakpoint;
@@ -100,11 +101,13 @@ class SlowTakeoverTest {
       SimulatedTable table = cluster.createTable();
       table.putRows("row", 10);
       SimulatedProcess first = cluster.awaitActiveCoordinator();
+      AtomicBoolean hasHung = new AtomicBoolean();
       cluster
           .getSimulation()
           .addProbeListener(
               (process, probe) -> {
                 if (process.equals(first) && probe.equals("health.fence.process-exited")) {
+                  hasHung.set(true);
                   process.sleep(Duration.ofDays(1));
                 }
               });
@@ -112,6 +115,7 @@ class SlowTakeoverTest {
       cluster.getProcess(table.findOwner("row")).crash();
       table.verifyRows();
 
+      assertThat(hasHung).isTrue();
       assertThat(cluster.awaitActiveCoordinator()).isNotSameAs(first);
     }
   }

@@ -1,5 +1,8 @@
 package io.froe.testing.simulation;
 
+import io.froe.storage.wal.seal.LogSealer;
+import io.froe.storage.wal.LogSettings;
+import io.froe.runtime.Cancellable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -71,21 +74,30 @@ class ZombieServerTest {
   @Test
   void serverWhoseFenceIsDelayedStopsBeforeItsDeath() throws IOException {
     startCluster(SimulatedCluster.createBuilder(7).putSetting("log.file-size", "10MB"));
-    var fenceFailures =
-        cluster
-            .getHdfs()
-            .addFaultInjector(
-                (process, operation, path) ->
-                    operation == FileOperation.FENCE_REPLICA ? FileFault.FAIL_BEFORE : null);
-    cluster.getHdfs().setNameNodeReachable(ZOMBIE, false);
-    cluster.setControlPlaneReachable(ZOMBIE, false);
-    cluster.runUntilProbe("wal.fence-file");
+    Cancellable fenceFailures = startSealWithFailingFences();
     viaZombie.putRow("row", "acknowledged during the seal");
     fenceFailures.cancel();
 
     cluster.runUntilProbe("recovery.death-durable");
 
     assertThatIOException().isThrownBy(() -> viaZombie.putRow("after-death", "value"));
+    viaSurvivor.verifyRows();
+  }
+
+  /** HDFS never stops the writer, so only the expiry of its directory check does. */
+  @Test
+  void serverThatCannotBeFencedStopsBeforeItsDeath() throws IOException {
+    startCluster(SimulatedCluster.createBuilder(7).putSetting("log.file-size", "10MB"));
+    Cancellable fenceFailures = startSealWithFailingFences();
+    viaZombie.putRow("row", "acknowledged during the seal");
+
+    Duration validity = cluster.getSettings().get(LogSettings.DIRECTORY_CHECK_VALIDITY);
+    cluster.getSimulation().runFor(LogSealer.addClockMargin(validity));
+
+    assertThatIOException().isThrownBy(() -> viaZombie.putRow("after-expiry", "value"));
+    assertThat(cluster.getSimulation().getProbeCount("recovery.death-durable")).isZero();
+    fenceFailures.cancel();
+    cluster.getAdmin().awaitDeath(incarnation);
     viaSurvivor.verifyRows();
   }
 
@@ -199,6 +211,19 @@ class ZombieServerTest {
 
     cluster.runUntil(read::isDone);
     assertThat(read).isCompletedExceptionally();
+  }
+
+  private Cancellable startSealWithFailingFences() throws IOException {
+    Cancellable fenceFailures =
+        cluster
+            .getHdfs()
+            .addFaultInjector(
+                (process, operation, path) ->
+                    operation == FileOperation.FENCE_REPLICA ? FileFault.FAIL_BEFORE : null);
+    cluster.getHdfs().setNameNodeReachable(ZOMBIE, false);
+    cluster.setControlPlaneReachable(ZOMBIE, false);
+    cluster.runUntilProbe("wal.fence-file");
+    return fenceFailures;
   }
 
   private void startCluster(SimulatedCluster.Builder builder) throws IOException {

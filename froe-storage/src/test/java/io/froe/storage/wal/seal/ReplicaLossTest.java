@@ -273,6 +273,31 @@ class ReplicaLossTest {
     log.assertRecovered(log.simulation.await(second));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "wal.seal-listed, 3",
+    "wal.fence-file, 3",
+    "wal.seal-keeps-tail, 3",
+    "wal.seal-copy, 2"
+  })
+  void resumesASealThatASecondSealerHasOvertaken(String probe, int restartedNodeCount)
+      throws IOException {
+    List<StorageNode> nodes = writeRecords();
+    log.writerProcess.crash();
+    nodes.forEach(StorageNode::kill);
+    nodes.subList(0, restartedNodeCount).forEach(StorageNode::restart);
+    Breakpoint step = log.simulation.addBreakpoint(probe);
+    CompletableFuture<SealedLog> first = log.startSeal(1);
+    log.simulation.runUntil(step::isReached, ofSeconds(10));
+
+    SealedLog second = log.sealLog();
+    assertThat(first).isNotDone();
+    step.resume();
+
+    log.assertRecovered(log.simulation.await(first));
+    log.assertRecovered(second);
+  }
+
   @Test
   void boundsTheLengthOnlyByANoteOrAnIntactReplica() {
     ReplicaReport truncated = new ReplicaReport(512, OptionalLong.of(2048));
