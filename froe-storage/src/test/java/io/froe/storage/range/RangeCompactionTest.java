@@ -1,6 +1,5 @@
 package io.froe.storage.range;
 
-import static org.assertj.core.api.Assertions.tuple;
 import static io.froe.storage.range.RangeFixture.deleteRow;
 import static io.froe.storage.range.RangeFixture.openScan;
 import static io.froe.storage.range.RangeFixture.readCells;
@@ -12,6 +11,7 @@ import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.bigtable.admin.v2.GcRule;
 import com.google.protobuf.ByteString;

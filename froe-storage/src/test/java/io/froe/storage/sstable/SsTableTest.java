@@ -1,6 +1,5 @@
 package io.froe.storage.sstable;
 
-import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,6 +22,7 @@ import io.froe.storage.series.SeriesSamples.ValueFormat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Random;
@@ -63,7 +63,11 @@ class SsTableTest {
               table.getRangeEdits(readMode).toList().stream()
                   .map(edit -> TestEntries.toBytes(edit.getEntry())))
           .isEqualTo(
-              entries.stream().filter(Entry::isRangeEdit).sorted(Comparator.comparing(Entry::getSequence)).map(TestEntries::toBytes).toList());
+              entries.stream()
+                  .filter(Entry::isRangeEdit)
+                  .sorted(Comparator.comparing(Entry::getSequence))
+                  .map(TestEntries::toBytes)
+                  .toList());
       for (Entry entry : entries) {
         assertThat(entry.isRangeEdit() || table.mayContainRow(entry.copyRow(), readMode)).isTrue();
       }

@@ -89,7 +89,8 @@ public final class RandomRun {
     cluster
         .getHdfs()
         .setMaxReplicationDelay(Duration.ofMillis(simulation.drawLogUniform(500, 15_000)));
-    var unused = random.nextInt(8); // Each seed keeps its later draws.
+    // P4's limits rely on these reports; the other promises must hold without them.
+    cluster.getHdfs().setReportsSlowDisks(random.nextInt(8) > 0 || hasOnlyToleratedFaults);
     int slotCount = (int) simulation.drawLogUniform(8, 200) * (hasWideRows ? 5 : 1);
     options =
         new WorkloadOptions(

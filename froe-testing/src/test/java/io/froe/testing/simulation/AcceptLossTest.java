@@ -1,8 +1,6 @@
 package io.froe.testing.simulation;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.regex.Pattern;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,8 +14,10 @@ import io.froe.simulation.StorageNode;
 import io.froe.storage.wal.LogFileNames;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -115,7 +115,10 @@ class AcceptLossTest {
       for (var file : report.getFilesList()) {
         String path = file.getExtent().getPath();
         assertThat(cluster.getHdfs().getReplicaNodes(path)).isSubsetOf(nodes);
-        ROW_KEY.matcher(new String(cluster.getHdfs().getFileBytes(path), ISO_8859_1)).results().forEach(key -> expectedKeys.add(key.group()));
+        ROW_KEY
+            .matcher(new String(cluster.getHdfs().getFileBytes(path), ISO_8859_1))
+            .results()
+            .forEach(key -> expectedKeys.add(key.group()));
       }
       cluster.getAdmin().awaitServing();
       assertThat(listLostKeys()).isNotEmpty().hasSameElementsAs(expectedKeys);

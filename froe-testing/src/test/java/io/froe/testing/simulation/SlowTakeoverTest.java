@@ -1,6 +1,5 @@
 package io.froe.testing.simulation;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.simulation.Breakpoint;
@@ -11,6 +10,7 @@ import io.froe.testing.history.CheckReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class SlowTakeoverTest {
