@@ -14,7 +14,6 @@ import io.froe.runtime.network.PortState;
 import io.froe.transport.security.AnonymousConnections;
 import io.froe.transport.security.Credentials;
 import io.grpc.Channel;
-import io.grpc.ConnectivityState;
 import io.grpc.Deadline;
 import io.grpc.DecompressorRegistry;
 import io.grpc.ManagedChannel;
@@ -34,14 +33,11 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
@@ -51,9 +47,11 @@ import org.jspecify.annotations.Nullable;
 public final class GrpcTransport implements Transport, AutoCloseable {
   public static final int MAX_MESSAGE_BYTES = 257 << 20;
   private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
-  private static final long RECONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final int KEEPALIVE_SECONDS = 10;
   private static final int CONTROL_CONNECTION_INDEX = -1;
+
+  /** Far above the time for which a replay stops reading while it spills. */
+  private static final Duration BULK_WRITE_TIMEOUT = Duration.ofMinutes(1);
 
   /** Referenced so that its filter is not collected with it. */
   private static final Logger STREAM_LOGGER =
@@ -75,7 +73,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   private final UnsentResponseLimiter unsentResponseLimiter;
   private final AnonymousConnections anonymousConnections;
   private final CallerLeaseFilter leaseFilter = new CallerLeaseFilter();
-  private final Map<PeerKey, Peer> peersByKey = new ConcurrentHashMap<>();
+  private final PeerChannels<PeerKey> peers = new PeerChannels<>(this::createPeer, Ticker.systemTicker());
   private final Queue<Server> servers = new ConcurrentLinkedQueue<>();
   private final List<ServerServiceDefinition> processServices = new CopyOnWriteArrayList<>();
   private volatile UnaryOperator<ServerServiceDefinition> serviceGuard = UnaryOperator.identity();
@@ -85,11 +83,8 @@ public final class GrpcTransport implements Transport, AutoCloseable {
 
   private volatile @Nullable EventLoops controlLoop;
 
-  private volatile boolean isClosed;
 
   private record PeerKey(String endpoint, int connectionIndex) {}
-
-  private record Peer(ManagedChannel channel, AtomicLong lastReconnectNanos) {}
 
   private GrpcTransport(
       Credentials credentials,
@@ -114,7 +109,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
         new UnsentResponseLimiter(limits.unsentResponseBytes(), Ticker.systemTicker());
     anonymousConnections = new AnonymousConnections((int) (limits.maxCallCount() / 16));
     this.credentials = credentials;
-    bulkStreams = new SocketBulkStreams(credentials);
+    bulkStreams = new SocketBulkStreams(credentials, BULK_WRITE_TIMEOUT);
   }
 
   public static GrpcTransport create(Settings settings) {
@@ -143,21 +138,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
 
   @Override
   public Channel getChannel(String endpoint, int connectionIndex) {
-    Peer peer =
-        peersByKey.computeIfAbsent(new PeerKey(endpoint, connectionIndex), this::createPeer);
-    if (isClosed) {
-      peer.channel.shutdownNow();
-    }
-    // The backoff of gRPC grows to two minutes, during which a restarted peer would be unreachable.
-    if (peer.channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
-      long now = System.nanoTime();
-      long last = peer.lastReconnectNanos.get();
-      if (now - last > RECONNECT_INTERVAL_NANOS
-          && peer.lastReconnectNanos.compareAndSet(last, now)) {
-        peer.channel.resetConnectBackoff();
-      }
-    }
-    return peer.channel;
+    return peers.getChannel(new PeerKey(endpoint, connectionIndex));
   }
 
   /** Adds {@code service} to those of each later call of {@link #listen}. */
@@ -242,10 +223,9 @@ public final class GrpcTransport implements Transport, AutoCloseable {
 
   @Override
   public void close() {
-    isClosed = true;
     bulkStreams.close();
     servers.forEach(Server::shutdownNow);
-    peersByKey.values().forEach(peer -> peer.channel.shutdownNow());
+    peers.close();
     Stream.of(dataLoops, controlLoop)
         .filter(Objects::nonNull)
         .forEach(EventLoops::shutdownGracefully);
@@ -275,7 +255,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
     return controlLoop;
   }
 
-  private Peer createPeer(PeerKey key) {
+  private ManagedChannel createPeer(PeerKey key) {
     HostAndPort address = HostAndPort.fromString(key.endpoint);
     NettyChannelBuilder builder =
         NettyChannelBuilder.forAddress(
@@ -297,7 +277,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
     if (loops != null) {
       builder.eventLoopGroup(loops).channelType(EventLoops.CHANNEL_TYPE);
     }
-    return new Peer(builder.build(), new AtomicLong(System.nanoTime()));
+    return builder.build();
   }
 
   /** Throws unless other processes can create a channel to {@code host}. */

@@ -56,6 +56,7 @@ final class SocketBulkStreams implements BulkStreams, Closeable {
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(1);
 
   private final Credentials credentials;
+  private final Duration writeTimeout;
   private final Queue<ServerSocket> listeners = new ConcurrentLinkedQueue<>();
   private final AnonymousConnections anonymousConnections =
       new AnonymousConnections(MAX_CONNECTIONS);
@@ -72,8 +73,10 @@ final class SocketBulkStreams implements BulkStreams, Closeable {
 
   private @Nullable SSLContext sslContext;
 
-  SocketBulkStreams(Credentials credentials) {
+  /** A response fails when its caller reads nothing for {@code writeTimeout}. */
+  SocketBulkStreams(Credentials credentials, Duration writeTimeout) {
     this.credentials = credentials;
+    this.writeTimeout = writeTimeout;
   }
 
   @Override
@@ -109,7 +112,7 @@ final class SocketBulkStreams implements BulkStreams, Closeable {
       plainSocket.setTcpNoDelay(true);
       Socket socket = credentials.isEnabled() ? startTls(plainSocket, address) : plainSocket;
       DataOutputStream output =
-          new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+          new DataOutputStream(new BufferedOutputStream(new TimedOutputStream(socket.getOutputStream(), timeout, () -> closeQuietly(plainSocket))));
       output.writeInt(MAGIC);
       output.writeInt(request.length);
       output.write(request);
@@ -171,7 +174,7 @@ final class SocketBulkStreams implements BulkStreams, Closeable {
       int requestLength = readRequestLength(input);
       DataOutputStream output =
           new DataOutputStream(
-              new BufferedOutputStream(socket.getOutputStream(), WRITE_BUFFER_BYTES));
+              new BufferedOutputStream(new TimedOutputStream(socket.getOutputStream(), writeTimeout, () -> closeQuietly(plainSocket)), WRITE_BUFFER_BYTES));
       try {
         byte[] request = readRequest(input, requestLength, findRole(socket));
         writeFrames(handler, request, entry, output);
@@ -179,7 +182,7 @@ final class SocketBulkStreams implements BulkStreams, Closeable {
         output.writeInt(FAILED_RESPONSE);
         output.writeUTF(Ascii.truncate(e.toString(), MAX_ERROR_LENGTH, "..."));
       }
-      output.flush();
+      output.close();
     } catch (IOException ignored) {
       // The caller sees an incomplete response, and reports it.
     } finally {

@@ -1,5 +1,6 @@
 package io.froe.transport;
 
+import io.froe.transport.security.Credentials;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -105,6 +106,33 @@ class BulkStreamsTest {
       assertThatIOException()
           .isThrownBy(() -> readResponse("127.0.0.1:" + listener.getLocalPort(), TIMEOUT))
           .withMessageContaining("closed");
+    }
+  }
+
+  @Test
+  void endsTheResponseToACallerThatDoesNotRead() throws IOException {
+    CompletableFuture<Void> handlerEnd = new CompletableFuture<>();
+    String endpoint = TestEndpoints.reserveEndpoint();
+    try (SocketBulkStreams streams =
+        new SocketBulkStreams(Credentials.loadFrom(Settings.DEFAULTS), Duration.ofMillis(300))) {
+      streams.listen(
+          endpoint,
+          (request, response) -> {
+            try {
+              while (true) {
+                response.acceptFrame(new byte[1 << 16], 0, 1 << 16);
+              }
+            } finally {
+              handlerEnd.complete(null);
+            }
+          });
+
+      assertThatIOException()
+          .isThrownBy(
+              () ->
+                  streams.readResponse(
+                      endpoint, new byte[0], TIMEOUT, cancellation,
+                      (buffer, offset, length) -> assertThat(handlerEnd).succeedsWithin(TIMEOUT)));
     }
   }
 
