@@ -8,6 +8,6 @@
 
 **Fix.** It gets the whole class path.
 
-**Test.** None: no test runs these commands from the distribution.
+**Test.** `ExtremeLoadTest`.
 
 **Cost.** None.
