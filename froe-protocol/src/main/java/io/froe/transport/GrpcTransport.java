@@ -73,7 +73,8 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   private final UnsentResponseLimiter unsentResponseLimiter;
   private final AnonymousConnections anonymousConnections;
   private final CallerLeaseFilter leaseFilter = new CallerLeaseFilter();
-  private final PeerChannels<PeerKey> peers = new PeerChannels<>(this::createPeer, Ticker.systemTicker());
+  private final PeerChannels<PeerKey> peers =
+      new PeerChannels<>(this::createPeer, Ticker.systemTicker());
   private final Queue<Server> servers = new ConcurrentLinkedQueue<>();
   private final List<ServerServiceDefinition> processServices = new CopyOnWriteArrayList<>();
   private volatile UnaryOperator<ServerServiceDefinition> serviceGuard = UnaryOperator.identity();
@@ -82,7 +83,6 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   private volatile @Nullable EventLoops dataLoops;
 
   private volatile @Nullable EventLoops controlLoop;
-
 
   private record PeerKey(String endpoint, int connectionIndex) {}
 

@@ -80,7 +80,9 @@ final class PeerChannels<K> implements AutoCloseable {
   private void removeIfUnused(K key, Peer peer) {
     if (peer.isUsed || peer.channel.getState(false) == ConnectivityState.READY) {
       peer.isUsed = false;
-    } else if (peersByKey.computeIfPresent(key, (unused, current) -> current.isUsed ? current : null) == null) {
+    } else if (peersByKey.computeIfPresent(
+            key, (unused, current) -> current.isUsed ? current : null)
+        == null) {
       peer.channel.shutdown();
     }
   }

@@ -112,7 +112,10 @@ final class SocketBulkStreams implements BulkStreams, Closeable {
       plainSocket.setTcpNoDelay(true);
       Socket socket = credentials.isEnabled() ? startTls(plainSocket, address) : plainSocket;
       DataOutputStream output =
-          new DataOutputStream(new BufferedOutputStream(new TimedOutputStream(socket.getOutputStream(), timeout, () -> closeQuietly(plainSocket))));
+          new DataOutputStream(
+              new BufferedOutputStream(
+                  new TimedOutputStream(
+                      socket.getOutputStream(), timeout, () -> closeQuietly(plainSocket))));
       output.writeInt(MAGIC);
       output.writeInt(request.length);
       output.write(request);
@@ -174,7 +177,10 @@ final class SocketBulkStreams implements BulkStreams, Closeable {
       int requestLength = readRequestLength(input);
       DataOutputStream output =
           new DataOutputStream(
-              new BufferedOutputStream(new TimedOutputStream(socket.getOutputStream(), writeTimeout, () -> closeQuietly(plainSocket)), WRITE_BUFFER_BYTES));
+              new BufferedOutputStream(
+                  new TimedOutputStream(
+                      socket.getOutputStream(), writeTimeout, () -> closeQuietly(plainSocket)),
+                  WRITE_BUFFER_BYTES));
       try {
         byte[] request = readRequest(input, requestLength, findRole(socket));
         writeFrames(handler, request, entry, output);

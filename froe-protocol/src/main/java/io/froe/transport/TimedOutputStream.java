@@ -47,7 +47,9 @@ final class TimedOutputStream extends OutputStream {
 
   private void runWrite(Write write) throws IOException {
     CompletableFuture<Runnable> action = new CompletableFuture<>();
-    action.completeOnTimeout(socketCloser, timeout.toNanos(), NANOSECONDS).thenAccept(Runnable::run);
+    action
+        .completeOnTimeout(socketCloser, timeout.toNanos(), NANOSECONDS)
+        .thenAccept(Runnable::run);
     try {
       write.writeBytes();
     } finally {

@@ -1,10 +1,10 @@
 package io.froe.transport;
 
-import io.froe.transport.security.Credentials;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.froe.runtime.Settings;
+import io.froe.transport.security.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -131,7 +131,10 @@ class BulkStreamsTest {
           .isThrownBy(
               () ->
                   streams.readResponse(
-                      endpoint, new byte[0], TIMEOUT, cancellation,
+                      endpoint,
+                      new byte[0],
+                      TIMEOUT,
+                      cancellation,
                       (buffer, offset, length) -> assertThat(handlerEnd).succeedsWithin(TIMEOUT)));
     }
   }

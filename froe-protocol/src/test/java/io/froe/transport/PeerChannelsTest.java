@@ -24,7 +24,9 @@ final class PeerChannelsTest extends Ticker {
     // These channels carry no call, so they never connect.
     try (PeerChannels<Integer> peers =
         new PeerChannels<>(
-            key -> Grpc.newChannelBuilder("127.0.0.1:1", InsecureChannelCredentials.create()).build(), this)) {
+            key ->
+                Grpc.newChannelBuilder("127.0.0.1:1", InsecureChannelCredentials.create()).build(),
+            this)) {
       ManagedChannel usedChannel = peers.getChannel(0);
       List<ManagedChannel> channels = new ArrayList<>();
       for (int key = 1; key <= 20; key++) {

@@ -90,6 +90,7 @@ public final class MemoryPlan {
       case LOG_BUFFER -> createFixedShare(settings.get(MemorySettings.LOG_BUFFER_FRACTION));
       case BATCHES -> createElasticShare(0.015, 0.35);
       case REQUESTS -> createLargeArrayShare(0.002);
+      case SMALL_REQUESTS -> createElasticShare(0, 0.15);
       case FORWARDED_REQUESTS -> createFixedShare(settings.get(MemorySettings.FORWARD_FRACTION));
       case HELD_REQUESTS -> createFixedShare(settings.get(MemorySettings.HOLD_FRACTION));
       case WAITING_WRITES ->

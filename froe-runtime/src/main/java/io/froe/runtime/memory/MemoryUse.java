@@ -22,6 +22,8 @@ public enum MemoryUse {
   BATCHES,
   /** Other large requests, from before they are parsed until their calls end. */
   REQUESTS,
+  /** Small requests of many elements, from after they are parsed until their calls end. */
+  SMALL_REQUESTS,
   /** Requests that await another server's answer. */
   FORWARDED_REQUESTS,
   /** Requests that wait for a range to recover. */

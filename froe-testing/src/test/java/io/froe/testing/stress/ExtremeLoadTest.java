@@ -16,7 +16,8 @@ import org.junit.jupiter.api.parallel.Isolated;
 class ExtremeLoadTest {
   @Test
   void startsFromTheToolDirectoryOfADistribution(@TempDir Path directory) throws Exception {
-    Path classes = Path.of(ExtremeLoad.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    Path classes =
+        Path.of(ExtremeLoad.class.getProtectionDomain().getCodeSource().getLocation().toURI());
     Path link = Files.createDirectories(directory.resolve("lib/tools")).resolve("froe-testing");
     Files.createSymbolicLink(link, classes);
     String classPath = System.getProperty("java.class.path");
@@ -26,7 +27,11 @@ class ExtremeLoadTest {
       ExtremeLoad.Result result =
           new ExtremeLoad(
                   List.of("127.0.0.1:" + server.getLocalPort()),
-                  "table", /* serverMemoryBytes= */ 256 << 20, /* clientCount= */ 1, /* seed= */ 1, Duration.ZERO)
+                  "table",
+                  /* serverMemoryBytes= */ 256 << 20,
+                  /* clientCount= */ 1,
+                  /* seed= */ 1,
+                  Duration.ZERO)
               .runProcess();
 
       assertThat(result.isValid()).as(result.report()).isTrue();

@@ -48,6 +48,7 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
 
   // Confined to the events.
   private @Nullable LargeRequest admittedRequest;
+  private @Nullable RequestReservation reservation;
   private long waitBytes;
   private boolean isClosed;
 
@@ -164,6 +165,8 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
   private void deliverMessage(Object message) {
     if (message instanceof LargeRequest request) {
       deliverLargeRequest(request);
+    } else if (message instanceof SmallRequest request) {
+      deliverSmallRequest(request);
     } else if (message instanceof Exception refusal) {
       refuseRequest(refusal);
     } else if (!reserveWaitMemory((MessageLite) message)) {
@@ -175,9 +178,21 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
     }
   }
 
+  private void deliverSmallRequest(SmallRequest request) {
+    releaseMemory();
+    try {
+      reservation = request.reserveMemory();
+    } catch (StatusException e) {
+      refuseRequest(e);
+      return;
+    }
+    deliverMessage(request.message());
+  }
+
   private void deliverLargeRequest(LargeRequest request) {
     releaseMemory();
     admittedRequest = request;
+    reservation = request;
     Object result;
     try {
       result = request.parseMessage(marshaller);
@@ -195,11 +210,11 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
   private void deliverHalfClose() {
     // The event of a cancellation may be queued behind this one.
     if (!isClosed && !Context.current().isCancelled()) {
-      if (admittedRequest == null) {
+      if (reservation == null) {
         service.onHalfClose();
       } else {
         Context.current()
-            .withValue(RequestReservation.CONTEXT_KEY, admittedRequest)
+            .withValue(RequestReservation.CONTEXT_KEY, reservation)
             .run(service::onHalfClose);
       }
     }
@@ -252,8 +267,8 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
 
   private void releaseMemory() {
     releaseWaitMemory();
-    if (admittedRequest != null) {
-      admittedRequest.releaseMemory();
+    if (reservation != null) {
+      reservation.releaseMemory();
     }
   }
 }

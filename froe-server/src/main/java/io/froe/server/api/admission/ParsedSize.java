@@ -1,6 +1,7 @@
 package io.froe.server.api.admission;
 
 import com.google.common.base.Suppliers;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -27,6 +28,9 @@ final class ParsedSize {
 
   private static final int UNKNOWN_FIELD_BYTES = 400;
   private static final int BYTES_PER_PACKED_BYTE = 16;
+
+  private static final int MIN_BUFFER_BYTES = 64;
+  private static final int MAX_BUFFER_BYTES = 4096;
 
   /** The parser's own limit. */
   private static final int MAX_DEPTH = 100;
@@ -84,8 +88,11 @@ final class ParsedSize {
     return MESSAGE_TYPES.computeIfAbsent(type, MessageType::new);
   }
 
-  private ParsedSize(InputStream message, long maxBytes) {
-    input = CodedInputStream.newInstance(message);
+  private ParsedSize(InputStream message, long maxBytes) throws IOException {
+    input =
+        CodedInputStream.newInstance(
+            message,
+            Ints.constrainToRange(message.available(), MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
     this.maxBytes = maxBytes;
   }
 

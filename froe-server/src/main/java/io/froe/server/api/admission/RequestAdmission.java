@@ -22,8 +22,9 @@ import java.util.Set;
 
 /**
  * Puts a check in front of services: a request is parsed only once its memory is reserved, and is
- * otherwise refused before its service sees it. Small requests pass unchecked, and so do the calls
- * between nodes, which clients must not starve. A method keeps its first guard. Thread-safe.
+ * otherwise refused before its service sees it. Small requests are parsed first. The calls between
+ * nodes, which clients must not starve, pass unchecked. A method keeps its first guard.
+ * Thread-safe.
  */
 public final class RequestAdmission {
   /** Parsing more objects than this would pause the collector for seconds. */
@@ -109,7 +110,12 @@ public final class RequestAdmission {
             maxSerializedBytes,
             maxObjectBytes);
     return ServerMethodDefinition.create(
-        method.toBuilder(new LazyMarshaller(marshaller, limits), method.getResponseMarshaller())
+        method.toBuilder(
+                new LazyMarshaller(
+                    marshaller,
+                    limits,
+                    method.getType().clientSendsOneMessage() && !limits.isBatch()),
+                method.getResponseMarshaller())
             .build(),
         (call, headers) ->
             new AdmittingListener<>(
@@ -121,15 +127,25 @@ public final class RequestAdmission {
                 definition.getServerCallHandler().startCall((ServerCall<Q, R>) call, headers)));
   }
 
-  /** Yields a small request parsed, a {@link LargeRequest}, or the exception that refuses it. */
-  private record LazyMarshaller(Marshaller<?> parser, LargeRequest.Limits limits)
+  /**
+   * Yields a message, a {@link SmallRequest}, a {@link LargeRequest}, or the exception that refuses
+   * it.
+   *
+   * @param isRetained false for a batch or a stream, whose service bounds the requests that it
+   *     retains
+   */
+  private record LazyMarshaller(
+      PrototypeMarshaller<?> parser, LargeRequest.Limits limits, boolean isRetained)
       implements Marshaller<Object> {
     @Override
     public Object parse(InputStream stream) {
       LargeRequest request = null;
       try {
         if (stream instanceof KnownLength && stream.available() <= MAX_UNCHECKED_BYTES) {
-          return parser.parse(stream);
+          return isRetained
+              ? SmallRequest.parseRequest(
+                  stream, parser, limits.memory().getBudget(MemoryUse.SMALL_REQUESTS))
+              : parser.parse(stream);
         }
         request = new LargeRequest(limits);
         request.takeContent(stream);

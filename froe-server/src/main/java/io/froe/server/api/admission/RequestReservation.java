@@ -4,7 +4,7 @@ import io.grpc.Context;
 
 /** The memory that is reserved for the request of a call. Thread-safe once its handler runs. */
 public interface RequestReservation {
-  /** Set while the handler of a call with a large request runs. */
+  /** Set while the handler of a call with a reservation runs. */
   Context.Key<RequestReservation> CONTEXT_KEY = Context.key("request-reservation");
 
   long getReservedBytes();

@@ -24,6 +24,7 @@ final class FairPool {
     final long tableId;
     final Queue<Task> tasks = new ArrayDeque<>();
     int runningCount;
+    long queuedBytes;
 
     TableQueue(long tableId) {
       this.tableId = tableId;
@@ -38,6 +39,11 @@ final class FairPool {
      * @param backlogCount the tasks of the same table that wait behind this one
      */
     Runnable runTask(int backlogCount);
+
+    /** Returns the heap that the task retains in the queue, which must not change. */
+    default long getHeapBytes() {
+      return 0;
+    }
   }
 
   private static final class StartedTask {
@@ -63,6 +69,7 @@ final class FairPool {
 
   private final int threadCount;
   private final int maxQueuedCount;
+  private final long maxQueuedBytes;
 
   /** The tables that have tasks, from the one that has waited longest for a start. */
   @GuardedBy("this")
@@ -74,11 +81,20 @@ final class FairPool {
   @GuardedBy("this")
   private int queuedCount;
 
-  FairPool(Environment environment, String name, int threadCount, int maxQueuedCount) {
+  @GuardedBy("this")
+  private long queuedBytes;
+
+  FairPool(
+      Environment environment,
+      String name,
+      int threadCount,
+      int maxQueuedCount,
+      long maxQueuedBytes) {
 
     this.name = name;
     this.threadCount = threadCount;
     this.maxQueuedCount = maxQueuedCount;
+    this.maxQueuedBytes = maxQueuedBytes;
     // Not background threads: on a busy host, every safepoint would wait for them to be scheduled.
     executor = environment.createExecutor(name, 2 * threadCount);
   }
@@ -88,12 +104,15 @@ final class FairPool {
     StartedTask started;
     synchronized (this) {
       TableQueue queue = queuesByTableId.computeIfAbsent(tableId, TableQueue::new);
-      if (!isWithinShare(queue.tasks.size(), queuedCount, maxQueuedCount)) {
+      if (!isWithinShare(queue.tasks.size(), queuedCount, maxQueuedCount)
+          || !isWithinShare(queue.queuedBytes, queuedBytes, maxQueuedBytes)) {
         removeIfIdle(queue);
         return false;
       }
       queue.tasks.add(task);
       queuedCount++;
+      queue.queuedBytes += task.getHeapBytes();
+      queuedBytes += task.getHeapBytes();
       started = startNextTask();
     }
     if (started != null) {
@@ -105,8 +124,8 @@ final class FairPool {
   /** Returns the reason for a refusal by {@link #trySubmit}. */
   String describeOverload(long tableId) {
     return String.format(
-        "the server is overloaded: tableId=%d has used its share of maxQueuedCount=%d in pool=%s",
-        tableId, maxQueuedCount, name);
+        "the server is overloaded: tableId=%d has used its share of maxQueuedCount=%d or maxQueuedBytes=%d in pool=%s",
+        tableId, maxQueuedCount, maxQueuedBytes, name);
   }
 
   private void runTasks(StartedTask first) {
@@ -138,14 +157,17 @@ final class FairPool {
     queuedCount--;
     runningCount++;
     next.runningCount++;
-    return new StartedTask(next, next.tasks.remove());
+    Task task = next.tasks.remove();
+    next.queuedBytes -= task.getHeapBytes();
+    queuedBytes -= task.getHeapBytes();
+    return new StartedTask(next, task);
   }
 
   /** Returns whether a table that uses {@code tableUsage} units of a resource may take another. */
   @GuardedBy("this")
-  private boolean isWithinShare(int tableUsage, int totalUsage, int limit) {
+  private boolean isWithinShare(long tableUsage, long totalUsage, long limit) {
     return totalUsage < limit
-        || (totalUsage < 2L * limit && (long) tableUsage * queuesByTableId.size() < limit);
+        || (totalUsage < 2 * limit && tableUsage * queuesByTableId.size() < limit);
   }
 
   @GuardedBy("this")

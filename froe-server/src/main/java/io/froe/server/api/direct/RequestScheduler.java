@@ -2,7 +2,9 @@ package io.froe.server.api.direct;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.bigtable.v2.RowFilter;
 import com.google.rpc.Code;
+import io.froe.client.dispatch.HeapSizes;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.RangeWork;
@@ -42,6 +44,14 @@ final class RequestScheduler {
   // Few threads, because each may hold a 256 MB row or compute for seconds.
   private static final int LARGE_ROW_THREADS = 2;
   private static final int MAX_QUEUED_LARGE_ROWS = 16;
+
+  /** The requests in a queue may take one part in this many of the memory pool. */
+  private static final int QUEUE_MEMORY_DIVISOR = 32;
+
+  private static final int BYTES_PER_INTERVAL = 128;
+
+  /** The heap of a parsed filter, relative to its serialized size. */
+  private static final int FILTER_EXPANSION = 16;
 
   /** What all first attempts together may add to the latency of a network thread's other calls. */
   private static final Duration TIME_SLICE = Duration.ofMillis(1);
@@ -85,7 +95,9 @@ final class RequestScheduler {
     this.rejectionHandler = rejectionHandler;
     int threadCount = settings.get(ApiSettings.READ_THREADS);
     int maxQueuedCount = settings.get(ApiSettings.MAX_QUEUED_READS);
-    rowPool = new FairPool(environment, "row-read", threadCount, maxQueuedCount);
+    // No budget counts a queued request after its cancellation, or one from a stream.
+    long maxQueuedBytes = memory.getPlan().getPoolBytes() / QUEUE_MEMORY_DIVISOR;
+    rowPool = new FairPool(environment, "row-read", threadCount, maxQueuedCount, maxQueuedBytes);
     scanPool =
         new FairPool(
             environment,
@@ -93,9 +105,15 @@ final class RequestScheduler {
             Math.min(
                 (threadCount + 1) / 2,
                 memory.getPlan().getMaxScanThreadCount(settings.get(ApiSettings.PAGE_SIZE))),
-            maxQueuedCount);
+            maxQueuedCount,
+            maxQueuedBytes);
     largeRowPool =
-        new FairPool(environment, "large-row-read", LARGE_ROW_THREADS, MAX_QUEUED_LARGE_ROWS);
+        new FairPool(
+            environment,
+            "large-row-read",
+            LARGE_ROW_THREADS,
+            MAX_QUEUED_LARGE_ROWS,
+            2 * maxQueuedBytes);
   }
 
   /**
@@ -166,6 +184,16 @@ final class RequestScheduler {
     return () -> pacer.awaitTurn(() -> false);
   }
 
+  private static long estimateHeapBytes(RangeRequest request) {
+    RowFilter filter =
+        request.hasScan()
+            ? request.getScan().getFilter()
+            : request.getCheckAndMutate().getPredicateFilter();
+    return HeapSizes.estimateBytes(request)
+        + (long) BYTES_PER_INTERVAL * request.getScan().getIntervalsCount()
+        + (long) FILTER_EXPANSION * filter.getSerializedSize();
+  }
+
   private static boolean isScan(RangeRequest request) {
     ScanRequest scan = request.getScan();
     return request.hasScan()
@@ -197,7 +225,20 @@ final class RequestScheduler {
 
     void submitAttempt(FairPool pool, ReadMode mode) {
       long tableId = range.getDescriptor().getTableId();
-      if (!pool.trySubmit(tableId, backlogCount -> runAttempt(mode, backlogCount))) {
+      long heapBytes = estimateHeapBytes(request);
+      FairPool.Task task =
+          new FairPool.Task() {
+            @Override
+            public Runnable runTask(int backlogCount) {
+              return runAttempt(mode, backlogCount);
+            }
+
+            @Override
+            public long getHeapBytes() {
+              return heapBytes;
+            }
+          };
+      if (!pool.trySubmit(tableId, task)) {
         environment.reachProbe("api.read-queue-full");
         attempt.releaseMemory();
         result.complete(

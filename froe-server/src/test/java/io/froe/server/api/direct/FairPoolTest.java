@@ -16,7 +16,8 @@ class FairPoolTest {
 
   private final Simulation simulation = new Simulation(3);
   private final SimulatedProcess process = simulation.createProcess("server");
-  private final FairPool pool = new FairPool(process, "test", THREAD_COUNT, MAX_QUEUED_COUNT);
+  private final FairPool pool =
+      new FairPool(process, "test", THREAD_COUNT, MAX_QUEUED_COUNT, /* maxQueuedBytes= */ 1000);
   private final Multiset<Long> runningTableIds = HashMultiset.create();
   private int finishedCount;
 

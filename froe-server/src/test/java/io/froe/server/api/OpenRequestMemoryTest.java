@@ -1,0 +1,143 @@
+package io.froe.server.api;
+
+import static io.froe.server.api.ApiCluster.TABLE;
+import static io.froe.server.api.ApiCluster.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.CheckAndMutateRowRequest;
+import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.RowSet;
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
+import io.froe.protocol.DirectServiceGrpc;
+import io.froe.protocol.RangeRequest;
+import io.froe.runtime.memory.MemoryPool;
+import io.froe.runtime.memory.MemoryUse;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** All requests are for rows of server 0, and are sent to it. */
+final class OpenRequestMemoryTest {
+  private static final long HEAP_BYTES = 32 << 20;
+  private static final List<String> ROW_KEYS =
+      IntStream.range(0, 2000).mapToObj(index -> "t" + index).toList();
+
+  /** Has 13 KB serialized, and over 200 KB in a server. Its first page is for one key. */
+  private static final ReadRowsRequest MULTI_GET =
+      ReadRowsRequest.newBuilder()
+          .setTableName(TABLE)
+          .setRowsLimit(10)
+          .setRows(
+              RowSet.newBuilder()
+                  .addRowKeys(toBytes("a"))
+                  .addAllRowKeys(Lists.transform(ROW_KEYS, ApiCluster::toBytes)))
+          .build();
+
+  private static final MutateRowsRequest BATCH = ApiCluster.createBatch(ROW_KEYS.subList(0, 320));
+
+  private final ApiCluster cluster;
+  private final Multiset<Status.Code> statusCodes = EnumMultiset.create(Status.Code.class);
+  private final List<ClientCall<?, ?>> calls = new ArrayList<>();
+
+  OpenRequestMemoryTest() throws IOException {
+    cluster = new ApiCluster(Map.of("server.memory", HEAP_BYTES + "B", "api.read-threads", "1"));
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void boundsTheReadsThatWaitForTheLogAndStillAdmitsWrites() {
+    cluster.hdfs.getNodes().forEach(node -> node.pause());
+    cluster.simulation.runFor(Duration.ofMillis(500));
+    for (int index = 0; index < 100; index++) {
+      sendRequest(BigtableGrpc.getReadRowsMethod(), MULTI_GET).halfClose();
+      cluster.simulation.runFor(Duration.ofMillis(10));
+    }
+    int refusedCount = statusCodes.count(Status.Code.UNAVAILABLE);
+    assertThat(200_000L * (calls.size() - refusedCount)).isBetween(HEAP_BYTES / 10, HEAP_BYTES / 5);
+
+    sendRequest(BigtableGrpc.getMutateRowsMethod(), BATCH).halfClose();
+    cluster.simulation.runFor(Duration.ofMillis(100));
+    cluster.hdfs.getNodes().forEach(node -> node.restart());
+    cluster.simulation.runUntil(() -> statusCodes.size() == calls.size(), Duration.ofSeconds(30));
+
+    assertThat(statusCodes.count(Status.Code.OK)).isEqualTo(calls.size() - refusedCount);
+    assertNoRequestIsReserved();
+  }
+
+  @Test
+  void boundsTheCancelledRequestsThatWaitForAThread() {
+    cluster.simulation.triggerOnProbe(
+        "range.row-reserved", process -> process.sleep(Duration.ofSeconds(30)));
+    ByteString value = ByteString.copyFrom(new byte[300_000]);
+    CheckAndMutateRowRequest.Builder request =
+        CheckAndMutateRowRequest.newBuilder()
+            .setTableName(TABLE)
+            .addFalseMutations(ApiCluster.createSetCell("f", "q", 0, value));
+    for (String rowKey : ROW_KEYS.subList(0, 50)) {
+      ClientCall<?, ?> call =
+          sendRequest(
+              DirectServiceGrpc.getWriteConditionallyMethod(),
+              RangeRequest.newBuilder()
+                  .setTableName(TABLE)
+                  .setCheckAndMutate(request.setRowKey(toBytes(rowKey)))
+                  .build());
+      call.halfClose();
+      cluster.simulation.runFor(Duration.ofMillis(50));
+      call.cancel("the client's timeout has passed", null);
+      cluster.simulation.runFor(Duration.ofMillis(500));
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    long queuedCount = cluster.simulation.getProbeCount("api.request-abandoned");
+    assertThat(queuedCount * value.size()).isBetween(1L, HEAP_BYTES / 16);
+    assertNoRequestIsReserved();
+  }
+
+  private <Q, R> ClientCall<Q, R> sendRequest(MethodDescriptor<Q, R> method, Q request) {
+    ClientCall<Q, R> call =
+        cluster
+            .callerTransport
+            .getChannel(ApiCluster.getEndpoint(0))
+            .newCall(method, CallOptions.DEFAULT);
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            statusCodes.add(status.getCode());
+          }
+        },
+        new Metadata());
+    call.request(1000);
+    call.sendMessage(request);
+    calls.add(call);
+    return call;
+  }
+
+  private void assertNoRequestIsReserved() {
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    MemoryPool memory = cluster.servers.get(0).context.getMemoryPool();
+    assertThat(
+            Stream.of(MemoryUse.values()).filter(use -> memory.getBudget(use).getUsedBytes() != 0))
+        .isSubsetOf(MemoryUse.MEMTABLES, MemoryUse.TOKENS);
+  }
+}
