@@ -38,7 +38,7 @@ public final class MemorySettings {
       defineMaximum(
           "token.memory-fraction",
           0.05,
-          "idempotency tokens. Further writes with new tokens are refused.");
+          "idempotency tokens. Further writes with new tokens wait.");
   public static final Setting<Double> EARLY_WRITE_FRACTION =
       defineMaximum(
           "range.early-write-memory-fraction",

@@ -27,7 +27,7 @@ public final class RangeSettings {
       Setting.defineDuration(
           "token.window",
           "15m",
-          "Time for which an idempotency token is remembered. A token whose creation time is"
+          "Time for which a token of the API is remembered. A token whose creation time is"
               + " further than this from the server's clock is rejected.");
   public static final Setting<Integer> COMPACTION_MIN_FILES =
       Setting.defineInteger(
