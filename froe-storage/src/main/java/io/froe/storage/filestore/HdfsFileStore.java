@@ -129,7 +129,8 @@ public final class HdfsFileStore implements FileStore, Closeable {
             ? new LocalReplicas(
                 prober,
                 responseTimeout,
-                Executors.newFixedThreadPool(LOCAL_OPEN_THREAD_COUNT, createThreadFactory("local")))
+                Executors.newFixedThreadPool(LOCAL_OPEN_THREAD_COUNT, createThreadFactory("local")),
+                createPool("local-read"))
             : null;
     HedgedReader<DatanodeInfo> hedgedReader =
         new HedgedReader<>(responseTimeout, createPool("hedge"), prober::suspectNode);

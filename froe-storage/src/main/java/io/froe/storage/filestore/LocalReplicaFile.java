@@ -1,7 +1,6 @@
 package io.froe.storage.filestore;
 
 import io.froe.runtime.filestore.ReadableFile;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -23,9 +22,6 @@ import org.slf4j.LoggerFactory;
  */
 final class LocalReplicaFile implements ReadableFile {
   private static final Logger logger = LoggerFactory.getLogger(LocalReplicaFile.class);
-
-  /** The JDK reads through a direct buffer of the read's size, which each thread then keeps. */
-  private static final int MAX_BYTES_PER_CALL = 256 << 10;
 
   private final HdfsReadableFile file;
   private final LocalReplicas replicas;
@@ -77,18 +73,8 @@ final class LocalReplicaFile implements ReadableFile {
     int length = output.remaining();
     FileChannel channel =
         blockPosition + length <= block.getBlockSize() ? findChannel(block) : null;
-    long startNanos = System.nanoTime();
-    if (channel == null || !replicas.tryStartRead(startNanos)) {
-      return false;
-    }
     try {
-      while (output.position() < length) {
-        output.limit(Math.min(length, output.position() + MAX_BYTES_PER_CALL));
-        if (channel.read(output, blockPosition + output.position()) < 0) {
-          throw new EOFException("the block file ends before position=" + (position + length));
-        }
-      }
-      return true;
+      return channel != null && replicas.tryRead(channel::read, blockPosition, output);
     } catch (IOException e) {
       if (!isLocalReadingEnded) {
         logger.warn(
@@ -96,8 +82,6 @@ final class LocalReplicaFile implements ReadableFile {
       }
       endLocalReading();
       return false;
-    } finally {
-      replicas.finishRead(startNanos, System.nanoTime());
     }
   }
 
@@ -116,18 +100,6 @@ final class LocalReplicaFile implements ReadableFile {
 
   private void endLocalReading() {
     isLocalReadingEnded = true;
-    channelsByBlockId
-        .values()
-        .forEach(channel -> channel.thenAccept(LocalReplicaFile::closeChannel));
-  }
-
-  private static void closeChannel(@Nullable FileChannel channel) {
-    try {
-      if (channel != null) {
-        channel.close();
-      }
-    } catch (IOException e) {
-      logger.warn("Cannot close a block file", e);
-    }
+    channelsByBlockId.values().forEach(channel -> channel.thenAccept(replicas::closeBlockFile));
   }
 }
