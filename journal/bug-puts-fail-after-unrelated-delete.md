@@ -6,6 +6,8 @@
 
 **Cause.** That fix. `RecentDeletes` records a DropRowRange for every row of its range, for `token.window`. Many single deletes fill the buckets in the same way.
 
-**Open.** No fix was tried; keeping the last few intervals needs a change of the token table's format. The fix for retries stays, because a deleted value that returns is worse than this error.
+**Fix.** Deletes no longer decide alone. A retry that was never applied, or whose effect is still in the row, [succeeds whatever was deleted](bug-retry-restores-overwritten-cell.md). For a range that has forgotten its digests, a DropRowRange now marks only the rows with its prefix.
 
-`RangeTokenTest.acceptsAMarkedRetryAfterADropOfOtherRows` is expected to fail.
+**Test.** `RangeTokenTest`: `acceptsAMarkedRetryAfterADropOfOtherRows` and `comparesEachMarkedRetryWithItsRowOnceDigestsExceedTheirMemory`; `NumberedRetryTest.acceptsEachHarmlessRetryAfterTheOwnerIsKilled`.
+
+**Cost.** None of its own. A range that has both forgotten its digests and had hundreds of deletes still refuses some unapplied retries of other rows.

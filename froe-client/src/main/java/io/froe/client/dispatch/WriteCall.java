@@ -77,6 +77,7 @@ final class WriteCall extends Call {
   final class Entry extends Operation {
     final MutateRowsRequest.Entry message;
     private final int index;
+    private long digest;
 
     private Entry(int index, MutateRowsRequest.Entry message, int entryCount) {
       super(message.getSerializedSize(), HeapSizes.estimateBytes(message), entryCount);
@@ -112,6 +113,17 @@ final class WriteCall extends Call {
     @Override
     void deliverFailure(Status status) {
       deliverStatus(status);
+    }
+
+    /** Returns 0 unless a remote caller may repeat the write without a token of its own. */
+    long getDigest() {
+      if (digest == 0
+          && callerLease != null
+          && (message.getIdempotency().getToken().isEmpty()
+              || WriteDigests.hasRetryMark(message))) {
+        digest = WriteDigests.computeDigest(message);
+      }
+      return digest;
     }
 
     void succeed() {

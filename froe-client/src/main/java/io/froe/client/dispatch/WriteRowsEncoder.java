@@ -1,5 +1,6 @@
 package io.froe.client.dispatch;
 
+import com.google.common.collect.Iterables;
 import io.froe.protocol.AttemptValidity;
 import io.froe.protocol.TokenRun;
 import io.froe.protocol.WriteRowsRequest;
@@ -42,9 +43,16 @@ final class WriteRowsEncoder {
     TokenRun.@Nullable Builder run = null;
     TokenSession.@Nullable Block runBlock = null;
     int nextTokenIndex = 0;
+    boolean hasRemoteCaller = Iterables.any(entries, entry -> entry.getCall().callerLease != null);
     CompactCellWriter cells = new CompactCellWriter(entries.size());
     for (WriteCall.Entry entry : entries) {
-      request.addEntries(cells.addEntry(entry.message));
+      // The owner may have to compare the mutations of a marked retry with its row.
+      boolean keepsMutations =
+          WriteDigests.hasRetryMark(entry.message) && entry.message.getMutationsCount() > 0;
+      request.addEntries(keepsMutations ? entry.message : cells.addEntry(entry.message));
+      if (hasRemoteCaller) {
+        request.addDigests(entry.getDigest());
+      }
       TokenSession.Block block = entry.tokenBlock;
       if (run == null
           || block != runBlock

@@ -109,24 +109,29 @@ public final class TableAdmin {
   }
 
   private CatalogRecord.Builder createDeletion(TableDescriptor table) {
+    CatalogRecord.Builder record = CatalogRecord.newBuilder();
+    record
+        .getTableDeletionBuilder()
+        .setTableName(table.getName())
+        .setTimeMicros(getClusterMicros());
     if (retentionMicros == 0
         && catalog.getSavedTables().findPendingBackup(table.getId()).isEmpty()) {
-      return CatalogRecord.newBuilder().setTableDeleted(table.getId());
+      return record.setTableDeleted(table.getId());
     }
     BackupDecisions.checkDeletionCapacity(catalog, catalog.getTable(table.getId()), maxEntryCount);
     // A clock that is behind must not shorten the retention.
+    long nowMicros = Math.max(getClusterMicros(), catalog.getRetentionTimeMicros());
+    return record.setSaveStarted(
+        SavedTable.newBuilder()
+            .setTable(table)
+            .setStartMicros(nowMicros)
+            .setExpireMicros(LongMath.saturatedAdd(nowMicros, retentionMicros))
+            .setPendingTableId(table.getId()));
+  }
+
+  private long getClusterMicros() {
     long clusterMicros = publisher.getTime().getClusterMicros();
-    long nowMicros =
-        Math.max(
-            clusterMicros == 0 ? environment.getWallMicros() : clusterMicros,
-            catalog.getRetentionTimeMicros());
-    return CatalogRecord.newBuilder()
-        .setSaveStarted(
-            SavedTable.newBuilder()
-                .setTable(table)
-                .setStartMicros(nowMicros)
-                .setExpireMicros(LongMath.saturatedAdd(nowMicros, retentionMicros))
-                .setPendingTableId(table.getId()));
+    return clusterMicros == 0 ? environment.getWallMicros() : clusterMicros;
   }
 
   CompletableFuture<TableChange> undeleteTable(
@@ -181,6 +186,9 @@ public final class TableAdmin {
                   TableDecisions.resolveTable(catalog, request.getName()),
                   request.getModificationsList(),
                   publisher.getTime()::decideRuleEndMicros);
+          if (request.getModificationsList().stream().anyMatch(change -> change.getDrop())) {
+            table = table.toBuilder().setLastFamilyDropMicros(getClusterMicros()).build();
+          }
           routingLimit.checkModification(table);
           return new Decision(table, CatalogRecord.newBuilder().setTableChanged(table));
         },

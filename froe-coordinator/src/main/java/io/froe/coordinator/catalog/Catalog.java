@@ -48,6 +48,7 @@ public final class Catalog {
               .thenComparingLong(CatalogServer::getIncarnation));
   final FileReferences fileReferences = new FileReferences();
   final SavedTables savedTables = new SavedTables(fileReferences);
+  final TableDeletions tableDeletions = new TableDeletions();
   final List<CatalogListener> listeners = new ArrayList<>();
   private final RoutingHistory routingHistory;
   private final RecordApplier applier = new RecordApplier(this);
@@ -71,6 +72,7 @@ public final class Catalog {
     nextEpoch = header.getNextEpoch();
     expectedServerCount = header.getExpectedServerCount();
     retentionTimeMicros = header.getRetentionTimeMicros();
+    header.getTableDeletionsList().forEach(tableDeletions::addDeletion);
     routingHistory = new RoutingHistory(this, header.getRoutingIndex());
     allocatedIncarnations.addAll(header.getAllocatedIncarnationsList());
     for (ServerSnapshot server : snapshot.servers()) {
@@ -106,6 +108,7 @@ public final class Catalog {
             .setNextEpoch(nextEpoch)
             .setExpectedServerCount(expectedServerCount)
             .setRetentionTimeMicros(retentionTimeMicros)
+            .addAllTableDeletions(tableDeletions.listDeletions())
             .setRoutingIndex(routingHistory.getLastChangeIndex())
             .addAllAllocatedIncarnations(allocatedIncarnations)
             .build();

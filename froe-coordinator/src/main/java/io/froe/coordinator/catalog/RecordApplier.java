@@ -40,6 +40,9 @@ final class RecordApplier {
   }
 
   void applyRecord(CatalogRecord record) {
+    if (record.hasTableDeletion()) {
+      catalog.tableDeletions.addDeletion(record.getTableDeletion());
+    }
     switch (record.getChangeCase()) {
       case TERM_STARTED -> catalog.term = record.getTermStarted().getTerm();
       case BARRIER -> {}

@@ -108,6 +108,7 @@ public final class RestoreDecisions {
 
   private static TableRestored createRecord(
       Catalog catalog, SavedTable saved, TableDescriptor.Builder table) {
+    table.setPredecessorDeletionMicros(catalog.tableDeletions.findDeletionMicros(table.getName()));
     return TableRestored.newBuilder()
         .setSavedTableId(saved.getTable().getId())
         .setTable(table.setId(catalog.nextTableId))

@@ -117,6 +117,7 @@ public final class TableDecisions {
             TableDescriptor.newBuilder()
                 .setId(catalog.nextTableId)
                 .setName(name)
+                .setPredecessorDeletionMicros(catalog.tableDeletions.findDeletionMicros(name))
                 .setGranularity(
                     table.getGranularityValue() == 0
                         ? TimestampGranularity.MILLIS

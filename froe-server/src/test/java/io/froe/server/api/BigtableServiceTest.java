@@ -351,9 +351,6 @@ final class BigtableServiceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-retry-restores-overwritten-cell.md",
-      withExceptions = AssertionError.class)
   void doesNotRestoreAnOverwrittenValueForANumberedRetry() {
     tryWrite(createRowWrite("h", SET_CELL));
     tryWrite(createRowWrite("h", createSetCell("f", "q", 1000, toBytes("new"))));

@@ -31,6 +31,7 @@ public final class EditEncoder {
   private int rowOffset;
   private int rowKeyLength;
   private int mutationCount;
+  private long digest;
   private long storedBytes;
   private long earliestDeleteMicros;
   private boolean hasUnconfirmedDeleteTime;
@@ -53,6 +54,7 @@ public final class EditEncoder {
     flags = EditFormat.VERSION << EditFormat.VERSION_SHIFT;
     rowKeyLength = rowKey.size();
     mutationCount = 0;
+    digest = 0;
     storedBytes = 0;
     earliestDeleteMicros = Long.MAX_VALUE;
     hasUnconfirmedDeleteTime = false;
@@ -71,6 +73,22 @@ public final class EditEncoder {
     }
     putBytes(rowKey);
     rowOffset = end - rowKeyLength;
+  }
+
+  /** Adds the digest of the write, unless it is 0. Must directly follow {@link #beginEdit}. */
+  public void addDigest(long writeDigest) {
+    digest = writeDigest;
+    if (digest != 0) {
+      flags += (EditFormat.DIGEST_VERSION - EditFormat.VERSION) << EditFormat.VERSION_SHIFT;
+      reserve(Long.BYTES);
+      Bytes.putLong(buffer, end, digest);
+      end += Long.BYTES;
+    }
+  }
+
+  /** Returns 0 if the edit has no digest. */
+  public long getDigest() {
+    return digest;
   }
 
   /** Encodes an edit of the rows in {@code [startKey, endKey)}, with the fields of a range edit. */

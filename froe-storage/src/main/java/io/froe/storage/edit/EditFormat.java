@@ -9,6 +9,7 @@ package io.froe.storage.edit;
  * if HAS_TOKEN: i64 client id, u32 creation second, varint watermark, varint number - watermark
  * if HAS_RESULT: varint length, result
  * varint length, row key
+ * in DIGEST_VERSION: i64 digest
  * until the end of the record, mutations:
  *   u8 entry type and USES_SERVER_TIMESTAMP, varint family id, varint length, qualifier,
  *   i64 timestamp, varint length, value
@@ -16,6 +17,10 @@ package io.froe.storage.edit;
  */
 final class EditFormat {
   static final int VERSION = 1;
+
+  /** A record with the digest of its write; see {@link io.froe.storage.token.RecentWrites}. */
+  static final int DIGEST_VERSION = 2;
+
   static final int VERSION_SHIFT = 4;
   static final int HAS_SERVER_TIMESTAMP = 1;
   static final int HAS_TOKEN = 2;

@@ -60,11 +60,12 @@ public final class EditReader {
   /** Moves to the first mutation of a record. */
   public void reset(byte[] record, int offset, int length) {
     flags = record[offset] & 0xFF;
+    int version = flags >>> EditFormat.VERSION_SHIFT;
     checkArgument(
-        length >= MIN_RECORD_LENGTH && flags >>> EditFormat.VERSION_SHIFT == EditFormat.VERSION,
+        length >= MIN_RECORD_LENGTH && (version == EditFormat.VERSION || hasDigest()),
         "edit has length=%s and version=%s, which this release cannot read",
         length,
-        flags >>> EditFormat.VERSION_SHIFT);
+        version);
     if (buffer != record) {
       buffer = record;
     }
@@ -88,6 +89,9 @@ public final class EditReader {
     rowLength = readLength();
     rowOffset = position;
     position += rowLength;
+    if (hasDigest()) {
+      position += checkLength(Long.BYTES);
+    }
     mutationIndex = 0;
     if (rowLength == 0 && hasNextEntry() && hasOverlongStartKey()) {
       skipNextEntry();
@@ -139,10 +143,14 @@ public final class EditReader {
     addTokenTo(tokens, () -> RecentDeletes.UNKNOWN_SECONDS);
   }
 
-  /** Records the token and the deletes of an edit, before any of its mutations is read. */
-  public void addTokenTo(TokenTable tokens, LongSupplier deleteSeconds) {
+  /** Records the token, digest and deletes of an edit, before any of its mutations is read. */
+  public void addTokenTo(TokenTable tokens, LongSupplier editSeconds) {
     if (hasDelete()) {
-      tokens.getRecentDeletes().addDelete(buffer, rowOffset, rowLength, deleteSeconds.getAsLong());
+      addDeleteTo(tokens.getRecentDeletes(), editSeconds.getAsLong());
+    }
+    if (hasDigest()) {
+      long digest = Bytes.getLong(buffer, rowOffset + rowLength);
+      tokens.getRecentWrites().addDigest(digest, editSeconds.getAsLong());
     }
     if (!hasToken()) {
       return;
@@ -157,6 +165,29 @@ public final class EditReader {
         resultLength == 0
             ? ByteString.EMPTY
             : ByteString.copyFrom(buffer, resultOffset, resultLength));
+  }
+
+  private boolean hasDigest() {
+    return flags >>> EditFormat.VERSION_SHIFT == EditFormat.DIGEST_VERSION;
+  }
+
+  private void addDeleteTo(RecentDeletes deletes, long seconds) {
+    if (rowLength > 0) {
+      deletes.addDelete(buffer, rowOffset, rowLength, seconds);
+      return;
+    }
+    int start = position;
+    position = Bytes.skipVarint(buffer, position + 1);
+    ByteString startKey = readBytes();
+    position += Long.BYTES;
+    deletes.addDrop(startKey, readBytes(), seconds);
+    position = start;
+  }
+
+  private ByteString readBytes() {
+    int length = readLength();
+    position += length;
+    return ByteString.copyFrom(buffer, position - length, length);
   }
 
   private boolean hasDelete() {
@@ -298,7 +329,10 @@ public final class EditReader {
   }
 
   private int readLength() {
-    int length = readVarint();
+    return checkLength(readVarint());
+  }
+
+  private int checkLength(int length) {
     checkArgument(
         length >= 0 && length <= end - position,
         "edit with epoch=%s and counter=%s has a field that ends after the record",

@@ -97,7 +97,13 @@ public final class MutationTranslator {
     return family;
   }
 
-  private Family getFamily(String name) throws InvalidRequestException {
+  /** Returns the stored timestamp of a SetCell mutation that does not ask for the server's. */
+  public long getCellTimestamp(Mutation mutation) throws InvalidRequestException {
+    return alignTimestamp(
+        mutation.getSetCell().getTimestampMicros(), isTimestampGenerated(mutation));
+  }
+
+  public Family getFamily(String name) throws InvalidRequestException {
     Family family = schema.findFamily(name);
     if (family == null) {
       throw new InvalidRequestException(
@@ -119,8 +125,7 @@ public final class MutationTranslator {
         if (cell.getTimestampMicros() == SERVER_TIME) {
           edit.addCellAtServerTime(EntryType.PUT, familyId, qualifier, cell.getValue());
         } else {
-          long timestampMicros =
-              alignTimestamp(cell.getTimestampMicros(), isTimestampGenerated(mutation));
+          long timestampMicros = getCellTimestamp(mutation);
           edit.addMutation(EntryType.PUT, familyId, qualifier, timestampMicros, cell.getValue());
         }
       }

@@ -7,6 +7,7 @@ import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryPool;
 import io.froe.runtime.memory.MemoryUse;
 import io.froe.storage.range.context.RangeSettings;
+import io.froe.storage.token.RecentWrites;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
@@ -28,6 +29,8 @@ import java.util.function.LongSupplier;
 public final class ReplayMemory {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  private static final int MAX_UNLIMITED_DIGEST_BYTES = 16 << 10;
 
   private final Environment environment;
   private final MemoryBudget budget;
@@ -129,6 +132,13 @@ public final class ReplayMemory {
   /** Tokens cannot be spilled, so they count in the budget that their range will use. */
   void addTokenBytes(long byteCount) {
     tokenBudget.addUsedBytes(byteCount);
+  }
+
+  /** Frees the digests of a replay while half of the memory for tokens is used. */
+  void limitDigests(RecentWrites writes) {
+    if (tokenBudget.getUsedBytes() > tokenBudget.getMaxBytes() / 2) {
+      writes.limitMemory(MAX_UNLIMITED_DIGEST_BYTES);
+    }
   }
 
   /** Returns the creation time before which tokens have left the window. */

@@ -193,6 +193,7 @@ public final class RunAssembler {
     sourceTokens.expireTokens(memory.getTokenCutoffSeconds());
     long previousBytes = tokens.getMemoryBytes();
     tokens.mergeFrom(sourceTokens);
+    memory.limitDigests(tokens.getRecentWrites());
     memory.addTokenBytes(tokens.getMemoryBytes() - previousBytes);
     maxServerTimestamp = Math.max(maxServerTimestamp, sourceServerTimestamp);
   }

@@ -48,23 +48,35 @@ public final class MultiRangeWriter {
   public WriteOutcome add(
       Range range, ByteString rowKey, List<Mutation> mutations, @Nullable WriteToken token)
       throws InvalidRequestException {
-    return add(range, rowKey, mutations, /* compactCells= */ null, token, CommitCondition.NONE);
+    return add(
+        range,
+        rowKey,
+        mutations,
+        /* compactCells= */ null,
+        token,
+        /* digest= */ 0,
+        CommitCondition.NONE);
   }
 
-  /** Applies the current entry of {@code compactCells}, if given, in place of {@code mutations}. */
+  /**
+   * Applies the current entry of {@code compactCells}, if given, in place of {@code mutations}.
+   *
+   * @param digest identifies the content of a write that may be repeated without a token; else 0
+   */
   public WriteOutcome add(
       Range range,
       ByteString rowKey,
       List<Mutation> mutations,
       @Nullable CompactCellReader compactCells,
       @Nullable WriteToken token,
+      long digest,
       CommitCondition condition)
       throws InvalidRequestException {
     if (token != null) {
       RangeTokens.validateToken(context, token, nowMicros);
     }
     WriteOutcome outcome =
-        range.writer.writeRow(workspace, rowKey, mutations, compactCells, token, condition);
+        range.writer.writeRow(workspace, rowKey, mutations, compactCells, token, digest, condition);
     if (outcome == WriteOutcome.ACCEPTED) {
       lastLogPosition = Math.max(lastLogPosition, workspace.getLogPosition());
       if (rangeCount == 0 || ranges[rangeCount - 1] != range.core) {

@@ -29,6 +29,7 @@ import io.froe.storage.range.file.KeyBounds;
 import io.froe.storage.range.maintenance.RangeCompactor;
 import io.froe.storage.range.maintenance.RangeFlusher;
 import io.froe.storage.range.maintenance.SplitKeyFinder;
+import io.froe.storage.range.state.AmbiguousRetryException;
 import io.froe.storage.range.state.CommitCondition;
 import io.froe.storage.range.state.FlushProgress;
 import io.froe.storage.range.state.RangeCore;
@@ -41,6 +42,7 @@ import io.froe.storage.range.write.CheckAndMutate;
 import io.froe.storage.range.write.ConditionalWriter;
 import io.froe.storage.range.write.RangeWriter;
 import io.froe.storage.range.write.ReadModifyWrite;
+import io.froe.storage.range.write.RetriedWrite;
 import io.froe.storage.range.write.RowPredicate;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
@@ -261,6 +263,28 @@ public final class Range {
     ReadModifyWrite operation = new ReadModifyWrite(translator, rowKey, rules, token);
     return conditionalWriter.executeOperation(
         rowKey, operation, translator.getSchema(), token, condition, budget);
+  }
+
+  /**
+   * Completes a write that got an {@link AmbiguousRetryException}, unless that could undo a later
+   * one. Failures mean the same as for {@link #checkAndMutate}.
+   *
+   * @return whether the row had to be changed
+   */
+  public CompletableFuture<Boolean> resolveRetry(
+      ByteString rowKey,
+      List<Mutation> mutations,
+      WriteToken retryMark,
+      long digest,
+      ReadBudget budget,
+      CommitCondition condition)
+      throws InvalidRequestException, RangeUnavailableException, IOException {
+    MutationTranslator translator = core.getTranslator();
+    RetriedWrite operation =
+        new RetriedWrite(
+            core.getContext(), stateMachine, translator, rowKey, mutations, retryMark, digest);
+    return conditionalWriter.executeOperation(
+        rowKey, operation, translator.getSchema(), retryMark, condition, budget);
   }
 
   /**

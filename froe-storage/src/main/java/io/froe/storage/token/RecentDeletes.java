@@ -1,6 +1,8 @@
 package io.froe.storage.token;
 
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.froe.protocol.keys.RowKeys;
 
 /**
  * The rows of one range that had a delete within the token window, as hash buckets with the time of
@@ -11,24 +13,36 @@ public final class RecentDeletes {
   public static final long UNKNOWN_SECONDS = 0xFFFF_FFFEL;
 
   /** They fit a table of 40 KiB. */
-  static final int BUCKET_COUNT = 1500;
+  private static final int BUCKET_COUNT = 1500;
 
   private static final int MAX_UNMERGED_BYTES = 1 << 10;
   private static final int ALL_ROWS = BUCKET_COUNT;
+
+  /** The second key of a bucket is the length of its dropped prefix, or 0 for a single row. */
+  private static final int MAX_PREFIX_LENGTH = 64;
 
   private StandaloneTokens buckets = new StandaloneTokens();
 
   RecentDeletes() {}
 
-  static int computeBucket(byte[] rowKey, int offset, int length) {
+  private static int computeBucket(byte[] rowKey, int offset, int length) {
     return Math.floorMod(
         Hashing.murmur3_32_fixed().hashBytes(rowKey, offset, length).asInt(), BUCKET_COUNT);
   }
 
-  /** Records a delete in one row, or in any row if {@code length} is 0. */
+  /** Records a delete in one row. */
   public void addDelete(byte[] rowKey, int offset, int length, long seconds) {
-    int bucket = length == 0 ? ALL_ROWS : computeBucket(rowKey, offset, length);
-    buckets.addToken(bucket, 0, seconds, /* isDirty= */ true);
+    buckets.addToken(computeBucket(rowKey, offset, length), 0, seconds, /* isDirty= */ true);
+  }
+
+  /** Records a drop of the rows in {@code [startKey, endKey)}, by a prefix that they all have. */
+  public void addDrop(ByteString startKey, ByteString endKey, long seconds) {
+    int length = Math.min(startKey.size(), MAX_PREFIX_LENGTH);
+    while (RowKeys.exceedsEnd(endKey, RowKeys.getPrefixEnd(startKey.substring(0, length)))) {
+      length--;
+    }
+    int bucket = length == 0 ? ALL_ROWS : computeBucket(startKey.toByteArray(), 0, length);
+    buckets.addToken(bucket, length, seconds, /* isDirty= */ true);
   }
 
   /** Dates the deletes of unknown time, or over a window in the future, at {@code nowSeconds}. */
@@ -45,8 +59,14 @@ public final class RecentDeletes {
     }
   }
 
-  boolean containsBucket(int bucket) {
-    return buckets.containsToken(bucket, 0) || buckets.containsToken(ALL_ROWS, 0);
+  public boolean mayContainRow(byte[] rowKey) {
+    for (int length = Math.min(rowKey.length, MAX_PREFIX_LENGTH); length > 0; length--) {
+      if (buckets.containsToken(computeBucket(rowKey, 0, length), length)) {
+        return true;
+      }
+    }
+    return buckets.containsToken(computeBucket(rowKey, 0, rowKey.length), 0)
+        || buckets.containsToken(ALL_ROWS, 0);
   }
 
   StandaloneTokens getBuckets() {

@@ -30,16 +30,15 @@ public final class TokenTable {
     /** The token is below its client's watermark. Whether it was applied is unknown. */
     SETTLED,
     /** The token is older than the expiry horizon. Whether it was applied is unknown. */
-    EXPIRED,
-    /** The token marks a retry, which could undo a later delete of its row, or repeat its own. */
-    RETRIED_AFTER_DELETE
+    EXPIRED
   }
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   private final Map<Long, ClientHistory> historiesByClient = new HashMap<>();
   private final StandaloneTokens standaloneTokens = new StandaloneTokens();
   private final RecentDeletes recentDeletes = new RecentDeletes();
+  private final RecentWrites recentWrites = new RecentWrites();
   private long horizonSeconds;
 
   /** The horizon of external tokens, which idle clients do not raise. At most the other one. */
@@ -64,9 +63,6 @@ public final class TokenTable {
     if (standaloneTokens.containsToken(token.clientId(), token.requestNumber())) {
       return Status.APPLIED;
     }
-    if (token.getRetryBucket() >= 0 && recentDeletes.containsBucket(token.getRetryBucket())) {
-      return Status.RETRIED_AFTER_DELETE;
-    }
     return token.getCreatedSeconds()
             < (token.isExternal() ? externalHorizonSeconds : horizonSeconds)
         ? Status.EXPIRED
@@ -81,6 +77,10 @@ public final class TokenTable {
 
   public RecentDeletes getRecentDeletes() {
     return recentDeletes;
+  }
+
+  public RecentWrites getRecentWrites() {
+    return recentWrites;
   }
 
   /** Returns the result that was added with an {@link Status#APPLIED} token. */
@@ -119,6 +119,7 @@ public final class TokenTable {
     externalHorizonSeconds = Math.max(externalHorizonSeconds, other.externalHorizonSeconds);
     isHorizonDirty |= other.isHorizonDirty;
     recentDeletes.getBuckets().mergeFrom(other.recentDeletes.getBuckets());
+    recentWrites.mergeFrom(other.recentWrites);
     other.historiesByClient.forEach(this::mergeHistory);
     standaloneTokens.mergeFrom(other.standaloneTokens);
   }
@@ -132,6 +133,7 @@ public final class TokenTable {
     externalHorizonSeconds = Math.max(externalHorizonSeconds, standaloneHorizon);
     isHorizonDirty |= standaloneHorizon > 0;
     recentDeletes.getBuckets().removeOlderTokens(cutoffSeconds);
+    recentWrites.expireDigests(cutoffSeconds);
     removeHistories(
         history -> history.getLastCreatedSeconds() < cutoffSeconds, /* isWindowEnd= */ true);
   }
@@ -169,6 +171,7 @@ public final class TokenTable {
         Longs.max(
             horizonSeconds,
             standaloneTokens.getLastCreatedSeconds(),
+            recentWrites.getLastSeconds(),
             recentDeletes.getBuckets().getLastCreatedSeconds());
     return historiesByClient.values().stream()
         .mapToLong(ClientHistory::getLastCreatedSeconds)
@@ -178,6 +181,7 @@ public final class TokenTable {
   public long getMemoryBytes() {
     return memoryBytes
         + standaloneTokens.getMemoryBytes()
+        + recentWrites.getMemoryBytes()
         + recentDeletes.getBuckets().getMemoryBytes();
   }
 
@@ -198,6 +202,7 @@ public final class TokenTable {
         });
     standaloneTokens.moveChangesTo(changes.standaloneTokens);
     recentDeletes.getBuckets().moveChangesTo(changes.recentDeletes.getBuckets());
+    recentWrites.moveChangesTo(changes.recentWrites);
     if (isHorizonDirty) {
       changes.externalHorizonSeconds = externalHorizonSeconds;
       changes.horizonSeconds = horizonSeconds;
@@ -211,6 +216,7 @@ public final class TokenTable {
     if (historiesByClient.isEmpty()
         && standaloneTokens.isEmpty()
         && recentDeletes.getBuckets().isEmpty()
+        && recentWrites.getLastSeconds() == 0
         && horizonSeconds == 0) {
       return ByteString.EMPTY;
     }
@@ -227,6 +233,7 @@ public final class TokenTable {
       standaloneTokens.writeTo(output);
       output.writeUInt64NoTag(externalHorizonSeconds);
       recentDeletes.getBuckets().writeTo(output);
+      recentWrites.writeTo(output);
       output.flush();
     } catch (IOException e) {
       throw new UncheckedIOException("writing a token table to memory failed", e);
@@ -266,6 +273,11 @@ public final class TokenTable {
     table.externalHorizonSeconds = version == 1 ? table.horizonSeconds : input.readUInt64();
     if (version > 1) {
       table.recentDeletes.getBuckets().readFrom(input, bytes.size(), isDirty);
+    }
+    if (version > 2) {
+      table.recentWrites.readFrom(input, bytes.size(), isDirty);
+    } else {
+      table.recentWrites.setForgottenSeconds(table.getLastCreatedSeconds());
     }
     return table;
   }

@@ -18,8 +18,7 @@ import java.nio.ByteBuffer;
  */
 public record WriteToken(
     long clientId, long requestNumber, long watermark, long createdMicros, long epochStamp) {
-  /** The client id of an unidentified retry is this plus its row's bucket. */
-  private static final long FIRST_RETRY_CLIENT_ID = 0x5245_5452_5900_0000L;
+  private static final long RETRY_CLIENT_ID = 0x5245_5452_5900_0000L;
 
   /** Converts the opaque token of the Bigtable API, whose scope is one row. */
   public static WriteToken fromExternal(ByteString token, ByteString rowKey, long createdMicros) {
@@ -37,17 +36,22 @@ public record WriteToken(
 
   /**
    * Returns this token for a write whose caller may have sent it before, without a token. A range
-   * refuses it if the row has had a delete recently.
+   * applies it blindly only if {@link RecentWrites} shows that no earlier attempt was applied.
+   *
+   * @param hasNewTimestamps whether the caller may give each attempt its own timestamps
    */
-  public WriteToken markAsRetry(ByteString rowKey) {
-    int bucket = RecentDeletes.computeBucket(rowKey.toByteArray(), 0, rowKey.size());
-    return new WriteToken(FIRST_RETRY_CLIENT_ID + bucket, requestNumber, 0, createdMicros, 0);
+  public WriteToken markAsRetry(boolean hasNewTimestamps) {
+    return new WriteToken(
+        RETRY_CLIENT_ID + (hasNewTimestamps ? 1 : 0), requestNumber, 0, createdMicros, 0);
   }
 
-  /** Returns -1 unless the token is a result of {@link #markAsRetry}. */
-  int getRetryBucket() {
-    long bucket = clientId - FIRST_RETRY_CLIENT_ID;
-    return bucket >= 0 && bucket < RecentDeletes.BUCKET_COUNT ? (int) bucket : -1;
+  public boolean isRetryMark() {
+    return isExternal() && (clientId == RETRY_CLIENT_ID || hasNewTimestamps());
+  }
+
+  /** Returns the argument of {@link #markAsRetry}. */
+  public boolean hasNewTimestamps() {
+    return clientId == RETRY_CLIENT_ID + 1;
   }
 
   boolean isExternal() {

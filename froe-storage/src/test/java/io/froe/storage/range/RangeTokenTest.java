@@ -21,6 +21,7 @@ import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.context.RangeSettings;
+import io.froe.storage.range.state.AmbiguousRetryException;
 import io.froe.storage.range.state.CommitCondition;
 import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.row.ReadBudget;
@@ -30,7 +31,9 @@ import io.froe.storage.token.WriteToken;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -84,7 +87,7 @@ class RangeTokenTest extends RangeTestBase {
       throws Exception {
     fixture.setSetting(RangeSettings.TOKEN_WINDOW, "60s");
     Range range = fixture.createRange();
-    fixture.putRow(range, "a", "1");
+    retryWrite(range, "a", null, setCell(1000, "refused"));
     fixture.mutateRow(range, "a", deleteRow());
 
     range = applyTransition(range, transition);
@@ -92,8 +95,8 @@ class RangeTokenTest extends RangeTestBase {
     assertRefusal(range, createRetryMark("a"), Code.UNKNOWN);
     retryWrite(range, "b", createRetryMark("b"), setCell(1000, "2"));
     simulation.runFor(Duration.ofSeconds(80));
-    retryWrite(range, "a", createRetryMark("a"), setCell(1000, "3"));
-    assertThat(scanValues(range)).containsExactly("a=3", "b=2");
+    retryWrite(range, "a", createRetryMark("a"), setCell(1000, "refused"));
+    assertThat(scanValues(range)).containsExactly("a=refused", "b=2");
   }
 
   @ParameterizedTest
@@ -118,33 +121,68 @@ class RangeTokenTest extends RangeTestBase {
     fixture.setSetting(RangeSettings.TOKEN_WINDOW, "60s");
     Range range = fixture.createRange();
     fixture.getOwner(range).process.setClockOffset(Duration.ofDays(1));
+    retryWrite(range, "a", null, setCell(1000, "refused"));
     fixture.mutateRow(range, "a", deleteRow());
     fixture.getOwner(range).process.setClockOffset(Duration.ZERO);
 
     simulation.runFor(Duration.ofSeconds(50));
     assertRefusal(range, createRetryMark("a"), Code.UNKNOWN);
     simulation.runFor(Duration.ofSeconds(50));
-    retryWrite(range, "a", createRetryMark("a"), setCell(1000, "1"));
+    retryWrite(range, "a", createRetryMark("a"), setCell(1000, "refused"));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-retry-survives-family-drop.md",
-      withExceptions = AssertionError.class)
   void refusesAMarkedRetryAfterItsFamilyWasCreatedAgain() throws Exception {
     Range range = fixture.createRange();
-    fixture.putRow(range, "a", "1");
+    retryWrite(range, "a", null, setCell(1000, "refused"));
     var table = RangeFixture.createTable().toBuilder().setSchemaVersion(3);
-    table.getFamiliesBuilder(0).setId(3);
+    table.setLastFamilyDropMicros(simulation.getWallMicros()).getFamiliesBuilder(0).setId(3);
     simulation.await(range.setSchema(new TableSchema(table.build())));
 
     assertRefusal(range, createRetryMark("a"), Code.UNKNOWN);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void refusesOnlyTheMarkedRetryWhoseValueWasOverwritten(Transition transition) throws Exception {
+    Range range = fixture.createRange();
+    retryWrite(range, "a", null, setCell(1000, "refused"));
+    fixture.putRow(range, "a", "second");
+
+    range = applyTransition(range, transition);
+
+    assertRefusal(range, createRetryMark("a"), Code.UNKNOWN);
+    assertThat(scanValues(range)).containsExactly("a=second");
+    retryWrite(range, "a", createRetryMark("a"), setCell(1000, "third"));
+    retryWrite(range, "a", createRetryMark("a"), setCell(1000, "third"));
+    assertThat(scanValues(range)).containsExactly("a=third");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void comparesEachMarkedRetryWithItsRowOnceDigestsExceedTheirMemory(Transition transition)
+      throws Exception {
+    fixture.setSetting(MemorySettings.TOKEN_FRACTION, "0.000008");
+    fixture.setSetting(RuntimeSettings.SERVER_MEMORY, "1GB");
+    Range range = fixture.createRange();
+    retryWrite(range, "a", null, setCell(1000, "refused"));
+    for (int index = 0; index < 600; index++) {
+      retryWrite(range, "a", null, setCell(1000, "value-" + index));
+    }
+    simulation.await(range.dropRows(toBytes("c"), toBytes("d"), CommitCondition.NONE));
+    assertThat(fixture.getOwner(range).context.getTokenMemory().getUsedBytes())
+        .isLessThan(600 * Long.BYTES);
+
+    Range successor = applyTransition(range, transition);
+
+    assertRefusal(successor, createRetryMark("a"), Code.UNKNOWN);
+    retryWrite(successor, "b", createRetryMark("b"), setCell(1000, "1"));
+    assertThatThrownBy(() -> retryWrite(successor, "c1", createRetryMark("c1"), setCell(1000, "1")))
+        .hasMessageContaining("may have been deleted");
+    assertThat(scanValues(successor)).containsExactly("a=value-599", "b=1");
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-puts-fail-after-unrelated-delete.md",
-      withExceptions = AssertionError.class)
   void acceptsAMarkedRetryAfterADropOfOtherRows() throws Exception {
     Range range = fixture.createRange();
     simulation.await(range.dropRows(toBytes("b"), toBytes("d"), CommitCondition.NONE));
@@ -418,17 +456,37 @@ class RangeTokenTest extends RangeTestBase {
   }
 
   private WriteToken createRetryMark(String key) {
-    return createExternalToken(key).markAsRetry(toBytes(key));
+    return createExternalToken(key).markAsRetry(/* hasNewTimestamps= */ false);
   }
 
-  private void retryWrite(Range range, String key, WriteToken token, Mutation mutation)
+  private void retryWrite(Range range, String key, @Nullable WriteToken token, Mutation mutation)
       throws Exception {
-    WriteOutcome outcome = fixture.writeRow(range, key, token, mutation);
+    WriteOutcome outcome = attemptWrite(range, key, token, mutation);
     if (outcome == WriteOutcome.NOT_READY) {
       simulation.await(range.awaitReady());
-      outcome = fixture.writeRow(range, key, token, mutation);
+      outcome = attemptWrite(range, key, token, mutation);
     }
     assertThat(outcome).isEqualTo(WriteOutcome.ACCEPTED);
+  }
+
+  /** Does what a server does with a write of the Bigtable API. */
+  private WriteOutcome attemptWrite(
+      Range range, String key, @Nullable WriteToken token, Mutation mutation) throws Exception {
+    long digest =
+        token == null || token.isRetryMark() ? Objects.hash(key, mutation.toByteString()) : 0;
+    List<Mutation> mutations = List.of(mutation);
+    MultiRangeWriter batch = new MultiRangeWriter(fixture.getOwner(range).context);
+    try {
+      WriteOutcome outcome =
+          batch.add(range, toBytes(key), mutations, null, token, digest, CommitCondition.NONE);
+      simulation.await(batch.commit());
+      return outcome;
+    } catch (AmbiguousRetryException e) {
+      ReadBudget budget = new ReadBudget(ReadMode.BLOCKING);
+      simulation.await(
+          range.resolveRetry(toBytes(key), mutations, token, digest, budget, CommitCondition.NONE));
+      return WriteOutcome.ACCEPTED;
+    }
   }
 
   private void assertRefusal(Range range, WriteToken token, Code expectedCode) {

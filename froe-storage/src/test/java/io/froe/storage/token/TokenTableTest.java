@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.froe.storage.token.TokenTable.Status;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -75,6 +76,40 @@ class TokenTableTest {
 
     assertThat(table.getStatus(createExternalToken(99))).isEqualTo(Status.EXPIRED);
     assertThat(table.getStatus(createExternalToken(100))).isEqualTo(Status.NEW);
+  }
+
+  @Test
+  void readsTheDeletesOfVersionTwoAndAssumesThatItLacksDigests() throws IOException {
+    // No horizon and no token; bucket 1500 has a delete at second 100.
+    TokenTable table =
+        TokenTable.parseFrom(
+            ByteString.fromHex("020000000001" + "dc05000000000000" + "00".repeat(8) + "64000000"));
+
+    assertThat(table.getRecentDeletes().mayContainRow(new byte[] {1})).isTrue();
+    assertThat(table.getRecentWrites().mayContain(1, /* ignoresTimestamps= */ false)).isTrue();
+    table.expireTokens(101);
+    assertThat(table.toByteString()).isEmpty();
+  }
+
+  @Test
+  void keepsEachDigestOnceThroughFlushesAndMerges() throws IOException {
+    TokenTable table = new TokenTable();
+    long[] digests = new Random(1).longs(40_000).toArray();
+    for (int index = 0; index < digests.length; index++) {
+      table.getRecentWrites().addDigest(digests[index], 100);
+      if (index % 19_900 == 0) {
+        table.mergeFrom(TokenTable.parseFrom(table.takeChanges().toByteString()));
+      }
+    }
+
+    RecentWrites writes = table.getRecentWrites();
+    assertThat(Arrays.stream(digests))
+        .allMatch(digest -> writes.mayContain(digest, /* ignoresTimestamps= */ false))
+        .allMatch(digest -> writes.mayContain(digest ^ 2, /* ignoresTimestamps= */ true))
+        .noneMatch(digest -> writes.mayContain(digest ^ 2, /* ignoresTimestamps= */ false));
+    assertThat(table.getMemoryBytes()).isLessThan(9L * digests.length);
+    table.expireTokens(101);
+    assertThat(table.getMemoryBytes()).isZero();
   }
 
   private static WriteToken createExternalToken(long createdSeconds) {

@@ -50,7 +50,7 @@ final class RetryMarker implements ServerInterceptor {
     if (attempt == 0 || attempt.toString().equals(headers.get(ANSWERED_COUNT_COOKIE))) {
       return next.startCall(new CookieCall<>(call, attempt + 1), headers);
     }
-    RetryCall<Q, R> retry = new RetryCall<>(call);
+    RetryCall<Q, R> retry = new RetryCall<>(call, ClientLibrary.findLibrary(headers));
     return new SimpleForwardingServerCallListener<>(next.startCall(retry, headers)) {
       @Override
       public void onMessage(Q request) {
@@ -96,10 +96,12 @@ final class RetryMarker implements ServerInterceptor {
   @SuppressWarnings("unchecked") // Each changed message has the type of its original.
   private final class RetryCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     private final BitSet isMarkedByIndex = new BitSet(0);
+    private final boolean hasNewTimestamps;
     private boolean isMarkedRow;
 
-    RetryCall(ServerCall<Q, R> call) {
+    RetryCall(ServerCall<Q, R> call, ClientLibrary library) {
       super(call);
+      hasNewTimestamps = library == ClientLibrary.NODE;
     }
 
     Q markRequest(Q request) {
@@ -147,7 +149,7 @@ final class RetryMarker implements ServerInterceptor {
     }
 
     private Idempotency createMark(List<Mutation> mutations) {
-      return WriteTokens.createRetryMark(environment, mutations);
+      return WriteTokens.createRetryMark(environment, mutations, hasNewTimestamps);
     }
   }
 }

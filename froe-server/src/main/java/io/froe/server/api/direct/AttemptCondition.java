@@ -36,6 +36,13 @@ final class AttemptCondition implements CommitCondition {
     entryIndex = index;
   }
 
+  /** Returns the condition of the selected entry, for use on another thread. */
+  AttemptCondition copyCondition() {
+    AttemptCondition copy = new AttemptCondition(environment, routingTable, validity, isCancelled);
+    copy.selectEntry(entryIndex);
+    return copy;
+  }
+
   /** Returns whether the execution of a request to one range may begin. */
   boolean allowsStart() {
     return isUnlimited || isValidFor(validity.getArrivalTimeoutMillis());

@@ -110,6 +110,7 @@ public final class LocalOwner implements OwnerConnection {
     WriteRowsHandler writer =
         new WriteRowsHandler(
             host,
+            scheduler,
             request.getEntriesCount(),
             environment.getWallMicros(),
             createCondition(request.getValidity(), () -> false));

@@ -1,6 +1,10 @@
 package io.froe.server.api.direct;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.bigtable.v2.MutateRowsRequest;
+import io.froe.protocol.RangeRequest;
+import io.froe.protocol.RangeResponse;
 import io.froe.protocol.RejectedEntries;
 import io.froe.protocol.Rejection;
 import io.froe.protocol.TokenRun;
@@ -12,6 +16,7 @@ import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.edit.MutationTranslator;
 import io.froe.storage.range.MultiRangeWriter;
 import io.froe.storage.range.Range;
+import io.froe.storage.range.state.AmbiguousRetryException;
 import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.WriteToken;
@@ -29,15 +34,26 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteRowsHandler {
   private final RangeHost host;
+  private final RequestScheduler scheduler;
   private final int entryCount;
   private final long nowMicros;
   private final AttemptCondition condition;
   private final Map<Rejection, RejectedEntries.Builder> entriesByRejection = new LinkedHashMap<>();
   private final BitSet isRejectedByIndex = new BitSet(0);
 
-  WriteRowsHandler(RangeHost host, int entryCount, long nowMicros, AttemptCondition condition) {
+  /** The marked retries that are being compared with their rows. */
+  private final Map<Integer, CompletableFuture<RangeResponse>> retriesByIndex =
+      new LinkedHashMap<>();
+
+  WriteRowsHandler(
+      RangeHost host,
+      RequestScheduler scheduler,
+      int entryCount,
+      long nowMicros,
+      AttemptCondition condition) {
     this.condition = condition;
     this.host = host;
+    this.scheduler = scheduler;
     this.entryCount = entryCount;
     this.nowMicros = nowMicros;
   }
@@ -63,7 +79,7 @@ final class WriteRowsHandler {
       }
       condition.selectEntry(index);
       WriteToken token = WriteTokens.findToken(run, index - runStartIndex);
-      Rejection rejection = addEntry(batch, table, request.getEntries(index), cells, token);
+      Rejection rejection = addEntry(batch, table, request, index, cells, token);
       if (rejection != null) {
         rejectEntry(index, rejection);
       }
@@ -71,8 +87,7 @@ final class WriteRowsHandler {
     if (isRejectedByIndex.cardinality() == entryCount) {
       return confirmRejections();
     }
-    return batch
-        .commit()
+    return awaitRetries(batch.commit())
         .handle(
             (unused, failure) ->
                 failure == null
@@ -113,9 +128,12 @@ final class WriteRowsHandler {
   private @Nullable Rejection addEntry(
       MultiRangeWriter batch,
       TableSchema table,
-      MutateRowsRequest.Entry entry,
+      WriteRowsRequest request,
+      int index,
       CompactCellReader cells,
       @Nullable WriteToken clientToken) {
+    MutateRowsRequest.Entry entry = request.getEntries(index);
+    long digest = index < request.getDigestsCount() ? request.getDigests(index) : 0;
     try {
       boolean isCompact = entry.getMutationsCount() == 0;
       if (isCompact) {
@@ -130,15 +148,21 @@ final class WriteRowsHandler {
           entry.getIdempotency().getToken().isEmpty()
               ? clientToken
               : WriteTokens.convertExternalToken(entry, nowMicros);
-      WriteOutcome outcome =
-          batch.add(
-              range,
-              entry.getRowKey(),
-              entry.getMutationsList(),
-              isCompact ? cells : null,
-              token,
-              condition);
-      return outcome == WriteOutcome.ACCEPTED ? null : Rejections.convertOutcome(outcome);
+      try {
+        WriteOutcome outcome =
+            batch.add(
+                range,
+                entry.getRowKey(),
+                entry.getMutationsList(),
+                isCompact ? cells : null,
+                token,
+                digest,
+                condition);
+        return outcome == WriteOutcome.ACCEPTED ? null : Rejections.convertOutcome(outcome);
+      } catch (AmbiguousRetryException e) {
+        retriesByIndex.put(index, resolveRetry(range, entry, requireNonNull(token), digest));
+        return null;
+      }
     } catch (IOException e) {
       return Rejections.convertException(
           MutationTranslator.convertParseFailure(e), /* isWrite= */ true);
@@ -149,6 +173,51 @@ final class WriteRowsHandler {
           ? Rejections.convertExternalTokenRefusal(refusal)
           : Rejections.convertException(e, /* isWrite= */ true);
     }
+  }
+
+  private CompletableFuture<RangeResponse> resolveRetry(
+      Range range, MutateRowsRequest.Entry entry, WriteToken retryMark, long digest) {
+    RangeRequest.Builder description = RangeRequest.newBuilder();
+    description
+        .getCheckAndMutateBuilder()
+        .setRowKey(entry.getRowKey())
+        .addAllFalseMutations(entry.getMutationsList());
+    AttemptCondition entryCondition = condition.copyCondition();
+    return scheduler.runRequest(
+        range,
+        description.build(),
+        () -> false,
+        /* allowsLargeRows= */ true,
+        budget ->
+            range
+                .resolveRetry(
+                    entry.getRowKey(),
+                    entry.getMutationsList(),
+                    retryMark,
+                    digest,
+                    budget,
+                    entryCondition)
+                .thenApply(unused -> RangeResponse.getDefaultInstance())
+                .exceptionally(Rejections::createLateResponse));
+  }
+
+  /** Returns a future with the result of {@code commit}, once the refused retries are recorded. */
+  private CompletableFuture<Void> awaitRetries(CompletableFuture<Void> commit) {
+    if (retriesByIndex.isEmpty()) {
+      return commit;
+    }
+    return CompletableFuture.allOf(retriesByIndex.values().toArray(CompletableFuture<?>[]::new))
+        .thenCompose(
+            unused -> {
+              retriesByIndex.forEach(
+                  (index, retry) -> {
+                    RangeResponse response = retry.getNow(null);
+                    if (response.hasRejection()) {
+                      rejectEntry(index, response.getRejection());
+                    }
+                  });
+              return commit;
+            });
   }
 
   private void rejectEntry(int index, Rejection rejection) {

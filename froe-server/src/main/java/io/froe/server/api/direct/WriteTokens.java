@@ -7,6 +7,7 @@ import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Timestamp;
+import io.froe.client.dispatch.WriteDigests;
 import io.froe.protocol.TokenRun;
 import io.froe.runtime.Environment;
 import io.froe.storage.edit.InvalidRequestException;
@@ -19,19 +20,27 @@ import org.jspecify.annotations.Nullable;
 public final class WriteTokens {
   private static final int MIN_EXTERNAL_TOKEN_BYTES = 8;
 
-  /** The prefixes of the tokens that mark retries. No caller's own token starts with them. */
-  private static final ByteString REPEATABLE_RETRY = ByteString.copyFromUtf8("\0froe-retry\0");
-
-  private static final ByteString UNREPEATABLE_RETRY = ByteString.copyFromUtf8("\0froe-retry\1");
+  private static final ByteString REPEATABLE_RETRY = createMarkPrefix(0);
+  private static final ByteString UNREPEATABLE_RETRY = createMarkPrefix(1);
+  private static final ByteString NEW_TIMESTAMP_RETRY = createMarkPrefix(2);
 
   private WriteTokens() {}
 
-  /** Returns the token for a retry that has none, and whose earlier attempt may be applied. */
-  public static Idempotency createRetryMark(Environment environment, List<Mutation> mutations) {
-    ByteString prefix =
-        mutations.stream().allMatch(WriteTokens::isRepeatable)
-            ? REPEATABLE_RETRY
-            : UNREPEATABLE_RETRY;
+  private static ByteString createMarkPrefix(int kind) {
+    return WriteDigests.RETRY_MARK_PREFIX.concat(ByteString.copyFrom(new byte[] {(byte) kind}));
+  }
+
+  /**
+   * Returns the token for a retry that has none, and whose earlier attempt may be applied.
+   *
+   * @param hasNewTimestamps whether the client may give each attempt its own timestamps
+   */
+  public static Idempotency createRetryMark(
+      Environment environment, List<Mutation> mutations, boolean hasNewTimestamps) {
+    ByteString prefix = hasNewTimestamps ? NEW_TIMESTAMP_RETRY : REPEATABLE_RETRY;
+    if (!mutations.stream().allMatch(WriteTokens::isRepeatable)) {
+      prefix = UNREPEATABLE_RETRY;
+    }
     return Idempotency.newBuilder()
         .setToken(
             prefix.concat(ByteString.copyFrom(Longs.toByteArray(environment.nextRandomLong()))))
@@ -77,6 +86,8 @@ public final class WriteTokens {
     WriteToken token =
         WriteToken.fromExternal(
             bytes, entry.getRowKey(), startMicros == 0 ? nowMicros : startMicros);
-    return bytes.startsWith(REPEATABLE_RETRY) ? token.markAsRetry(entry.getRowKey()) : token;
+    return WriteDigests.hasRetryMark(entry)
+        ? token.markAsRetry(bytes.startsWith(NEW_TIMESTAMP_RETRY))
+        : token;
   }
 }

@@ -1,6 +1,7 @@
 package io.froe.storage.range.context;
 
 import io.froe.runtime.memory.MemoryBudget;
+import io.froe.storage.token.RecentWrites;
 import io.froe.storage.token.WriteToken;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -47,6 +48,20 @@ public final class TokenMemory {
     return token.watermark() == 0
         ? budget.getUsedBytes() <= maxBytes / 4 * 3
         : getClientUsage() <= 1;
+  }
+
+  /** Frees a range's growing digests while a quarter of the memory is used. */
+  public void limitNewDigests(RecentWrites writes) {
+    limitDigests(writes, maxBytes / 4);
+  }
+
+  /** Allows more for the digests of an earlier owner, whose writes are about to be retried. */
+  public void limitInheritedDigests(RecentWrites writes) {
+    limitDigests(writes, maxBytes / 2);
+  }
+
+  private void limitDigests(RecentWrites writes, long maxUsedBytes) {
+    writes.limitMemory(getUsedBytes() > maxUsedBytes ? reservedBytesPerRange : maxBytes / 4);
   }
 
   /**

@@ -109,6 +109,9 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
         dependOnAppliedEdits(workspace);
         return WriteOutcome.ACCEPTED;
       }
+      if (token != null && token.isRetryMark() && tokens.mayHaveApplied(token, edit.getDigest())) {
+        throw new AmbiguousRetryException();
+      }
       if (lacksTime && edit.dependsOnTime()) {
         return WriteOutcome.TIME_UNCONFIRMED;
       }
@@ -232,6 +235,13 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
           edit,
           Math.max(transaction.getServerTimestamp(), timestamps.getNextTimestamp()));
       return result;
+    }
+  }
+
+  /** Returns false only if the row has lost no cell to a delete within the token window. */
+  public boolean mayHaveDeleted(ByteString rowKey) {
+    synchronized (lock) {
+      return tokens.mayHaveDeleted(rowKey);
     }
   }
 

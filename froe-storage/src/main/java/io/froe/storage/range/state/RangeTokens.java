@@ -2,6 +2,7 @@ package io.froe.storage.range.state;
 
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
+import io.froe.protocol.TableDescriptor;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.edit.ExpiredTokenException;
 import io.froe.storage.edit.InvalidRequestException;
@@ -96,9 +97,6 @@ public final class RangeTokens {
       context.getEnvironment().reachProbe("token.duplicate");
       return table.getResult(token);
     }
-    if (status == TokenTable.Status.RETRIED_AFTER_DELETE) {
-      throw createRetryRefusal("its row may have had a delete within token.window");
-    }
     if (status != TokenTable.Status.NEW) {
       context.getEnvironment().reachProbe("token.rejected");
       throw new ExpiredTokenException(
@@ -119,19 +117,41 @@ public final class RangeTokens {
     return null;
   }
 
+  /** Returns false only if no write with {@code digest} was applied under the table's name. */
+  boolean mayHaveApplied(WriteToken retryMark, long digest) {
+    return digest == 0
+        || isWithinWindow(core.getSchema().getDescriptor().getPredecessorDeletionMicros())
+        || table.getRecentWrites().mayContain(digest, retryMark.hasNewTimestamps());
+  }
+
+  /** Returns false only if no cell of the row was deleted or dropped within the window. */
+  boolean mayHaveDeleted(ByteString rowKey) {
+    TableDescriptor descriptor = core.getSchema().getDescriptor();
+    return isWithinWindow(descriptor.getPredecessorDeletionMicros())
+        || isWithinWindow(descriptor.getLastFamilyDropMicros())
+        || table.getRecentDeletes().mayContainRow(rowKey.toByteArray());
+  }
+
+  private boolean isWithinWindow(long micros) {
+    return Math.abs(context.getClock().getMicros() - micros) <= context.getTokenWindowMicros();
+  }
+
   /** Records the token and the deletes of an edit, of which nothing has been read. */
   void addToken(EditReader edit) {
     edit.addTokenTo(table, nowSeconds);
     TokenMemory memory = context.getTokenMemory();
-    if (table.getMemoryBytes() > accountedBytes
-        && memory.getUsedBytes() > memory.getMaxBytes() / 2) {
-      table.getRecentDeletes().mergeBuckets();
+    if (table.getMemoryBytes() > accountedBytes) {
+      memory.limitNewDigests(table.getRecentWrites());
+      if (memory.getUsedBytes() > memory.getMaxBytes() / 2) {
+        table.getRecentDeletes().mergeBuckets();
+      }
     }
     updateAccounting();
   }
 
   void addTokens(TokenTable tokens) {
     table.mergeFrom(tokens);
+    context.getTokenMemory().limitInheritedDigests(table.getRecentWrites());
     limitDeleteTimes();
     updateAccounting();
   }
@@ -169,9 +189,9 @@ public final class RangeTokens {
   }
 
   private void limitDeleteTimes() {
-    table
-        .getRecentDeletes()
-        .limitTimes(nowSeconds.getAsLong(), context.getTokenWindowMicros() / MICROS_PER_SECOND);
+    long windowSeconds = context.getTokenWindowMicros() / MICROS_PER_SECOND;
+    table.getRecentDeletes().limitTimes(nowSeconds.getAsLong(), windowSeconds);
+    table.getRecentWrites().limitTimes(nowSeconds.getAsLong(), windowSeconds);
   }
 
   private void updateAccounting() {

@@ -30,6 +30,7 @@ public final class SavedTokens {
         // Each file can hold the tokens of a whole window.
         fileTokens.expireTokens(RangeTokens.getCutoffSeconds(core));
         tokens.mergeFrom(fileTokens);
+        core.getContext().getTokenMemory().limitInheritedDigests(tokens.getRecentWrites());
       }
     }
     return tokens;

@@ -29,7 +29,7 @@ interface ConditionalOperation<R> {
   record Decision(EditEncoder edit, ByteString result) {}
 
   /** Reads what {@link #decide} needs. A later call replaces what an earlier one read. */
-  void readRow(RowResolver resolver, ReadBudget budget) throws IOException;
+  void readRow(RowResolver resolver, ReadBudget budget) throws InvalidRequestException, IOException;
 
   /** Returns the edit for the row as it was last read. */
   Decision decide(long serverTimestamp);

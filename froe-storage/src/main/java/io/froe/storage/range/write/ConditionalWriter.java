@@ -119,7 +119,10 @@ public final class ConditionalWriter {
         if (core.lacksTime(decision.edit(), wasUnconfirmed)) {
           throw new RangeUnavailableException(core, WriteOutcome.TIME_UNCONFIRMED);
         }
-      } catch (RangeUnavailableException | IOException | RuntimeException e) {
+      } catch (InvalidRequestException
+          | RangeUnavailableException
+          | IOException
+          | RuntimeException e) {
         stateMachine.abortTransaction(transaction);
         throw e;
       }

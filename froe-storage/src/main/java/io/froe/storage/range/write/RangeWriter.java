@@ -41,6 +41,7 @@ public final class RangeWriter {
       List<Mutation> mutations,
       @Nullable CompactCellReader compactCells,
       @Nullable WriteToken token,
+      long digest,
       CommitCondition condition)
       throws InvalidRequestException {
     ApiLimits.checkRowKey(rowKey);
@@ -49,6 +50,7 @@ public final class RangeWriter {
     workspace.setPreconditions(translator.getSchema(), condition);
     EditEncoder edit = workspace.getEdit();
     edit.beginEdit(rowKey, token, ByteString.EMPTY);
+    edit.addDigest(digest);
     // Read first, because the encoding of a time-range delete records the time.
     boolean wasUnconfirmed = core.getContext().getClock().isUnconfirmed();
     if (compactCells == null) {
