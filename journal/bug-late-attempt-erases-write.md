@@ -8,7 +8,7 @@
 
 **Fix.** Each attempt expires on the owner's clock, and names its forwarder; the range checks both under its lock. The expiry follows a lease that the client renews by acknowledging HTTP/2 pings. See docs/internals/late-requests.md.
 
-Three smaller designs were rejected by reasoning. The incarnation alone misses a forwarder that HAProxy leaves but nobody fences. The call's deadline alone misses a library that repeats long before it. Wall clocks may differ by seconds. A window of one lease [remains](bug-write-follows-closed-connection.md).
+Three smaller designs were rejected by reasoning. The incarnation alone misses a forwarder that HAProxy leaves but nobody fences. The call's deadline alone misses a library that repeats long before it. Wall clocks may differ by seconds. [A later fix](bug-write-follows-closed-connection.md) closed the remaining window of one lease.
 
 **Test.** `LateRequestTest`: `ignoresAttemptOfForwarderThatIsDeclaredDead`, `ignoresAttemptOfForwarderThatHasLostItsClient`, `ignoresWriteOfFroeClientAfterItsTimeout`, and the seeded `keepsEachWriteThatFollowsAnEndedCall`.
 

@@ -1,5 +1,6 @@
 package io.froe.transport;
 
+import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -92,6 +93,13 @@ public final class CallerLease {
     if (isConfirmed) {
       waiter.run();
     }
+  }
+
+  /** Returns a future that completes if the client acknowledges a ping that is sent from now on. */
+  public CompletableFuture<Void> confirmCaller() {
+    CompletableFuture<Void> confirmation = new CompletableFuture<>();
+    runWhenConfirmed(0, () -> confirmation.complete(null));
+    return confirmation;
   }
 
   synchronized void removeWaiter(Runnable waiter) {

@@ -1,5 +1,6 @@
 package io.froe.client.dispatch;
 
+import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import io.froe.protocol.AttemptValidity;
@@ -50,26 +51,40 @@ final class AttemptValidities {
         operation.extensionNanos);
   }
 
-  AttemptValidity startBatch(List<WriteCall.Entry> entries, long nowNanos) {
-    AttemptValidity.Builder validity = createValidity(nowNanos);
-    for (WriteCall.Entry entry : entries) {
-      validity.addTimeoutsMillis(startAttempt(entry, nowNanos));
+  AttemptValidity startBatch(List<? extends Operation> entries, long nowNanos) {
+    AttemptValidity.Builder validity =
+        AttemptValidity.newBuilder()
+            .setOwner(ownerIncarnation)
+            .setStartNanos(nowNanos)
+            .setReturnsDeferrals(true);
+    boolean hasRemoteCaller = Iterables.any(entries, entry -> entry.getCall().callerLease != null);
+    for (Operation entry : entries) {
+      if (hasRemoteCaller) {
+        validity.addConfirmationAgesMicros(computeConfirmationAge(entry.getCall(), nowNanos));
+      }
+      if (entry.deferral != null && entry.deferral.ownerIncarnation() == ownerIncarnation) {
+        validity.putDeferrals(validity.getTimeoutsMillisCount(), entry.deferral.times());
+      }
+      int timeoutMillis = startAttempt(entry, nowNanos);
+      // Checked last, because the lease says nothing about a call that is cancelled by now.
+      validity.addTimeoutsMillis(entry.isCompleted() ? 0 : timeoutMillis);
     }
     return validity.build();
   }
 
   AttemptValidity startRequest(Operation request, long nowNanos) {
-    CallerLease lease = request.getCall().callerLease;
-    long startNanos =
-        lease == null || request.isConditional() ? nowNanos : lease.getConfirmedNanos();
-    return createValidity(startNanos)
-        .addTimeoutsMillis(startAttempt(request, startNanos))
-        .setArrivalTimeoutMillis(convertTimeout(computeLeaseTimeout(request, startNanos)))
+    return startBatch(List.of(request), nowNanos).toBuilder()
+        .setArrivalTimeoutMillis(convertTimeout(computeLeaseTimeout(request, nowNanos)))
         .build();
   }
 
-  private AttemptValidity.Builder createValidity(long startNanos) {
-    return AttemptValidity.newBuilder().setOwner(ownerIncarnation).setStartNanos(startNanos);
+  /** Returns an upper bound in microseconds of the owner's clock, or 0 without a remote caller. */
+  private static long computeConfirmationAge(Call call, long nowNanos) {
+    if (call.callerLease == null) {
+      return 0;
+    }
+    long ageNanos = -OwnerClock.subtractDrift(call.callerLease.getConfirmedNanos() - nowNanos);
+    return Math.max(0, ageNanos) / 1000 + 1;
   }
 
   /** A conditional write may compute for seconds, so the lease bounds only its arrival. */

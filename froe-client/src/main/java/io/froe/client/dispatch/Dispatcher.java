@@ -308,6 +308,10 @@ public final class Dispatcher implements AutoCloseable {
       holdQueue.holdOperation(operation, Trigger.BACKOFF, "the client does not acknowledge pings");
       return null;
     }
+    if (operation.deferral != null && !operation.deferral.isConfirmedBy(call.callerLease)) {
+      holdQueue.holdOperation(operation, Trigger.DEFERRAL, "the client has not acknowledged a ping");
+      return null;
+    }
     Destination destination = findDestination(route.getOwner());
     if (destination == null) {
       holdQueue.holdOperation(operation, Trigger.ROUTE_CHANGE, "the range has no owner");
@@ -357,7 +361,7 @@ public final class Dispatcher implements AutoCloseable {
         switch (reason) {
           case AWAITING_REPLAY -> Trigger.REPLAY_END;
           case WRONG_OWNER -> Trigger.BACKOFF;
-          default -> Trigger.SERVER_BACKOFF;
+          default -> rejection.hasDeferral() ? Trigger.DEFERRAL : Trigger.SERVER_BACKOFF;
         };
     if (isOutcomeUnknown && operations.get(0).isWrite()) {
       environment.reachProbe("client.write-outcome-unknown");
@@ -369,10 +373,16 @@ public final class Dispatcher implements AutoCloseable {
         routingSource.reportOutdatedRoutes(owner.getEndpoint());
       }
     }
+    long nowNanos = environment.getMonotonicNanos();
     for (Operation operation : operations) {
       operation.endAttempt(isOutcomeUnknown);
+      if (rejection.hasDeferral()) {
+        operation.deferral =
+            DeferredWrite.addDeferral(
+                operation.deferral, operation.route.getOwner(), rejection.getDeferral(), nowNanos);
+      }
       if (reason == Rejection.Reason.EXPIRED) {
-        AttemptValidities.extendLimits(operation, environment.getMonotonicNanos());
+        AttemptValidities.extendLimits(operation, nowNanos);
       }
       if (reason == Rejection.Reason.PERMANENT) {
         operation.fail(rejection.getCode(), rejection.getMessage());

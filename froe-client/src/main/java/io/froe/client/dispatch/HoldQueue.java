@@ -1,5 +1,8 @@
 package io.froe.client.dispatch;
 
+import static java.util.Objects.requireNonNull;
+import io.froe.runtime.Cancellable;
+import io.froe.transport.CallerLease;
 import com.google.common.collect.Lists;
 import com.google.rpc.Code;
 import io.froe.protocol.RangeRoute;
@@ -43,13 +46,18 @@ final class HoldQueue {
     REPLAY_END,
     BACKOFF,
     /** A backoff that all ranges of a server share, so that a failed batch is resent as one. */
-    SERVER_BACKOFF
+    SERVER_BACKOFF,
+    /** The next confirmation of the caller of a {@link DeferredWrite}. */
+    DEFERRAL
   }
 
-  private record GroupKey(String tableName, long epoch, long owner, Trigger trigger) {
-    static GroupKey create(String tableName, RangeRoute route, Trigger trigger) {
-      long epoch = trigger == Trigger.SERVER_BACKOFF ? 0 : route.getEpoch();
-      return new GroupKey(tableName, epoch, route.getOwner(), trigger);
+  private record GroupKey(
+      String tableName, long epoch, long owner, Trigger trigger, @Nullable CallerLease lease) {
+    static GroupKey create(Call call, RangeRoute route, Trigger trigger) {
+      boolean isDeferral = trigger == Trigger.DEFERRAL;
+      long epoch = isDeferral || trigger == Trigger.SERVER_BACKOFF ? 0 : route.getEpoch();
+      return new GroupKey(
+          call.tableName, epoch, route.getOwner(), trigger, isDeferral ? call.callerLease : null);
     }
   }
 
@@ -69,6 +77,7 @@ final class HoldQueue {
   private long heldBytes;
   private long heldReadBytes;
   private long heldMovingWriteBytes;
+  private long heldDeferredBytes;
 
   HoldQueue(Dispatcher dispatcher, Environment environment, long limitBytes) {
     this.dispatcher = dispatcher;
@@ -86,7 +95,8 @@ final class HoldQueue {
     operation.setDelayCause(cause);
     RangeRoute route = operation.route;
     int retryCount = operation.retryCount;
-    GroupKey key = GroupKey.create(operation.getCall().tableName, route, trigger);
+    DeferredWrite deferral = operation.deferral;
+    GroupKey key = GroupKey.create(operation.getCall(), route, trigger);
     Group newGroup = null;
     boolean isFull;
     synchronized (this) {
@@ -111,7 +121,7 @@ final class HoldQueue {
           Code.UNAVAILABLE_VALUE, "holdBufferSize=" + limitBytes + " is exhausted: " + cause);
     } else if (newGroup != null) {
       Group group = newGroup;
-      startTrigger(trigger, route, retryCount, isStale(key, operation))
+      startTrigger(key, route, retryCount, deferral, isStale(key, operation))
           .whenComplete((unused, failure) -> releaseGroups(List.of(group)));
     }
   }
@@ -134,6 +144,10 @@ final class HoldQueue {
   }
 
   private boolean hasReserve(Operation operation, Trigger trigger) {
+    if (trigger == Trigger.DEFERRAL) {
+      // These writes have just left a destination's buffer, and return to it in a round trip.
+      return heldDeferredBytes < limitBytes;
+    }
     return operation.isWrite()
         ? trigger == Trigger.BACKOFF && heldMovingWriteBytes < limitBytes / RESERVE_DIVISOR
         : heldReadBytes < limitBytes / RESERVE_DIVISOR;
@@ -145,15 +159,22 @@ final class HoldQueue {
       heldReadBytes += bytes;
     } else if (trigger == Trigger.BACKOFF) {
       heldMovingWriteBytes += bytes;
+    } else if (trigger == Trigger.DEFERRAL) {
+      heldDeferredBytes += bytes;
     }
   }
 
   private CompletableFuture<?> startTrigger(
-      Trigger trigger, RangeRoute route, int retryCount, boolean isRouteStale) {
+      GroupKey key, RangeRoute route, int retryCount, @Nullable DeferredWrite deferral, boolean isRouteStale) {
     if (isRouteStale) {
       return environment.createDelay(Duration.ZERO);
     }
-    return switch (trigger) {
+    return switch (key.trigger) {
+      case DEFERRAL -> {
+        CompletableFuture<Void> resend = requireNonNull(deferral).awaitResend(environment, key.lease);
+        Cancellable timer = environment.schedule(POLL_TIMEOUT, () -> resend.complete(null));
+        yield resend.thenRun(timer::cancel);
+      }
       case ROUTE_CHANGE -> environment.createDelay(POLL_TIMEOUT);
       case BACKOFF, SERVER_BACKOFF ->
           environment.createDelay(
@@ -169,7 +190,7 @@ final class HoldQueue {
     RangeRoute route = dispatcher.findRoute(operation);
     return !key.equals(
         GroupKey.create(
-            key.tableName, route == null ? RangeRoute.getDefaultInstance() : route, key.trigger));
+            operation.getCall(), route == null ? RangeRoute.getDefaultInstance() : route, key.trigger));
   }
 
   @SuppressWarnings("ReferenceEquality")

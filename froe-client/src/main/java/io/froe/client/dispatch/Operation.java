@@ -43,6 +43,7 @@ abstract class Operation {
   /** The monotonic time from which the owner refuses the current attempt of a write. */
   long attemptExpiryNanos;
 
+  @Nullable DeferredWrite deferral;
   @Nullable Long tableMissingSinceNanos;
   TokenSession.@Nullable Block tokenBlock;
   int tokenIndex;

@@ -1,5 +1,10 @@
 package io.froe.testing.simulation;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.grpc.Channel;
+import io.froe.transport.UnaryCalls;
+import io.froe.transport.Transport;
 import static com.google.common.base.Preconditions.checkState;
 import static io.froe.testing.simulation.AgedTable.FAMILY;
 import static io.froe.testing.simulation.AgedTable.NAME;
@@ -148,9 +153,6 @@ final class LateRequestTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-write-follows-closed-connection.md",
-      withExceptions = AssertionError.class)
   void ignoresWriteThatIsRepeatedBeforeItsAttemptExpires() throws IOException {
     network.blockLink("server-1", "server-0");
     var unused = startDeletion(Deletion.MUTATE_ROW, "server-1", TIMEOUT);
@@ -159,6 +161,66 @@ final class LateRequestTest {
     simulation.await(startDeletion(Deletion.MUTATE_ROW, "server-2", TIMEOUT));
 
     assertLaterWriteSurvives(network::healAllLinks);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void ignoresUnexpiredAttemptAfterALaterWriteOfItsRow(Deletion deletion) throws IOException {
+    startDeletionAndCutOffForwarder(deletion);
+
+    assertLaterWriteSurvives(() -> network.unblockLink("server-1", "server-0"));
+  }
+
+  @Test
+  void ignoresUnexpiredPutAfterALaterDropOfItsRow() throws IOException {
+    network.blockLink("server-1", "server-0");
+    var unused = table.startCall("server-1", BigtableGrpc.getMutateRowMethod(), createPut(), TIMEOUT);
+    simulation.runFor(SHORT_DELAY);
+    network.resetConnections(CLIENT_HOST);
+    simulation.await(startDeletion(Deletion.DROP_ROW_RANGE, "server-2", TIMEOUT));
+    network.healAllLinks();
+    simulation.runFor(TIMEOUT);
+
+    assertThat(table.readPresence("server-2", "a")).contains(false);
+  }
+
+  /** The distant caller's confirmation is always older than the row's last write. */
+  @ParameterizedTest
+  @EnumSource
+  void starvesNoWriterOfABusyRow(Deletion deletion) throws IOException {
+    SimulatedProcess process = simulation.createProcess("writer");
+    Transport transport = network.connect(process);
+    FroeClient client =
+        FroeClient.create(process, cluster.getSettings(), transport, cluster.getServerEndpoints());
+    Multiset<Integer> writerIndexes = HashMultiset.create();
+    repeatCall(() -> client.mutateRow(createPut()).thenRun(() -> writerIndexes.add(0)));
+    for (int index : List.of(1, 2, 3, 4, 5, 6)) {
+      Channel channel = transport.getChannel(SimulatedCluster.getEndpoint("server-" + index % 3));
+      repeatCall(
+          () ->
+              UnaryCalls.startCall(
+                      channel,
+                      BigtableGrpc.getMutateRowMethod(),
+                      createPut(),
+                      transport.createDeadline(TIMEOUT))
+                  .thenRun(() -> writerIndexes.add(index)));
+    }
+    network.setLinkQuality(CLIENT_HOST, LinkQuality.createDelayed(Duration.ofMillis(80)));
+
+    assertThat(table.awaitCode(startDeletion(deletion, "server-1", TIMEOUT))).isEqualTo(Code.OK);
+    writerIndexes.clear();
+    simulation.runFor(Duration.ofMillis(500));
+    assertThat(writerIndexes.entrySet()).hasSize(7).allMatch(writer -> writer.getCount() >= 20);
+  }
+
+  private static void repeatCall(Supplier<CompletableFuture<?>> caller) {
+    var unused = caller.get().thenRun(() -> repeatCall(caller));
+  }
+
+  private static MutateRowRequest createPut() {
+    MutateRowRequest.Builder put = ROW_DELETION.toBuilder();
+    put.getMutationsBuilder(0).getSetCellBuilder().setFamilyName(FAMILY).setTimestampMicros(-1);
+    return put.build();
   }
 
   @Test

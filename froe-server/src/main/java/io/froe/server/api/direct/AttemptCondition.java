@@ -1,5 +1,9 @@
 package io.froe.server.api.direct;
 
+import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
+import io.froe.protocol.Rejection;
+import io.froe.protocol.Deferral;
 import io.froe.client.routing.RoutingTable;
 import io.froe.protocol.AttemptValidity;
 import io.froe.runtime.Environment;
@@ -17,6 +21,7 @@ final class AttemptCondition implements CommitCondition {
   /** A client of an earlier release sends no validity. */
   private final boolean isUnlimited;
 
+  private long arrivalNanos;
   private int entryIndex;
 
   AttemptCondition(
@@ -29,6 +34,7 @@ final class AttemptCondition implements CommitCondition {
     this.validity = validity;
     this.isCancelled = isCancelled;
     isUnlimited = validity.getOwner() == 0;
+    arrivalNanos = environment.getMonotonicNanos();
   }
 
   /** Selects the entry of a batch to which {@link #allowsCommit} refers. */
@@ -36,9 +42,15 @@ final class AttemptCondition implements CommitCondition {
     entryIndex = index;
   }
 
-  /** Returns the condition of the selected entry, for use on another thread. */
-  AttemptCondition copyCondition() {
-    AttemptCondition copy = new AttemptCondition(environment, routingTable, validity, isCancelled);
+  /** Returns a separate condition for the selected entry, which also ends with {@code mustStop}. */
+  AttemptCondition copyCondition(BooleanSupplier mustStop) {
+    AttemptCondition copy =
+        new AttemptCondition(
+            environment,
+            routingTable,
+            validity,
+            () -> isCancelled.getAsBoolean() || mustStop.getAsBoolean());
+    copy.arrivalNanos = arrivalNanos;
     copy.selectEntry(entryIndex);
     return copy;
   }
@@ -58,7 +70,49 @@ final class AttemptCondition implements CommitCondition {
 
   @Override
   public boolean wasAwaitedAt(long nanos) {
-    return isUnlimited || validity.getStartNanos() - nanos >= 0;
+    if (!hasRemoteCaller()) {
+      return true;
+    }
+    long ageNanos = TimeUnit.MICROSECONDS.toNanos(validity.getConfirmationAgesMicros(entryIndex));
+    Deferral deferral = findDeferral();
+    return validity.getStartNanos() - nanos >= ageNanos
+        || (deferral != null && deferral.getRejectionNanos() - nanos >= 0);
+  }
+
+  @Override
+  public boolean hasRemoteCaller() {
+    return entryIndex < validity.getConfirmationAgesMicrosCount()
+        && validity.getConfirmationAgesMicros(entryIndex) != 0;
+  }
+
+  @Override
+  public OptionalLong findArrivalNanos() {
+    if (!validity.getReturnsDeferrals()) {
+      return OptionalLong.empty();
+    }
+    Deferral deferral = findDeferral();
+    // A time in the future would defer all writes of the row until then.
+    return OptionalLong.of(
+        deferral == null || deferral.getArrivalNanos() - arrivalNanos > 0
+            ? arrivalNanos
+            : deferral.getArrivalNanos());
+  }
+
+  /** Returns {@code rejection}, with its times if it is a deferral. */
+  Rejection addDeferralTimes(Rejection rejection) {
+    if (!rejection.hasDeferral()) {
+      return rejection;
+    }
+    return rejection.toBuilder()
+        .setDeferral(
+            Deferral.newBuilder()
+                .setArrivalNanos(arrivalNanos)
+                .setRejectionNanos(environment.getMonotonicNanos()))
+        .build();
+  }
+
+  private @Nullable Deferral findDeferral() {
+    return validity.getDeferralsCount() == 0 ? null : validity.getDeferralsMap().get(entryIndex);
   }
 
   private boolean isValidFor(int timeoutMillis) {

@@ -146,22 +146,33 @@ public final class LocalOwner implements OwnerConnection {
       pageCounter.increment();
       return readPage(request, isCancelled, /* readsLargeRows= */ true);
     }
-    if (!createCondition(request.getValidity(), isCancelled).allowsStart()) {
+    AttemptCondition condition = createCondition(request.getValidity(), isCancelled);
+    if (!condition.allowsStart()) {
       return reject(Rejections.EXPIRED);
     }
+    return executeWrite(request, isCancelled, condition)
+        .thenApply(
+            response ->
+                response.hasRejection()
+                    ? Rejections.createResponse(condition.addDeferralTimes(response.getRejection()))
+                    : response);
+  }
+
+  private CompletableFuture<RangeResponse> executeWrite(
+      RangeRequest request, BooleanSupplier isCancelled, AttemptCondition condition) {
     if (request.hasDropRows()) {
-      return dropRows(request, isCancelled);
+      return dropRows(request, isCancelled, condition);
     }
     conditionalWriteCounter.increment();
     if (!host.isOverloaded()) {
-      return writeConditionally(request, isCancelled);
+      return writeConditionally(request, isCancelled, condition);
     }
     return backPressure
         .awaitCapacity(HeapSizes.estimateBytes(request))
         .thenCompose(
             hasCapacity ->
                 hasCapacity
-                    ? writeConditionally(request, isCancelled)
+                    ? writeConditionally(request, isCancelled, condition)
                     : reject(backPressure.createRejection()));
   }
 
@@ -252,7 +263,7 @@ public final class LocalOwner implements OwnerConnection {
   }
 
   private CompletableFuture<RangeResponse> dropRows(
-      RangeRequest request, BooleanSupplier isCancelled) {
+      RangeRequest request, BooleanSupplier isCancelled, AttemptCondition condition) {
     KeyInterval interval = request.getDropRows();
     Range range = findRange(request, interval.getStartKey());
     if (range == null) {
@@ -270,13 +281,13 @@ public final class LocalOwner implements OwnerConnection {
                 .dropRows(
                     interval.getStartKey(),
                     KeyIntervals.getEndKey(interval),
-                    createCondition(request.getValidity(), isCancelled))
+                    condition)
                 .thenApply(unused -> response)
                 .exceptionally(Rejections::createLateResponse));
   }
 
   private CompletableFuture<RangeResponse> writeConditionally(
-      RangeRequest request, BooleanSupplier isCancelled) {
+      RangeRequest request, BooleanSupplier isCancelled, AttemptCondition condition) {
     ByteString rowKey =
         request.hasCheckAndMutate()
             ? request.getCheckAndMutate().getRowKey()
@@ -286,7 +297,6 @@ public final class LocalOwner implements OwnerConnection {
       return reject(Rejections.WRONG_OWNER);
     }
     WriteToken token = WriteTokens.findToken(request.getToken(), 0);
-    CommitCondition condition = createCondition(request.getValidity(), isCancelled);
     return scheduler.runRequest(
         range,
         request,
@@ -308,7 +318,7 @@ public final class LocalOwner implements OwnerConnection {
       CheckAndMutateRowRequest request,
       @Nullable WriteToken token,
       ReadBudget budget,
-      CommitCondition condition)
+      AttemptCondition condition)
       throws InvalidRequestException, RangeUnavailableException, IOException {
     TableSchema schema = range.getSchema();
     CompiledFilter filter =
@@ -328,7 +338,7 @@ public final class LocalOwner implements OwnerConnection {
             token,
             budget,
             // The filter names the families of its own version of the schema.
-            () -> range.getSchema().getVersion() == schema.getVersion() && condition.allowsCommit())
+            condition.copyCondition(() -> range.getSchema().getVersion() != schema.getVersion()))
         .thenApply(
             isMatched ->
                 RangeResponse.newBuilder()

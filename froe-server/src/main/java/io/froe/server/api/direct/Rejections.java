@@ -1,5 +1,6 @@
 package io.froe.server.api.direct;
 
+import io.froe.protocol.Deferral;
 import com.google.rpc.Code;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.Rejection;
@@ -30,6 +31,13 @@ final class Rejections {
           Rejection.Reason.EXPIRED,
           "the request reached its range too late, or from a server that has left the cluster");
 
+  /** {@link AttemptCondition#addDeferralTimes} completes it. */
+  private static final Rejection DEFERRED =
+      createUnavailable("the row has concurrent writes, whose clients must acknowledge a ping")
+          .toBuilder()
+          .setDeferral(Deferral.getDefaultInstance())
+          .build();
+
   private static final Logger logger = LoggerFactory.getLogger(Rejections.class);
 
   private Rejections() {}
@@ -46,6 +54,7 @@ final class Rejections {
     return switch (outcome) {
       case NOT_READY -> AWAITING_REPLAY;
       case EXPIRED -> EXPIRED;
+      case DEFERRED -> DEFERRED;
       case TIME_UNCONFIRMED ->
           createUnavailable(
               "the request depends on the time, and waits until most servers run and agree on the time."

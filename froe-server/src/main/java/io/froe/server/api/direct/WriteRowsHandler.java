@@ -182,7 +182,7 @@ final class WriteRowsHandler {
         .getCheckAndMutateBuilder()
         .setRowKey(entry.getRowKey())
         .addAllFalseMutations(entry.getMutationsList());
-    AttemptCondition entryCondition = condition.copyCondition();
+    AttemptCondition entryCondition = condition.copyCondition(() -> false);
     return scheduler.runRequest(
         range,
         description.build(),
@@ -229,7 +229,9 @@ final class WriteRowsHandler {
 
   private WriteRowsResponse createResponse() {
     WriteRowsResponse.Builder response = WriteRowsResponse.newBuilder();
-    entriesByRejection.values().forEach(response::addRejected);
+    for (RejectedEntries.Builder entries : entriesByRejection.values()) {
+      response.addRejected(entries.setRejection(condition.addDeferralTimes(entries.getRejection())));
+    }
     return response.build();
   }
 }

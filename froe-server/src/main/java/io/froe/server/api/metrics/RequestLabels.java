@@ -67,6 +67,9 @@ public final class RequestLabels {
   }
 
   private static String describeRejection(Rejection rejection) {
+    if (rejection.hasDeferral()) {
+      return "DEFERRED"; // A normal step of a write to a busy row, which no alert may count.
+    }
     return rejection.getReason() == Rejection.Reason.PERMANENT
         ? describeCode(rejection.getCode())
         : rejection.getReason().name();

@@ -33,6 +33,7 @@ public final class RangeContext {
   private final long tokenWindowMicros;
   private final TokenMemory tokenMemory;
   private final TokenExpirer tokenExpirer;
+  private final RowWriteTimes rowWriteTimes;
   private final long maxEarlyWriteBytes;
 
   private final MemoryPool memory;
@@ -69,6 +70,7 @@ public final class RangeContext {
     tokenMemory = new TokenMemory(memory.getBudget(MemoryUse.TOKENS));
     tokenExpirer =
         new TokenExpirer(environment, tokenMemory, settings.get(RangeSettings.TOKEN_WINDOW));
+    rowWriteTimes = new RowWriteTimes(environment.getMonotonicNanos(), memory.getPlan().getHeapBytes());
     maxEarlyWriteBytes =
         settings.get(RangeSettings.EARLY_WRITES)
             ? Math.min(settings.get(LogSettings.FILE_SIZE), earlyWriteBudget.getMaxBytes())
@@ -152,6 +154,10 @@ public final class RangeContext {
 
   public TokenExpirer getTokenExpirer() {
     return tokenExpirer;
+  }
+
+  public RowWriteTimes getRowWriteTimes() {
+    return rowWriteTimes;
   }
 
   public long getMaxEarlyWriteBytes() {

@@ -1,5 +1,6 @@
 package io.froe.storage.range.state;
 
+import java.util.OptionalLong;
 /** What a range checks under its lock, immediately before it applies a request's edit. */
 public interface CommitCondition {
   CommitCondition NONE = () -> true;
@@ -10,5 +11,18 @@ public interface CommitCondition {
   /** Returns whether the caller is known to have waited at or after the monotonic time. */
   default boolean wasAwaitedAt(long nanos) {
     return true;
+  }
+
+  /** Returns whether the call can end, as by a broken connection, before its attempt expires. */
+  default boolean hasRemoteCaller() {
+    return false;
+  }
+
+  /**
+   * Returns the monotonic time at which the first deferred attempt of the write arrived, or else
+   * this one. Empty if the sender does not keep that time.
+   */
+  default OptionalLong findArrivalNanos() {
+    return OptionalLong.empty();
   }
 }

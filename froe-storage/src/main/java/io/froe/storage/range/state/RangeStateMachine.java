@@ -58,7 +58,7 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
   private final RowTransactions transactions = new RowTransactions();
 
   @GuardedBy("lock")
-  private final RecentDrops recentDrops;
+  private final WriteOrder writeOrder;
 
   @GuardedBy("lock")
   private long lastCounter;
@@ -85,7 +85,7 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
     tokens = new RangeTokens(core);
     earlyWrites = new EarlyWrites(context);
     timestamps = new ServerTimestamps(core);
-    recentDrops = new RecentDrops(context.getEnvironment().getMonotonicNanos());
+    writeOrder = new WriteOrder(core);
   }
 
   /** Applies an edit that does not depend on the row's content, unless its token is known. */
@@ -93,6 +93,7 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
       EditWorkspace workspace, ByteString rowKey, @Nullable WriteToken token, boolean lacksTime)
       throws InvalidRequestException {
     EditEncoder edit = workspace.getEdit();
+    long row = WriteOrder.hashRow(edit.getBuffer(), edit.getRowOffset(), rowKey.size());
     synchronized (lock) {
       if (core.isStopped() || !core.isTableAvailable()) {
         return WriteOutcome.NOT_OWNED;
@@ -129,6 +130,10 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
       if (!workspace.condition.allowsCommit()) {
         return WriteOutcome.EXPIRED;
       }
+      if (!writeOrder.admitWrite(row, workspace.condition)) {
+        return WriteOutcome.DEFERRED;
+      }
+      writeOrder.addWrite(row, workspace.condition);
       transactions.invalidateRow(rowKey);
       appendEdit(workspace, edit, edit.needsServerTimestamp() ? timestamps.getNextTimestamp() : 0);
     }
@@ -144,12 +149,12 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
       if (interval.isEmpty()) {
         return false;
       }
-      if (!condition.allowsCommit()
-          || !condition.wasAwaitedAt(recentDrops.findLastDropNanos(interval))) {
+      if (!condition.allowsCommit()) {
         throw new RangeUnavailableException(core, WriteOutcome.EXPIRED);
       }
+      checkAdmitted(WriteOrder.ALL_ROWS, condition);
+      writeOrder.addWrite(WriteOrder.ALL_ROWS, condition);
       appendRangeEdit(workspace, EntryType.DROP_ROW_RANGE, interval, 0);
-      recentDrops.addDrop(interval, context.getEnvironment().getMonotonicNanos());
       return true;
     }
   }
@@ -157,6 +162,9 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
   /** Changes the schema, and returns whether its GC rules needed an edit to take effect. */
   public boolean setSchema(EditWorkspace workspace, TableSchema schema) {
     synchronized (lock) {
+      if (schema.getVersion() > core.getSchema().getVersion()) {
+        writeOrder.addWrite(WriteOrder.ALL_ROWS, CommitCondition.NONE); // It may drop a family.
+      }
       if (schema.getVersion() >= core.getSchema().getVersion()) {
         core.publishSchema(schema);
       }
@@ -188,6 +196,8 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
       if (reservation != null) {
         return new TransactionStart.RowReserved(reservation);
       }
+      // Any write of the row before the commit invalidates the transaction.
+      checkAdmitted(WriteOrder.hashRow(rowKey.toByteArray(), 0, rowKey.size()), workspace.condition);
       RowTransaction transaction =
           new RowTransaction(
               rowKey,
@@ -226,7 +236,11 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
           return null;
         }
         transactions.invalidateRow(transaction.rowKey);
-      } else if (transaction.token == null) {
+      }
+      writeOrder.addWrite(
+          WriteOrder.hashRow(edit.getBuffer(), edit.getRowOffset(), transaction.rowKey.size()),
+          workspace.condition);
+      if (edit.getMutationCount() == 0 && transaction.token == null) {
         dependOnAppliedEdits(workspace);
         return result;
       }
@@ -352,6 +366,7 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
   public void expireTokens() {
     synchronized (lock) {
       tokens.expireTokens();
+      writeOrder.sweepReservations();
     }
   }
 
@@ -447,6 +462,13 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
       dependOnAppliedEdits(workspace);
     }
     return result;
+  }
+
+  @GuardedBy("lock")
+  private void checkAdmitted(long row, CommitCondition condition) throws RangeUnavailableException {
+    if (!writeOrder.admitWrite(row, condition)) {
+      throw new RangeUnavailableException(core, WriteOutcome.DEFERRED);
+    }
   }
 
   /** Prepares a reply that reveals the applied edits without adding one. */

@@ -10,6 +10,8 @@ public enum WriteOutcome {
   TIME_UNCONFIRMED,
   /** Not applied: its {@link CommitCondition} does not hold. */
   EXPIRED,
+  /** Not applied: its caller must be confirmed again, or that of an earlier write to its row. */
+  DEFERRED,
   /**
    * Not applied: the range has stopped serving on this server or does not contain the row, or its
    * schema is changing.
