@@ -6,6 +6,10 @@
 
 **Cause.** A range that forgets a token raises its stored expiry horizon past that token's creation time, which was in the future. `admin accept-time` does not lower it.
 
-**Open.** Two fixes were rejected by reasoning. A lower horizon would let a forgotten write apply twice. Expiry by the retention time would keep tokens longer by the length of every outage, until their memory stops writes. Storing the forgotten intervals in place of one horizon should work; it needs a new token format, for which there was no time.
+**Fix.** The first attempt with one of Froe's tokens says so. If it was sent after the range last forgot any token, by the owner's monotonic clock, it cannot have been forgotten, and the horizon does not apply. For API tokens, a horizon in the future is lowered to the start of the window, once the cluster confirms the owner's clock.
 
-**Test.** `RangeTokenTest.acceptsNewTokensAfterClocksThatWereAheadAreCorrected` is expected to fail.
+Three fixes were rejected by reasoning. Lowering the horizon of Froe's tokens would let a write apply twice, because idle clients are forgotten within seconds. Expiry by the retention time would keep tokens longer by the length of every outage. Storing the forgotten intervals only postpones the outage until the clocks reach them.
+
+**Test.** `TokenHorizonTest.acceptsWritesAfterClocksThatWereAheadAreCorrected`; `RangeTokenTest`: `acceptsNewTokensAfterClocksThatWereAheadAreCorrected` and `refusesAFirstAttemptThatArrivesAfterItsResendWasForgotten`.
+
+**Cost.** One field in the protocol. Until the clocks reach the horizon, the range still refuses a resend whose first attempt was lost, which ends with `UNKNOWN`, and the writes of a `froe-client` of an earlier release. An API token from before the correction can apply again if it is repeated after its window, and the corrected clock has reached its start time.

@@ -61,6 +61,7 @@ final class WriteRowsEncoder {
           request.addTokens(run);
         }
         run = block == null ? TokenRun.newBuilder() : block.startRun(entry.tokenIndex);
+        run.setIsFirstAttempt(!entry.hasUnknownAttempt());
         runBlock = block;
       }
       run.addEpochs(entry.tokenEpoch);

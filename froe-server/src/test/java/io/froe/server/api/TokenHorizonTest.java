@@ -1,5 +1,6 @@
 package io.froe.server.api;
 
+import org.junit.jupiter.api.Test;
 import static io.froe.server.api.ApiCluster.createAppend;
 import static io.froe.server.api.ApiCluster.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +19,29 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class TokenHorizonTest {
+  @Test
+  void acceptsWritesAfterClocksThatWereAheadAreCorrected() throws IOException {
+    try (ApiCluster cluster = new ApiCluster(Map.of("token.window", "10s"))) {
+      SimulatedProcess owner = cluster.servers.get(1).process;
+      owner.setClockOffset(Duration.ofHours(1));
+      cluster.assignRange(1, 1, /* isRecovering= */ false);
+      SimulatedProcess process = cluster.simulation.createProcess("client");
+      process.setClockOffset(Duration.ofHours(1));
+      FroeClient client = createClient(cluster, process);
+      cluster.simulation.await(client.mutateRow(createWrite("h")));
+      cluster.simulation.runFor(Duration.ofSeconds(20));
+      owner.setClockOffset(Duration.ZERO);
+      process.setClockOffset(Duration.ZERO);
+
+      CompletableFuture<?> put = client.mutateRow(createWrite("h"));
+      CompletableFuture<?> append = client.readModifyWriteRow(createAppend("i"));
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+
+      assertThat(put).isCompleted();
+      assertThat(append).isCompleted();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void acceptsAClientWithALateClockAfterForgettingAnIdleOne(boolean isConditional)
@@ -30,12 +54,7 @@ final class TokenHorizonTest {
       assertThat(cluster.simulation.getProbeCount("token.expire-idle-clients")).isPositive();
       SimulatedProcess process = cluster.simulation.createProcess("late-client");
       process.setClockOffset(Duration.ofMinutes(-5));
-      FroeClient client =
-          FroeClient.create(
-              process,
-              Settings.DEFAULTS,
-              cluster.network.connect(process),
-              List.of(ApiCluster.getEndpoint(0)));
+      FroeClient client = createClient(cluster, process);
 
       CompletableFuture<?> write =
           isConditional
@@ -45,5 +64,10 @@ final class TokenHorizonTest {
 
       assertThat(write).isCompleted();
     }
+  }
+
+  private static FroeClient createClient(ApiCluster cluster, SimulatedProcess process) {
+    return FroeClient.create(
+        process, Settings.DEFAULTS, cluster.network.connect(process), List.of(ApiCluster.getEndpoint(0)));
   }
 }

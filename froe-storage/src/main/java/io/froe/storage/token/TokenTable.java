@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a token that was added is never reported as {@link Status#NEW} again. The table
  * forgets a token only by raising a bound that rejects it: its client's watermark, or the expiry
- * horizon. The invariant therefore does not depend on any clock.
+ * horizon. The invariant therefore does not depend on any clock. Its one exception is {@link
+ * #lowerFutureExternalHorizon}.
  *
  * <p>Adding and merging are commutative and idempotent, so a table can be rebuilt from log records
  * and data files in any order. Not thread-safe.
@@ -145,6 +146,16 @@ public final class TokenTable {
     removeHistories(
         history -> history.getWatermark() > 0 && history.getLastCreatedSeconds() < cutoffSeconds,
         /* isWindowEnd= */ false);
+  }
+
+  /**
+   * Moves the horizon of external tokens to the start of the window, if it is in the future. It
+   * would reject every new token, and each one that it covers was kept until its window ended.
+   */
+  public void lowerFutureExternalHorizon(long nowSeconds, long windowSeconds) {
+    if (externalHorizonSeconds > nowSeconds) {
+      externalHorizonSeconds = nowSeconds - windowSeconds;
+    }
   }
 
   private void removeHistories(Predicate<ClientHistory> isExpired, boolean isWindowEnd) {

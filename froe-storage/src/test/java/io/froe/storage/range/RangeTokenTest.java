@@ -281,11 +281,9 @@ class RangeTokenTest extends RangeTestBase {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-token-horizon-in-future.md",
-      withExceptions = AssertionError.class)
-  void acceptsNewTokensAfterClocksThatWereAheadAreCorrected() throws Exception {
+  @ParameterizedTest
+  @EnumSource
+  void acceptsNewTokensAfterClocksThatWereAheadAreCorrected(Transition transition) throws Exception {
     fixture.setSetting(RangeSettings.TOKEN_WINDOW, "10s");
     Range range = fixture.createRange();
     fixture.getOwner(range).process.setClockOffset(Duration.ofMinutes(1));
@@ -297,9 +295,46 @@ class RangeTokenTest extends RangeTestBase {
     simulation.runFor(Duration.ofSeconds(20));
     fixture.getOwner(range).process.setClockOffset(Duration.ZERO);
 
-    assertThatCode(
-            () -> fixture.writeRow(range, "b", fixture.createToken(1, 1), setCell(1000, "2")))
-        .doesNotThrowAnyException();
+    range = applyTransition(range, transition);
+
+    retryWrite(range, "b", createExternalToken("b"), setCell(1000, "2"));
+    assertThat(sendFirstAttempt(range, fixture.createToken(1, 1), startFirstAttempt(range)))
+        .isEqualTo(WriteOutcome.ACCEPTED);
+  }
+
+  @Test
+  void refusesAFirstAttemptThatArrivesAfterItsResendWasForgotten() throws Exception {
+    fixture.setSetting(MemorySettings.TOKEN_FRACTION, "0.000001");
+    Range range = fixture.createRange();
+    WriteToken token = fixture.createToken(1, 1);
+    CommitCondition firstAttempt = startFirstAttempt(range);
+    fixture.writeRow(range, "a", token, setCell(1000, "resend"));
+    simulation.runFor(Duration.ofSeconds(35));
+
+    assertThatThrownBy(() -> sendFirstAttempt(range, token, firstAttempt))
+        .hasMessageContaining("status=EXPIRED");
+  }
+
+  private CommitCondition startFirstAttempt(Range range) {
+    simulation.runFor(Duration.ofMillis(1));
+    long sendNanos = fixture.getOwner(range).process.getMonotonicNanos();
+    return new CommitCondition() {
+      @Override
+      public boolean allowsCommit() {
+        return true;
+      }
+
+      @Override
+      public boolean wasUnsentAt(long nanos) {
+        return sendNanos - nanos > 0;
+      }
+    };
+  }
+
+  private WriteOutcome sendFirstAttempt(Range range, WriteToken token, CommitCondition attempt)
+      throws Exception {
+    return new MultiRangeWriter(fixture.getOwner(range).context)
+        .add(range, toBytes("a"), List.of(setCell(1000, "first")), null, token, 0, attempt);
   }
 
   @Test

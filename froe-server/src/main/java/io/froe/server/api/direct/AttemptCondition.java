@@ -23,6 +23,7 @@ final class AttemptCondition implements CommitCondition {
 
   private long arrivalNanos;
   private int entryIndex;
+  private boolean isFirstAttempt;
 
   AttemptCondition(
       Environment environment,
@@ -42,6 +43,11 @@ final class AttemptCondition implements CommitCondition {
     entryIndex = index;
   }
 
+  /** Sets whether no earlier attempt had the token of the selected entry. */
+  void setFirstAttempt(boolean isFirst) {
+    isFirstAttempt = isFirst;
+  }
+
   /** Returns a separate condition for the selected entry, which also ends with {@code mustStop}. */
   AttemptCondition copyCondition(BooleanSupplier mustStop) {
     AttemptCondition copy =
@@ -51,6 +57,7 @@ final class AttemptCondition implements CommitCondition {
             validity,
             () -> isCancelled.getAsBoolean() || mustStop.getAsBoolean());
     copy.arrivalNanos = arrivalNanos;
+    copy.isFirstAttempt = isFirstAttempt;
     copy.selectEntry(entryIndex);
     return copy;
   }
@@ -77,6 +84,11 @@ final class AttemptCondition implements CommitCondition {
     Deferral deferral = findDeferral();
     return validity.getStartNanos() - nanos >= ageNanos
         || (deferral != null && deferral.getRejectionNanos() - nanos >= 0);
+  }
+
+  @Override
+  public boolean wasUnsentAt(long nanos) {
+    return isFirstAttempt && !isUnlimited && validity.getStartNanos() - nanos > 0;
   }
 
   @Override

@@ -147,6 +147,7 @@ public final class LocalOwner implements OwnerConnection {
       return readPage(request, isCancelled, /* readsLargeRows= */ true);
     }
     AttemptCondition condition = createCondition(request.getValidity(), isCancelled);
+    condition.setFirstAttempt(request.getToken().getIsFirstAttempt());
     if (!condition.allowsStart()) {
       return reject(Rejections.EXPIRED);
     }

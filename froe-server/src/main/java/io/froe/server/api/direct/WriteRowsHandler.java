@@ -78,6 +78,8 @@ final class WriteRowsHandler {
         runStartIndex = index;
       }
       condition.selectEntry(index);
+      condition.setFirstAttempt(
+          run.getIsFirstAttempt() && request.getEntries(index).getIdempotency().getToken().isEmpty());
       WriteToken token = WriteTokens.findToken(run, index - runStartIndex);
       Rejection rejection = addEntry(batch, table, request, index, cells, token);
       if (rejection != null) {

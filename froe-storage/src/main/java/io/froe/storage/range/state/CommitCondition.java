@@ -13,6 +13,11 @@ public interface CommitCondition {
     return true;
   }
 
+  /** Returns whether no attempt with the write's token was sent up to the monotonic time. */
+  default boolean wasUnsentAt(long nanos) {
+    return false;
+  }
+
   /** Returns whether the call can end, as by a broken connection, before its attempt expires. */
   default boolean hasRemoteCaller() {
     return false;

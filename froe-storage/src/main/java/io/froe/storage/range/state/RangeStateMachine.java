@@ -101,7 +101,7 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
       if (!writeSuspension.isDone() || !prepareTokenHistory(token)) {
         return WriteOutcome.NOT_READY;
       }
-      if (token != null && tokens.findResult(token) != null) {
+      if (token != null && tokens.findResult(token, workspace.condition) != null) {
         if (tokens.isRenewedBy(token)) {
           // An edit without mutations restarts the window of a token that has no start time.
           edit.beginEdit(rowKey, token, ByteString.EMPTY);
@@ -457,7 +457,7 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
     if (!hasHistory || !writeSuspension.isDone()) {
       throw new RangeUnavailableException(core, WriteOutcome.NOT_READY);
     }
-    ByteString result = token == null ? null : tokens.findResult(token);
+    ByteString result = token == null ? null : tokens.findResult(token, workspace.condition);
     if (result != null) {
       dependOnAppliedEdits(workspace);
     }

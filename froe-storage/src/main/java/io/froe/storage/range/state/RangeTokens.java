@@ -32,9 +32,13 @@ public final class RangeTokens {
   /** The latest creation time of a token that is only in the files; 0 if there is none. */
   private long unloadedCreatedSeconds;
 
+  /** The monotonic time after which neither this owner nor an earlier one has forgotten a token. */
+  private long lastExpiryNanos;
+
   RangeTokens(RangeCore core) {
     this.core = core;
     context = core.getContext();
+    lastExpiryNanos = context.getEnvironment().getMonotonicNanos();
     nowSeconds =
         () ->
             Math.max(core.getTokenMicros(), context.getEnvironment().getWallMicros())
@@ -91,8 +95,8 @@ public final class RangeTokens {
    *
    * @throws InvalidRequestException if the table has forgotten the answer, or cannot grow
    */
-  @Nullable ByteString findResult(WriteToken token) throws InvalidRequestException {
-    TokenTable.Status status = table.getStatus(token);
+  @Nullable ByteString findResult(WriteToken token, CommitCondition attempt) throws InvalidRequestException {
+    TokenTable.Status status = getStatus(token, attempt);
     if (status == TokenTable.Status.APPLIED) {
       context.getEnvironment().reachProbe("token.duplicate");
       return table.getResult(token);
@@ -115,6 +119,22 @@ public final class RangeTokens {
               + "; this attempt was not applied");
     }
     return null;
+  }
+
+  /** Admits new tokens below a horizon that clocks have raised while they were ahead. */
+  private TokenTable.Status getStatus(WriteToken token, CommitCondition attempt) {
+    TokenTable.Status status = table.getStatus(token);
+    if (status != TokenTable.Status.EXPIRED) {
+      return status;
+    }
+    if (attempt.wasUnsentAt(lastExpiryNanos)) {
+      return TokenTable.Status.NEW;
+    }
+    if (!context.getClock().isWallClockSuspect()) {
+      table.lowerFutureExternalHorizon(
+          nowSeconds.getAsLong(), context.getTokenWindowMicros() / MICROS_PER_SECOND);
+    }
+    return table.getStatus(token);
   }
 
   /** Returns false only if no write with {@code digest} was applied under the table's name. */
@@ -175,11 +195,13 @@ public final class RangeTokens {
   void expireTokens() {
     limitDeleteTimes();
     table.expireTokens(getCutoffSeconds(core));
+    lastExpiryNanos = context.getEnvironment().getMonotonicNanos();
     updateAccounting();
   }
 
   void expireIdleClients(long idleSeconds) {
     table.expireIdleClients(core.getTokenMicros() / MICROS_PER_SECOND - idleSeconds);
+    lastExpiryNanos = context.getEnvironment().getMonotonicNanos();
     updateAccounting();
   }
 
