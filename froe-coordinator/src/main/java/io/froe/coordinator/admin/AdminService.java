@@ -257,7 +257,8 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
   @Override
   public void acceptLoss(AcceptLossRequest request, StreamObserver<LossReport> observer) {
-    answerCall(observer, term -> term.storeCommands().acceptLoss(request));
+    BooleanSupplier hasEnded = watchCall();
+    answerCall(observer, term -> term.storeCommands().acceptLoss(request, hasEnded));
   }
 
   @Override

@@ -31,6 +31,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,12 +83,20 @@ public final class StoreCommands {
     return runCommand(() -> CatalogCheck.checkCatalog(environment, fileStore, log));
   }
 
-  CompletableFuture<LossReport> acceptLoss(AcceptLossRequest request) {
+  CompletableFuture<LossReport> acceptLoss(AcceptLossRequest request, BooleanSupplier hasEnded) {
     return runCommand(
         () -> {
           SalvagePlan plan = environment.await(log.submitRequest(() -> planSalvage(request)));
           Salvage salvage = plan.task.call();
-          return environment.await(log.submitRequest(() -> recordLoss(request, plan, salvage)));
+          return environment.await(
+              log.submitRequest(
+                  () -> {
+                    checkRequest(
+                        !hasEnded.getAsBoolean(),
+                        Status.DEADLINE_EXCEEDED,
+                        "the call has ended, so no loss is accepted");
+                    return recordLoss(request, plan, salvage);
+                  }));
         });
   }
 

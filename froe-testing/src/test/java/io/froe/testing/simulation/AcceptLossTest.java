@@ -12,15 +12,18 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.simulation.StorageNode;
 import io.froe.storage.wal.LogFileNames;
+import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -139,6 +142,28 @@ class AcceptLossTest {
       }
     }
     return keys;
+  }
+
+  @Test
+  void acceptsNoLossAfterItsCallHasEnded() throws IOException {
+    String owner = table.findOwner("row");
+    long incarnation = cluster.getAdmin().findIncarnation(owner);
+    damageFile(
+        LogFileNames.getPath(StorePaths.getLogDirectory(incarnation), 2), Damage.MISSING_FILE);
+    cluster.getProcess(owner).crash();
+    cluster.getSimulation().runFor(Duration.ofSeconds(30));
+    AgedTable caller = new AgedTable(cluster);
+
+    CompletableFuture<?> call =
+        caller.startCall(
+            owner.equals("server-0") ? "server-1" : "server-0",
+            AdminServiceGrpc.getAcceptLossMethod(),
+            AcceptLossRequest.newBuilder().setIncarnation(incarnation).setIsConfirmed(true).build(),
+            Duration.ofMillis(500));
+    assertThat(caller.awaitCode(call)).isEqualTo(Status.Code.DEADLINE_EXCEEDED);
+    cluster.getSimulation().runFor(Duration.ofMinutes(2));
+
+    assertThat(table.findRange("row").getState()).isNotEqualTo(RangeState.SERVING);
   }
 
   private void damageFile(String path, Damage damage) throws IOException {
