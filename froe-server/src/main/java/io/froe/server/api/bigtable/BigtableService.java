@@ -190,8 +190,9 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
     if (!checkTarget(request.getTableName(), viewName, observer)) {
       return;
     }
-    setCancelHandler(observer, () -> {});
-    RowKeySamples.collectSamples(dispatcher, request, deadlines.computeDeadline())
+    RequestGroup requests = new RequestGroup();
+    setCancelHandler(observer, requests::cancelRequests);
+    RowKeySamples.collectSamples(dispatcher, request, deadlines.computeDeadline(), requests)
         .whenComplete(
             (samples, failure) -> {
               if (failure != null) {

@@ -15,10 +15,7 @@ import io.froe.transport.CallerConfirmer;
 import io.froe.transport.CallerLease;
 import io.grpc.Context;
 import io.grpc.Status;
-import java.util.Queue;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +57,7 @@ public final class RowDropper {
             .setStartKey(prefix)
             .setEndKey(RowKeys.getPrefixEnd(prefix))
             .build();
-    Context.current().addListener(context -> execution.cancelRequests(), Runnable::run);
+    Context.current().addListener(context -> execution.requests.cancelRequests(), Runnable::run);
     return execution
         .dropInCurrentTable(interval)
         .exceptionallyCompose(
@@ -73,8 +70,7 @@ public final class RowDropper {
     private final LongSupplier deadlineSupplier;
     private final AtomicBoolean hasDroppedRows = new AtomicBoolean();
     private final @Nullable CallerLease callerLease = CallerConfirmer.findLease();
-    private final Queue<CompletableFuture<?>> pendingRequests = new ConcurrentLinkedQueue<>();
-    private volatile boolean isCancelled;
+    private final RequestGroup requests = new RequestGroup();
 
     Execution(String tableName, LongSupplier deadlineSupplier) {
       this.tableName = tableName;
@@ -93,14 +89,9 @@ public final class RowDropper {
                           table, interval, part -> dropInterval(table.getTable().getId(), part))
                       .exceptionallyCompose(
                           failure ->
-                              isReplaced(table) && !hasDroppedRows.get() && !isCancelled
+                              isReplaced(table) && !hasDroppedRows.get() && !requests.isCancelled()
                                   ? dropInCurrentTable(interval)
                                   : CompletableFuture.failedFuture(failure)));
-    }
-
-    void cancelRequests() {
-      isCancelled = true;
-      pendingRequests.forEach(request -> request.cancel(false));
     }
 
     private boolean isReplaced(TableRoutes table) {
@@ -109,26 +100,19 @@ public final class RowDropper {
     }
 
     private CompletableFuture<ByteString> dropInterval(long tableId, KeyInterval interval) {
-      if (isCancelled) {
-        return CompletableFuture.failedFuture(new CancellationException());
-      }
-      CompletableFuture<RangeResponse> request =
-          dispatcher.executeRequest(
-              RangeRequest.newBuilder()
-                  .setTableName(tableName)
-                  .setTableId(tableId)
-                  .setDropRows(interval)
-                  .build(),
-              deadlineSupplier.getAsLong(),
-              callerLease);
-      pendingRequests.add(request);
-      if (isCancelled) {
-        request.cancel(false);
-      }
-      return request
+      return requests
+          .startRequest(
+              () ->
+                  dispatcher.executeRequest(
+                      RangeRequest.newBuilder()
+                          .setTableName(tableName)
+                          .setTableId(tableId)
+                          .setDropRows(interval)
+                          .build(),
+                      deadlineSupplier.getAsLong(),
+                      callerLease))
           .whenComplete(
               (response, failure) -> {
-                pendingRequests.removeIf(CompletableFuture::isDone);
                 if (failure == null
                     || (Failures.unwrapFailure(failure) instanceof FroeException exception
                         && exception.isOutcomeUnknown())) {

@@ -25,7 +25,10 @@ final class RowKeySamples {
   private RowKeySamples() {}
 
   static CompletableFuture<List<SampleRowKeysResponse>> collectSamples(
-      Dispatcher dispatcher, SampleRowKeysRequest request, long deadlineNanos) {
+      Dispatcher dispatcher,
+      SampleRowKeysRequest request,
+      long deadlineNanos,
+      RequestGroup requests) {
     RowRange bounds = request.getRowRange();
     KeyInterval interval =
         KeyInterval.newBuilder()
@@ -37,8 +40,11 @@ final class RowKeySamples {
         new ConcurrentSkipListMap<>(RowKeys::compareKeys);
     RangeFanOut.RequestSender sender =
         part ->
-            dispatcher
-                .executeRequest(createSizeRequest(request.getTableName(), part), deadlineNanos)
+            requests
+                .startRequest(
+                    () ->
+                        dispatcher.executeRequest(
+                            createSizeRequest(request.getTableName(), part), deadlineNanos))
                 .thenApply(
                     response -> {
                       IntervalSize size = response.getSize();
