@@ -92,20 +92,13 @@ public final class FroeClient implements AutoCloseable {
     SystemEnvironment environment = SystemEnvironment.createEmbedded();
     GrpcTransport transport = GrpcTransport.create(settings);
     return create(
-        environment,
-        settings,
-        transport,
-        endpoints,
-        () -> {
-          transport.close();
-          environment.close();
-        });
+        environment, settings, transport, endpoints, transport::close, environment::close);
   }
 
   /** Creates a client that uses, and does not close, {@code environment} and {@code transport}. */
   public static FroeClient create(
       Environment environment, Settings settings, Transport transport, List<String> endpoints) {
-    return create(environment, settings, transport, endpoints, () -> {});
+    return create(environment, settings, transport, endpoints, () -> {}, () -> {});
   }
 
   private static FroeClient create(
@@ -113,7 +106,8 @@ public final class FroeClient implements AutoCloseable {
       Settings settings,
       Transport processTransport,
       List<String> endpoints,
-      Runnable closeResources) {
+      Runnable closeTransport,
+      Runnable closeEnvironment) {
     Transport transport = new ClusterTransport(processTransport);
     RoutingTable routingTable = new RoutingTable();
     RoutingPoller poller =
@@ -143,8 +137,10 @@ public final class FroeClient implements AutoCloseable {
         () -> {
           poller.close();
           anyServerCaller.close();
-          dispatcher.close();
-          closeResources.run();
+          CompletableFuture<Void> lastCallEnd = new CompletableFuture<>();
+          dispatcher.close(() -> lastCallEnd.complete(null));
+          closeTransport.run();
+          lastCallEnd.thenRun(closeEnvironment);
         },
         settings.get(ClientSettings.TIMEOUT));
   }
@@ -285,7 +281,10 @@ public final class FroeClient implements AutoCloseable {
     return anyServerCaller.startCall(method, request, isIdempotent, computeDeadline());
   }
 
-  /** Fails the calls that have not completed, and releases the connections. */
+  /**
+   * Fails the calls that have not completed, and releases the connections. A write that was sent
+   * fails only when its attempt has expired, so that it cannot follow a later one.
+   */
   @Override
   public void close() {
     closeAction.run();

@@ -1,11 +1,11 @@
 package io.froe.transport;
 
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The evidence that the client of one connection still waits for its open calls.

@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import io.froe.protocol.AttemptValidity;
-import io.froe.transport.CallerLease;
 import java.time.Duration;
 import java.util.List;
 

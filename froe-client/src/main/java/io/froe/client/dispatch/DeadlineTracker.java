@@ -20,6 +20,7 @@ final class DeadlineTracker {
   private boolean isSweepScheduled;
   private long sweepNanos;
   private boolean isClosed;
+  private @Nullable Runnable closeListener;
 
   DeadlineTracker(Environment environment) {
     this.environment = environment;
@@ -53,6 +54,10 @@ final class DeadlineTracker {
     }
     call.previous = null;
     call.next = null;
+    if (head == null && closeListener != null) {
+      environment.schedule(Duration.ZERO, closeListener);
+      closeListener = null;
+    }
   }
 
   /** Runs {@code task} at the monotonic time {@code nanos}, or at once if that has passed. */
@@ -65,8 +70,12 @@ final class DeadlineTracker {
     }
   }
 
-  /** Aborts all calls. */
-  void close(String cause) {
+  synchronized boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Aborts all calls, and runs {@code listener} once none of them needs a timer. */
+  void close(String cause, Runnable listener) {
     List<Call> calls = new ArrayList<>();
     synchronized (this) {
       isClosed = true;
@@ -75,6 +84,13 @@ final class DeadlineTracker {
       }
     }
     calls.forEach(call -> call.abortOperations(cause));
+    synchronized (this) {
+      if (head != null) {
+        closeListener = listener;
+        return;
+      }
+    }
+    listener.run();
   }
 
   private void scheduleSweep(long nanos) {

@@ -1,11 +1,11 @@
 package io.froe.client.dispatch;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.froe.transport.CallerLease;
-import io.froe.runtime.Environment;
 import io.froe.protocol.Deferral;
+import io.froe.runtime.Environment;
+import io.froe.transport.CallerLease;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the sender keeps of an owner's deferrals of one write.
@@ -34,7 +34,9 @@ record DeferredWrite(long ownerIncarnation, Deferral times, long receiptNanos) {
     return lease == null || lease.getConfirmedNanos() - receiptNanos >= 0;
   }
 
-  /** Returns a future that completes when the write may be sent again; never if its caller is gone. */
+  /**
+   * Returns a future that completes when the write may be sent again; never if its caller is gone.
+   */
   CompletableFuture<Void> awaitResend(Environment environment, @Nullable CallerLease lease) {
     long waitNanos = times.getRejectionNanos() - times.getArrivalNanos();
     long delayNanos = Math.min(waitNanos / DELAY_DIVISOR, MAX_DELAY_NANOS);

@@ -217,7 +217,12 @@ public final class Dispatcher implements AutoCloseable {
   /** Fails every call that has not completed. */
   @Override
   public void close() {
-    deadlineTracker.close(CLOSED_MESSAGE);
+    close(() -> {});
+  }
+
+  /** Closes, and runs {@code listener} once the environment's timers are no longer needed. */
+  public void close(Runnable listener) {
+    deadlineTracker.close(CLOSED_MESSAGE, listener);
   }
 
   private void startCall(Call call, List<? extends Operation> operations) {
@@ -309,7 +314,8 @@ public final class Dispatcher implements AutoCloseable {
       return null;
     }
     if (operation.deferral != null && !operation.deferral.isConfirmedBy(call.callerLease)) {
-      holdQueue.holdOperation(operation, Trigger.DEFERRAL, "the client has not acknowledged a ping");
+      holdQueue.holdOperation(
+          operation, Trigger.DEFERRAL, "the client has not acknowledged a ping");
       return null;
     }
     Destination destination = findDestination(route.getOwner());
@@ -359,7 +365,8 @@ public final class Dispatcher implements AutoCloseable {
         reason == Rejection.Reason.OUTCOME_UNKNOWN || reason == Rejection.Reason.UNRECOGNIZED;
     Trigger trigger =
         switch (reason) {
-          case AWAITING_REPLAY -> Trigger.REPLAY_END;
+          case AWAITING_REPLAY ->
+              rejection.getIsWritePaused() ? Trigger.PAUSE_END : Trigger.REPLAY_END;
           case WRONG_OWNER -> Trigger.BACKOFF;
           default -> rejection.hasDeferral() ? Trigger.DEFERRAL : Trigger.SERVER_BACKOFF;
         };

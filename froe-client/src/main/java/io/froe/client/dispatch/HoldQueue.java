@@ -1,13 +1,14 @@
 package io.froe.client.dispatch;
 
 import static java.util.Objects.requireNonNull;
-import io.froe.runtime.Cancellable;
-import io.froe.transport.CallerLease;
+
 import com.google.common.collect.Lists;
 import com.google.rpc.Code;
 import io.froe.protocol.RangeRoute;
 import io.froe.runtime.Backoff;
+import io.froe.runtime.Cancellable;
 import io.froe.runtime.Environment;
+import io.froe.transport.CallerLease;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -44,6 +45,8 @@ final class HoldQueue {
     /** Nothing else can help, but the group wakes at intervals to drop aborted operations. */
     ROUTE_CHANGE,
     REPLAY_END,
+    /** A serving range accepts writes again. */
+    PAUSE_END,
     BACKOFF,
     /** A backoff that all ranges of a server share, so that a failed batch is resent as one. */
     SERVER_BACKOFF,
@@ -149,15 +152,19 @@ final class HoldQueue {
       return heldDeferredBytes < limitBytes;
     }
     return operation.isWrite()
-        ? trigger == Trigger.BACKOFF && heldMovingWriteBytes < limitBytes / RESERVE_DIVISOR
+        ? isMoving(trigger) && heldMovingWriteBytes < limitBytes / RESERVE_DIVISOR
         : heldReadBytes < limitBytes / RESERVE_DIVISOR;
+  }
+
+  private static boolean isMoving(Trigger trigger) {
+    return trigger == Trigger.BACKOFF || trigger == Trigger.PAUSE_END;
   }
 
   private void addBytes(Operation operation, Trigger trigger, long bytes) {
     heldBytes += bytes;
     if (!operation.isWrite()) {
       heldReadBytes += bytes;
-    } else if (trigger == Trigger.BACKOFF) {
+    } else if (isMoving(trigger)) {
       heldMovingWriteBytes += bytes;
     } else if (trigger == Trigger.DEFERRAL) {
       heldDeferredBytes += bytes;
@@ -165,13 +172,18 @@ final class HoldQueue {
   }
 
   private CompletableFuture<?> startTrigger(
-      GroupKey key, RangeRoute route, int retryCount, @Nullable DeferredWrite deferral, boolean isRouteStale) {
+      GroupKey key,
+      RangeRoute route,
+      int retryCount,
+      @Nullable DeferredWrite deferral,
+      boolean isRouteStale) {
     if (isRouteStale) {
       return environment.createDelay(Duration.ZERO);
     }
     return switch (key.trigger) {
       case DEFERRAL -> {
-        CompletableFuture<Void> resend = requireNonNull(deferral).awaitResend(environment, key.lease);
+        CompletableFuture<Void> resend =
+            requireNonNull(deferral).awaitResend(environment, key.lease);
         Cancellable timer = environment.schedule(POLL_TIMEOUT, () -> resend.complete(null));
         yield resend.thenRun(timer::cancel);
       }
@@ -180,7 +192,7 @@ final class HoldQueue {
           environment.createDelay(
               Backoff.computeDelay(environment, MIN_BACKOFF, MAX_BACKOFF, retryCount));
       // The delay prevents a busy loop with an owner that answers the poll at once.
-      case REPLAY_END ->
+      case REPLAY_END, PAUSE_END ->
           CompletableFuture.allOf(
               dispatcher.awaitRange(route, POLL_TIMEOUT), environment.createDelay(MIN_BACKOFF));
     };
@@ -190,7 +202,9 @@ final class HoldQueue {
     RangeRoute route = dispatcher.findRoute(operation);
     return !key.equals(
         GroupKey.create(
-            operation.getCall(), route == null ? RangeRoute.getDefaultInstance() : route, key.trigger));
+            operation.getCall(),
+            route == null ? RangeRoute.getDefaultInstance() : route,
+            key.trigger));
   }
 
   @SuppressWarnings("ReferenceEquality")

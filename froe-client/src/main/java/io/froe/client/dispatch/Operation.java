@@ -41,7 +41,7 @@ abstract class Operation {
   long extensionNanos;
 
   /** The monotonic time from which the owner refuses the current attempt of a write. */
-  long attemptExpiryNanos;
+  volatile long attemptExpiryNanos;
 
   @Nullable DeferredWrite deferral;
   @Nullable Long tableMissingSinceNanos;
@@ -180,10 +180,23 @@ abstract class Operation {
       return;
     }
     boolean isUnknown = hasUnknownAttempt || (previousState == SENT && isWrite());
-    deliverFailure(
+    Status status =
         Status.newBuilder()
             .setCode(isUnknown ? Code.UNKNOWN_VALUE : code)
             .setMessage(isUnknown ? "the write may have been applied; " + message : message)
-            .build());
+            .build();
+    DeadlineTracker tracker = getCall().deadlineTracker;
+    if (isUnknown && tracker.isClosed()) {
+      // Unlike a deadline, a close does not make the attempts expire.
+      boolean isLatest = !hasUnknownAttempt || attemptExpiryNanos - unknownAttemptsExpiryNanos > 0;
+      tracker.runAt(
+          isLatest ? attemptExpiryNanos : unknownAttemptsExpiryNanos,
+          () -> {
+            deliverFailure(status);
+            getCall().flushResults();
+          });
+    } else {
+      deliverFailure(status);
+    }
   }
 }

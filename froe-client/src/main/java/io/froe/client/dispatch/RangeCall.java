@@ -79,7 +79,11 @@ final class RangeCall extends Call {
         attempt.setValidity(validities.startRequest(this, nowNanos));
       }
       if (tokenBlock != null) {
-        attempt.setToken(tokenBlock.startRun(tokenIndex).addEpochs(tokenEpoch).setIsFirstAttempt(!hasUnknownAttempt()));
+        attempt.setToken(
+            tokenBlock
+                .startRun(tokenIndex)
+                .addEpochs(tokenEpoch)
+                .setIsFirstAttempt(!hasUnknownAttempt()));
       }
       if (message.getScan().getIsReversed()) {
         attempt.setRangeKey(route.getStartKey());

@@ -80,6 +80,19 @@ public final class CompactCellReader {
     remainingCellCount = getMaxCellCount(rowKeyLength, length);
   }
 
+  /** Returns whether the cells are those of more than {@code entryCount} entries. */
+  public boolean exceedsEntryCount(long entryCount) {
+    int offset = 0;
+    for (long index = 0; index < entryCount; index++) {
+      if (offset + Short.BYTES > compactCells.size()) {
+        return false;
+      }
+      offset +=
+          Short.BYTES + toLength(compactCells.byteAt(offset), compactCells.byteAt(offset + 1));
+    }
+    return offset < compactCells.size();
+  }
+
   /** Returns whether the current entry has a cell after the current one. */
   public boolean hasNextCell() {
     return position < length;

@@ -28,8 +28,13 @@ import com.google.bigtable.v2.SampleRowKeysRequest;
 import com.google.bigtable.v2.SampleRowKeysResponse;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Timestamp;
+import io.froe.client.dispatch.Dispatcher;
 import io.froe.client.routing.RoutingTable;
+import io.froe.protocol.DirectServiceGrpc;
 import io.froe.protocol.RoutingUpdate;
+import io.froe.protocol.WriteRowsRequest;
+import io.froe.protocol.WriteRowsResponse;
+import io.froe.protocol.cells.CompactCellWriter;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryUse;
 import io.froe.server.api.bigtable.RowDropper;
@@ -497,6 +502,45 @@ final class BigtableServiceTest {
                     cluster.servers.get(0).dataApi.getRowDropper().dropRows(request)))
         .hasMessageStartingWith("UNKNOWN: only some ranges");
     assertThat(cluster.network.getCallCount("DropRows")).isEqualTo(1);
+  }
+
+  @Test
+  void releasesTheRequestsOfACancelledSampleRowKeys() {
+    cluster.assignRange(1, 1, /* isRecovering= */ true);
+    SampleRowKeysRequest request = SampleRowKeysRequest.newBuilder().setTableName(TABLE).build();
+    RecordedCall<?> call = startCall(BigtableGrpc.getSampleRowKeysMethod(), request, 1);
+    cluster.simulation.runFor(ofMillis(200));
+    Dispatcher dispatcher = cluster.servers.get(0).dataApi.getDispatcher();
+    assertThat(dispatcher.getHeldBytes()).isPositive();
+
+    call.clientCall.cancel("test", null);
+    cluster.simulation.runFor(ofMillis(3500));
+
+    assertThat(dispatcher.getHeldBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesADirectBatchWhoseCellsOrTokensDoNotMatchItsEntries(boolean hasSurplusCells) {
+    WriteRowsRequest.Builder request = WriteRowsRequest.newBuilder().setTableName(TABLE);
+    CompactCellWriter cells = new CompactCellWriter(2);
+    createBatch(List.of("a", "b"))
+        .getEntriesList()
+        .forEach(entry -> request.addEntries(cells.addEntry(entry)));
+    request.setCompactCells(cells.getCells());
+    if (hasSurplusCells) {
+      request.removeEntries(0);
+    } else {
+      request.addTokensBuilder().addEpochs(1);
+    }
+
+    WriteRowsResponse response =
+        executeCall(DirectServiceGrpc.getWriteRowsMethod(), request.build()).getValues().get(0);
+
+    assertThat(response.getRejectedList())
+        .extracting(rejected -> rejected.getRejection().getCode())
+        .containsExactly(Status.Code.INVALID_ARGUMENT.value());
+    assertThat(countCells()).isZero();
   }
 
   @Test

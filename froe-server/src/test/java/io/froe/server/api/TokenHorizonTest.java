@@ -1,6 +1,5 @@
 package io.froe.server.api;
 
-import org.junit.jupiter.api.Test;
 import static io.froe.server.api.ApiCluster.createAppend;
 import static io.froe.server.api.ApiCluster.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -68,6 +68,9 @@ final class TokenHorizonTest {
 
   private static FroeClient createClient(ApiCluster cluster, SimulatedProcess process) {
     return FroeClient.create(
-        process, Settings.DEFAULTS, cluster.network.connect(process), List.of(ApiCluster.getEndpoint(0)));
+        process,
+        Settings.DEFAULTS,
+        cluster.network.connect(process),
+        List.of(ApiCluster.getEndpoint(0)));
   }
 }

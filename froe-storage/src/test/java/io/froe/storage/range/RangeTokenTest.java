@@ -37,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RangeTokenTest extends RangeTestBase {
   /** What happens to a range between a write and its retry. */
@@ -283,7 +282,8 @@ class RangeTokenTest extends RangeTestBase {
 
   @ParameterizedTest
   @EnumSource
-  void acceptsNewTokensAfterClocksThatWereAheadAreCorrected(Transition transition) throws Exception {
+  void acceptsNewTokensAfterClocksThatWereAheadAreCorrected(Transition transition)
+      throws Exception {
     fixture.setSetting(RangeSettings.TOKEN_WINDOW, "10s");
     Range range = fixture.createRange();
     fixture.getOwner(range).process.setClockOffset(Duration.ofMinutes(1));

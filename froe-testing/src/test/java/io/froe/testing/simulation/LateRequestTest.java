@@ -1,10 +1,5 @@
 package io.froe.testing.simulation;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import io.grpc.Channel;
-import io.froe.transport.UnaryCalls;
-import io.froe.transport.Transport;
 import static com.google.common.base.Preconditions.checkState;
 import static io.froe.testing.simulation.AgedTable.FAMILY;
 import static io.froe.testing.simulation.AgedTable.NAME;
@@ -23,18 +18,25 @@ import com.google.bigtable.v2.CheckAndMutateRowRequest;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.Mutation;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import io.froe.client.FroeClient;
 import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.DirectServiceGrpc;
 import io.froe.protocol.FenceServerRequest;
+import io.froe.protocol.WriteRowsRequest;
 import io.froe.simulation.LinkQuality;
 import io.froe.simulation.NetworkFault;
 import io.froe.simulation.SimulatedNetwork;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.Simulation;
+import io.froe.transport.Transport;
+import io.froe.transport.UnaryCalls;
 import io.grpc.CallOptions;
+import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.Status.Code;
 import io.grpc.stub.ClientCalls;
@@ -174,7 +176,8 @@ final class LateRequestTest {
   @Test
   void ignoresUnexpiredPutAfterALaterDropOfItsRow() throws IOException {
     network.blockLink("server-1", "server-0");
-    var unused = table.startCall("server-1", BigtableGrpc.getMutateRowMethod(), createPut(), TIMEOUT);
+    var unused =
+        table.startCall("server-1", BigtableGrpc.getMutateRowMethod(), createPut(), TIMEOUT);
     simulation.runFor(SHORT_DELAY);
     network.resetConnections(CLIENT_HOST);
     simulation.await(startDeletion(Deletion.DROP_ROW_RANGE, "server-2", TIMEOUT));
@@ -313,6 +316,38 @@ final class LateRequestTest {
             () ->
                 simulation.await(cluster.getClient().withTimeout(TIMEOUT).mutateRow(ROW_DELETION)))
         .hasMessageStartingWith("UNKNOWN");
+
+    assertLaterWriteSurvives(network::healAllLinks);
+  }
+
+  /** That client sends no validity, and cancels its RPC only at the attempt's own timeout. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-released-client-writes-late.md",
+      withExceptions = AssertionError.class)
+  void ignoresWriteOfReleasedFroeClientAfterItsTimeout() throws IOException {
+    WriteRowsRequest.Builder attempt = WriteRowsRequest.newBuilder().setTableName(NAME);
+    attempt.addEntriesBuilder().setRowKey(ROW_KEY).addMutations(DELETION);
+    network.blockLink(CLIENT_HOST, "server-0");
+    var unused =
+        table.startCall(
+            "server-0",
+            DirectServiceGrpc.getWriteRowsMethod(),
+            attempt.build(),
+            Duration.ofSeconds(10));
+    simulation.runFor(TIMEOUT);
+
+    assertLaterWriteSurvives(network::healAllLinks);
+  }
+
+  @Test
+  void ignoresWriteOfFroeClientAfterItsClose() throws IOException {
+    simulation.await(cluster.getClient().mutateRow(ROW_DELETION));
+    network.blockLink(CLIENT_HOST, "server-0");
+    CompletableFuture<?> write = cluster.getClient().mutateRow(ROW_DELETION);
+    simulation.runFor(SHORT_DELAY);
+    cluster.getClient().close();
+    assertThatThrownBy(() -> simulation.await(write)).hasMessageStartingWith("UNKNOWN");
 
     assertLaterWriteSurvives(network::healAllLinks);
   }

@@ -7,6 +7,7 @@ import io.froe.protocol.AcceptTimeRequest;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.TimeReport;
 import io.froe.simulation.Simulation;
+import io.froe.storage.range.context.RangeSettings;
 import io.grpc.Status.Code;
 import java.io.IOException;
 import java.time.Duration;
@@ -76,6 +77,8 @@ final class RetentionTimeTest {
                 AdminServiceGrpc.getAcceptTimeMethod(),
                 AcceptTimeRequest.newBuilder().setIsConfirmed(true).build());
     simulation.runFor(Duration.ofSeconds(1));
+    // Until then, a file without cells would keep the digests of the writes.
+    simulation.runFor(cluster.getSettings().get(RangeSettings.TOKEN_WINDOW));
     table.compactRanges();
 
     assertThat(report.getClusterTimeMicros() - report.getRetentionTimeMicros())

@@ -1,15 +1,15 @@
 package io.froe.server.api.direct;
 
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
-import io.froe.protocol.Rejection;
-import io.froe.protocol.Deferral;
 import io.froe.client.routing.RoutingTable;
 import io.froe.protocol.AttemptValidity;
+import io.froe.protocol.Deferral;
+import io.froe.protocol.Rejection;
 import io.froe.runtime.Environment;
 import io.froe.storage.range.state.CommitCondition;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the {@link AttemptValidity} of one request. Not thread-safe. */
 final class AttemptCondition implements CommitCondition {

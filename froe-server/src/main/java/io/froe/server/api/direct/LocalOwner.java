@@ -279,10 +279,7 @@ public final class LocalOwner implements OwnerConnection {
         /* allowsLargeRows= */ true,
         budget ->
             range
-                .dropRows(
-                    interval.getStartKey(),
-                    KeyIntervals.getEndKey(interval),
-                    condition)
+                .dropRows(interval.getStartKey(), KeyIntervals.getEndKey(interval), condition)
                 .thenApply(unused -> response)
                 .exceptionally(Rejections::createLateResponse));
   }

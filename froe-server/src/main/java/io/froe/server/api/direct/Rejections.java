@@ -1,8 +1,9 @@
 package io.froe.server.api.direct;
 
-import io.froe.protocol.Deferral;
 import com.google.rpc.Code;
+import io.froe.protocol.Deferral;
 import io.froe.protocol.RangeResponse;
+import io.froe.protocol.RangeState;
 import io.froe.protocol.Rejection;
 import io.froe.runtime.Failures;
 import io.froe.storage.edit.ExpiredTokenException;
@@ -25,6 +26,11 @@ final class Rejections {
           "the range is moving to another server, or its table is being changed");
   static final Rejection AWAITING_REPLAY =
       createRejection(Rejection.Reason.AWAITING_REPLAY, "the range is recovering");
+  private static final Rejection WRITE_PAUSED =
+      AWAITING_REPLAY.toBuilder()
+          .setIsWritePaused(true)
+          .setMessage("the range is about to move, or another write has reserved the row")
+          .build();
 
   static final Rejection EXPIRED =
       createRejection(
@@ -50,9 +56,9 @@ final class Rejections {
     return createRejection(Rejection.Reason.PERMANENT, message).toBuilder().setCode(code).build();
   }
 
-  static Rejection convertOutcome(WriteOutcome outcome) {
+  static Rejection convertOutcome(WriteOutcome outcome, RangeState rangeState) {
     return switch (outcome) {
-      case NOT_READY -> AWAITING_REPLAY;
+      case NOT_READY -> rangeState == RangeState.SERVING ? WRITE_PAUSED : AWAITING_REPLAY;
       case EXPIRED -> EXPIRED;
       case DEFERRED -> DEFERRED;
       case TIME_UNCONFIRMED ->
@@ -76,7 +82,7 @@ final class Rejections {
   /** Converts an exception that a call to a range threw. */
   static Rejection convertException(Exception exception, boolean isWrite) {
     if (exception instanceof RangeUnavailableException unavailable) {
-      return convertOutcome(unavailable.getOutcome());
+      return convertOutcome(unavailable.getOutcome(), unavailable.getRangeState());
     }
     if (exception instanceof ExpiredTokenException expired) {
       return createUnavailable(getMessage(expired)).toBuilder()

@@ -3,6 +3,7 @@ package io.froe.server.api.direct;
 import static java.util.Objects.requireNonNull;
 
 import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.rpc.Code;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.RejectedEntries;
@@ -66,6 +67,13 @@ final class WriteRowsHandler {
     if (table == null) {
       return CompletableFuture.completedFuture(rejectRemainingEntries(Rejections.WRONG_OWNER));
     }
+    if (!hasConsistentCounts(request)) {
+      return CompletableFuture.completedFuture(
+          rejectRemainingEntries(
+              Rejections.createPermanent(
+                  Code.INVALID_ARGUMENT_VALUE,
+                  "tokens or compact_cells do not match entryCount=" + entryCount)));
+    }
     host.getRangeContext().getMemoryPool().getPacer().recordRequest(table.getTableId());
     MultiRangeWriter batch = new MultiRangeWriter(host.getRangeContext());
     Iterator<TokenRun> runs = request.getTokensList().iterator();
@@ -79,7 +87,8 @@ final class WriteRowsHandler {
       }
       condition.selectEntry(index);
       condition.setFirstAttempt(
-          run.getIsFirstAttempt() && request.getEntries(index).getIdempotency().getToken().isEmpty());
+          run.getIsFirstAttempt()
+              && request.getEntries(index).getIdempotency().getToken().isEmpty());
       WriteToken token = WriteTokens.findToken(run, index - runStartIndex);
       Rejection rejection = addEntry(batch, table, request, index, cells, token);
       if (rejection != null) {
@@ -105,6 +114,20 @@ final class WriteRowsHandler {
       }
     }
     return createResponse();
+  }
+
+  /** Otherwise an entry could get the cells or the token of another. */
+  private boolean hasConsistentCounts(WriteRowsRequest request) {
+    int tokenCount = 0;
+    for (int index = 0; index < request.getTokensCount(); index++) {
+      tokenCount += request.getTokens(index).getEpochsCount();
+    }
+    int compactCount = 0;
+    for (int index = 0; index < entryCount; index++) {
+      compactCount += request.getEntries(index).getMutationsCount() == 0 ? 1 : 0;
+    }
+    return (request.getTokensCount() == 0 || tokenCount == entryCount)
+        && !new CompactCellReader(request.getCompactCells()).exceedsEntryCount(compactCount);
   }
 
   /** A permanent rejection depends on the schema, which is outdated if this server is fenced. */
@@ -160,7 +183,9 @@ final class WriteRowsHandler {
                 token,
                 digest,
                 condition);
-        return outcome == WriteOutcome.ACCEPTED ? null : Rejections.convertOutcome(outcome);
+        return outcome == WriteOutcome.ACCEPTED
+            ? null
+            : Rejections.convertOutcome(outcome, range.getState());
       } catch (AmbiguousRetryException e) {
         retriesByIndex.put(index, resolveRetry(range, entry, requireNonNull(token), digest));
         return null;
@@ -232,7 +257,8 @@ final class WriteRowsHandler {
   private WriteRowsResponse createResponse() {
     WriteRowsResponse.Builder response = WriteRowsResponse.newBuilder();
     for (RejectedEntries.Builder entries : entriesByRejection.values()) {
-      response.addRejected(entries.setRejection(condition.addDeferralTimes(entries.getRejection())));
+      response.addRejected(
+          entries.setRejection(condition.addDeferralTimes(entries.getRejection())));
     }
     return response.build();
   }

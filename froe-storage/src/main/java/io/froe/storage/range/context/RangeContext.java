@@ -70,7 +70,8 @@ public final class RangeContext {
     tokenMemory = new TokenMemory(memory.getBudget(MemoryUse.TOKENS));
     tokenExpirer =
         new TokenExpirer(environment, tokenMemory, settings.get(RangeSettings.TOKEN_WINDOW));
-    rowWriteTimes = new RowWriteTimes(environment.getMonotonicNanos(), memory.getPlan().getHeapBytes());
+    rowWriteTimes =
+        new RowWriteTimes(environment.getMonotonicNanos(), memory.getPlan().getHeapBytes());
     maxEarlyWriteBytes =
         settings.get(RangeSettings.EARLY_WRITES)
             ? Math.min(settings.get(LogSettings.FILE_SIZE), earlyWriteBudget.getMaxBytes())

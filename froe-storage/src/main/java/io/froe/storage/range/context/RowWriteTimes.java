@@ -1,9 +1,9 @@
 package io.froe.storage.range.context;
 
-import java.util.function.Supplier;
-import java.util.concurrent.atomic.AtomicLongArray;
-import com.google.common.primitives.Longs;
 import com.google.common.base.Suppliers;
+import com.google.common.primitives.Longs;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Supplier;
 
 /**
  * For each row of a server, an upper bound on a monotonic time that only grows.
@@ -23,8 +23,10 @@ public final class RowWriteTimes {
 
   RowWriteTimes(long originNanos, long heapBytes) {
     this.originNanos = originNanos;
-    long slotCount = Longs.constrainToRange(heapBytes / HEAP_BYTES_PER_SLOT, 1, 1 << MAX_INDEX_BITS);
-    slotSupplier = Suppliers.memoize(() -> new AtomicLongArray((int) Long.highestOneBit(slotCount)));
+    long slotCount =
+        Longs.constrainToRange(heapBytes / HEAP_BYTES_PER_SLOT, 1, 1 << MAX_INDEX_BITS);
+    slotSupplier =
+        Suppliers.memoize(() -> new AtomicLongArray((int) Long.highestOneBit(slotCount)));
   }
 
   public void raiseTime(long rowHash, long nanos) {

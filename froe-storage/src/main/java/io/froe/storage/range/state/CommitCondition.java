@@ -1,6 +1,7 @@
 package io.froe.storage.range.state;
 
 import java.util.OptionalLong;
+
 /** What a range checks under its lock, immediately before it applies a request's edit. */
 public interface CommitCondition {
   CommitCondition NONE = () -> true;

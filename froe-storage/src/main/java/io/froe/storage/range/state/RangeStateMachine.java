@@ -197,7 +197,8 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
         return new TransactionStart.RowReserved(reservation);
       }
       // Any write of the row before the commit invalidates the transaction.
-      checkAdmitted(WriteOrder.hashRow(rowKey.toByteArray(), 0, rowKey.size()), workspace.condition);
+      checkAdmitted(
+          WriteOrder.hashRow(rowKey.toByteArray(), 0, rowKey.size()), workspace.condition);
       RowTransaction transaction =
           new RowTransaction(
               rowKey,

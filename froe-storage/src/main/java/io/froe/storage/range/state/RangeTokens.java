@@ -95,7 +95,8 @@ public final class RangeTokens {
    *
    * @throws InvalidRequestException if the table has forgotten the answer, or cannot grow
    */
-  @Nullable ByteString findResult(WriteToken token, CommitCondition attempt) throws InvalidRequestException {
+  @Nullable ByteString findResult(WriteToken token, CommitCondition attempt)
+      throws InvalidRequestException {
     TokenTable.Status status = getStatus(token, attempt);
     if (status == TokenTable.Status.APPLIED) {
       context.getEnvironment().reachProbe("token.duplicate");

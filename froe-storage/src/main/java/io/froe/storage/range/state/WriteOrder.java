@@ -1,13 +1,13 @@
 package io.froe.storage.range.state;
 
-import java.util.OptionalLong;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.time.Duration;
-import io.froe.storage.range.context.RowWriteTimes;
-import io.froe.runtime.Environment;
-import com.google.common.primitives.Longs;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
+import io.froe.runtime.Environment;
+import io.froe.storage.range.context.RowWriteTimes;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.OptionalLong;
 
 /**
  * Keeps a write whose call has ended from following a write that began after that end.
@@ -15,8 +15,8 @@ import com.google.common.hash.Hashing;
  * <p>Safety: a write is admitted only if its caller still waited when each applied write of its row
  * first arrived. Otherwise it is deferred, and its sender confirms the caller and sends it again.
  *
- * <p>Progress: a deferred write reserves its row against writes that first arrive later, so its next
- * confirmation is recent enough. A drop of rows counts as a write of every row. All times are
+ * <p>Progress: a deferred write reserves its row against writes that first arrive later, so its
+ * next confirmation is recent enough. A drop of rows counts as a write of every row. All times are
  * monotonic. Guarded by the range lock.
  */
 final class WriteOrder {
