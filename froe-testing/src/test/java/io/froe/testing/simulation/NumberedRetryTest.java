@@ -152,6 +152,19 @@ final class NumberedRetryTest {
     assertThat(readValues()).containsExactly("value");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-node-shared-options-restore-deleted.md",
+      withExceptions = AssertionError.class)
+  void restoresNoDeletedValueForANodeRetryThatIsNumberedZero() throws IOException {
+    startCluster();
+    clientHeader = NODE_CLIENT;
+    checkState(write(0, createPut(0, "value")) == Code.OK && write(0, DELETE_ROW) == Code.OK);
+    var unused = write(0, createPut(0, "value"));
+
+    assertThat(readValues()).isEmpty();
+  }
+
   private void startCluster() throws IOException {
     startCluster("balancer.enabled", "false");
   }
