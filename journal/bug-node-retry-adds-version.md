@@ -1,6 +1,6 @@
 # One call of Google's Node client can store its value as two versions
 
-**Found by.** The fix of [the overwritten value](bug-retry-restores-overwritten-cell.md), by reasoning; shown in the simulation only.
+**Found by.** The fix of [the overwritten value](bug-retry-restores-overwritten-cell.md), by reasoning; shown with the real client.
 
 **Symptom.** A put without a timestamp loses its response. The column then has the value twice, at the timestamps of both attempts.
 

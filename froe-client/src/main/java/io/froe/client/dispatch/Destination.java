@@ -1,6 +1,7 @@
 package io.froe.client.dispatch;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.rpc.Code;
 import io.froe.protocol.AttemptValidity;
@@ -193,6 +194,10 @@ final class Destination {
   }
 
   private boolean reserveMemory(List<? extends Operation> operations, long bytes) {
+    if (Iterables.all(operations, this::hasDeferred)) {
+      addMemory(bytes); // This buffer has admitted them before, and the hold queue bounds them.
+      return true;
+    }
     long usedBytes;
     synchronized (this) {
       usedBytes = memoryBytes;
@@ -219,6 +224,11 @@ final class Destination {
             + " exceed its share of bufferSize="
             + options.bufferBytes());
     return false;
+  }
+
+  private boolean hasDeferred(Operation operation) {
+    return operation.deferral != null
+        && operation.deferral.ownerIncarnation() == server.getIncarnation();
   }
 
   private synchronized boolean hasReadReserve() {

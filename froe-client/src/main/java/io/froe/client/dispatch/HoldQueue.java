@@ -149,7 +149,7 @@ final class HoldQueue {
   private boolean hasReserve(Operation operation, Trigger trigger) {
     if (trigger == Trigger.DEFERRAL) {
       // These writes have just left a destination's buffer, and return to it in a round trip.
-      return heldDeferredBytes < limitBytes;
+      return heldDeferredBytes < limitBytes + operation.getCall().memoryBytes;
     }
     return operation.isWrite()
         ? isMoving(trigger) && heldMovingWriteBytes < limitBytes / RESERVE_DIVISOR

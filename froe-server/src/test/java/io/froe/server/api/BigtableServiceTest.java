@@ -54,6 +54,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -541,6 +542,18 @@ final class BigtableServiceTest {
         .extracting(rejected -> rejected.getRejection().getCode())
         .containsExactly(Status.Code.INVALID_ARGUMENT.value());
     assertThat(countCells()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "h"})
+  void appliesABatchForOneRowThatExceedsTheHoldBuffer(String rowKey) {
+    MutateRowsRequest batch = createBatch(Collections.nCopies(30_000, rowKey));
+
+    assertThat(formatEntries(executeCall(BigtableGrpc.getMutateRowsMethod(), batch)))
+        .filteredOn(entry -> entry.endsWith(":0"))
+        .size()
+        .isEqualTo(batch.getEntriesCount());
+    assertThat(cluster.simulation.getProbeCount("range.write-deferred")).isPositive();
   }
 
   @Test

@@ -7,7 +7,6 @@ import io.froe.protocol.AcceptTimeRequest;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.TimeReport;
 import io.froe.simulation.Simulation;
-import io.froe.storage.range.context.RangeSettings;
 import io.grpc.Status.Code;
 import java.io.IOException;
 import java.time.Duration;
@@ -77,8 +76,9 @@ final class RetentionTimeTest {
                 AdminServiceGrpc.getAcceptTimeMethod(),
                 AcceptTimeRequest.newBuilder().setIsConfirmed(true).build());
     simulation.runFor(Duration.ofSeconds(1));
-    // Until then, a file without cells would keep the digests of the writes.
-    simulation.runFor(cluster.getSettings().get(RangeSettings.TOKEN_WINDOW));
+    // An open range ignores the jump for its tokens, and would keep a file for them alone.
+    table.moveRange("a", "server-1");
+    table.moveRange("z", "server-0");
     table.compactRanges();
 
     assertThat(report.getClusterTimeMicros() - report.getRetentionTimeMicros())
