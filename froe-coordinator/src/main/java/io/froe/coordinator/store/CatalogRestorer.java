@@ -157,7 +157,9 @@ public final class CatalogRestorer {
     Map<Long, Long> firstNumbersByIncarnation = new TreeMap<>();
     for (FileEntry entry : fileStore.listIfPresent(StorePaths.DATA_ROOT)) {
       long incarnation = StorePaths.parseIncarnation(entry.name()).orElse(0);
-      if (incarnation >= catalog.getNextIncarnation()) {
+      if (incarnation >= catalog.getNextIncarnation()
+          || (catalog.getAllocatedIncarnations().contains(incarnation)
+              && !fileStore.listIfPresent(StorePaths.getDataDirectory(incarnation)).isEmpty())) {
         firstNumbersByIncarnation.put(incarnation, LogFileNames.FIRST_FILE_NUMBER);
       }
     }

@@ -213,15 +213,21 @@ public final class CatalogStore {
 
   /** Returns the ID of the cluster in this file store, which gets one if it has none. */
   public String loadClusterId() throws IOException {
-    List<FileEntry> entries = fileStore.listIfPresent(StorePaths.CLUSTER_ID_ROOT);
-    if (!entries.isEmpty()) {
-      return entries.get(0).name();
+    Optional<String> existingId = findClusterId(fileStore);
+    if (existingId.isPresent()) {
+      return existingId.get();
     }
     String id = CLUSTER_ID_PREFIX + Long.toHexString(environment.nextRandomLong());
     String stagedRoot = createStagingPath();
     fileStore.createDirectories(stagedRoot + "/" + id);
     fileStore.rename(stagedRoot, StorePaths.CLUSTER_ID_ROOT);
     return id;
+  }
+
+  static Optional<String> findClusterId(FileStore fileStore) throws IOException {
+    return fileStore.listIfPresent(StorePaths.CLUSTER_ID_ROOT).stream()
+        .map(FileEntry::name)
+        .findFirst();
   }
 
   private LogWriter createWriter(CatalogDirectory directory, EventLoop loop) throws IOException {

@@ -1,5 +1,10 @@
 package io.froe.coordinator.store;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReadableFile;
@@ -11,6 +16,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -20,6 +26,7 @@ import java.util.stream.Stream;
  */
 public final class LocalMirror {
   private static final String TEMPORARY_NAME = "download.tmp";
+  private static final String CLUSTER_ID_NAME = "cluster-id";
 
   private record LoadedFile(byte[] content) implements ReadableFile {
     @Override
@@ -62,6 +69,9 @@ public final class LocalMirror {
             .map(FileEntry::name)
             .filter(MirrorDirectory::isComplete)
             .toList();
+    if (!copiedNames.containsAll(names)) {
+      recordClusterId(fileStore);
+    }
     long lastIndex = findLastIndex(names, "");
     if (firstSeenIndex < 0) {
       firstSeenIndex = lastIndex;
@@ -92,6 +102,50 @@ public final class LocalMirror {
           .filter(MirrorDirectory::isComplete)
           .toList();
     }
+  }
+
+  /** Throws if both this copy and {@code fileStore} have a cluster ID, and they differ. */
+  void checkClusterId(FileStore fileStore) throws IOException {
+    Optional<String> copyId = readClusterId();
+    Optional<String> storeId = CatalogStore.findClusterId(fileStore);
+    checkArgument(
+        copyId.isEmpty() || storeId.isEmpty() || copyId.equals(storeId),
+        "the copy belongs to another cluster: file=%s has clusterId=%s, but store.root has %s",
+        directory.resolve(CLUSTER_ID_NAME),
+        copyId.orElse(""),
+        storeId.orElse(""));
+  }
+
+  private Optional<String> readClusterId() throws IOException {
+    Path file = directory.resolve(CLUSTER_ID_NAME);
+    return Files.exists(file) ? Optional.of(Files.readString(file)) : Optional.empty();
+  }
+
+  /** Moves the files of another cluster to a subdirectory, because store.root may be mistyped. */
+  private void recordClusterId(FileStore fileStore) throws IOException {
+    Optional<String> copyId = readClusterId();
+    Optional<String> storeId = CatalogStore.findClusterId(fileStore);
+    if (storeId.isEmpty() || storeId.equals(copyId)) {
+      return;
+    }
+    if (copyId.isPresent()) {
+      Path subdirectory = Files.createDirectories(directory.resolve(copyId.get()));
+      writeClusterId(subdirectory, copyId.get());
+      for (String name : listNames()) {
+        Files.move(
+            directory.resolve(name), subdirectory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+      }
+      copiedNames.clear();
+      firstSeenIndex = -1;
+    }
+    writeClusterId(directory, storeId.get());
+  }
+
+  private static void writeClusterId(Path copyDirectory, String clusterId) throws IOException {
+    Path temporaryFile = copyDirectory.resolve(TEMPORARY_NAME);
+    Files.writeString(temporaryFile, clusterId, CREATE, TRUNCATE_EXISTING, SYNC);
+    Files.move(
+        temporaryFile, copyDirectory.resolve(CLUSTER_ID_NAME), StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Opens the copy of the file store's {@code path}. */

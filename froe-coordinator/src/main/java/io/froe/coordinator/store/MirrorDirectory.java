@@ -91,6 +91,9 @@ final class MirrorDirectory {
 
   /** Returns the catalog up to the first record that is missing or unreadable. */
   Catalog loadCatalog(Consumer<String> onProblem) throws IOException {
+    for (LocalMirror copy : copies) {
+      copy.checkClusterId(fileStore);
+    }
     Catalog catalog = new Catalog(readNewestState(onProblem));
     for (long lastIndex : listIndexes(RECORDS_PREFIX).tailSet(catalog.getIndex(), false)) {
       String path = getPath(RECORDS_PREFIX, lastIndex);

@@ -11,7 +11,10 @@ import io.froe.coordinator.store.LocalMirror;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.runtime.Cancellable;
 import io.froe.runtime.Environment;
+import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.StorePaths;
+import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
 import io.froe.simulation.SimulatedProcess;
@@ -390,6 +393,83 @@ final class CatalogRestoreTest {
     simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(put).isCompleted();
+  }
+
+  @Test
+  void refusesTheCopyOfAnotherCluster(@TempDir Path directory) throws IOException {
+    LocalMirror copy = new LocalMirror(directory);
+    copy.updateFrom(store);
+    stopNodes();
+    replaceClusterId();
+
+    assertThatThrownBy(() -> restoreCatalog(copy)).hasMessageContaining("another cluster");
+    assertThat(store.exists("/catalog")).isTrue();
+  }
+
+  @Test
+  void keepsTheCopyOfThePreviousClusterInASubdirectory(@TempDir Path directory) throws IOException {
+    LocalMirror copy = new LocalMirror(directory);
+    copy.updateFrom(store);
+    List<String> previousNames = copy.listNames();
+    String previousId = store.listDirectory(StorePaths.CLUSTER_ID_ROOT).get(0).name();
+    stopNodes();
+    simulation.runFor(Duration.ofSeconds(10));
+    for (FileEntry entry : store.listDirectory("/")) {
+      store.delete("/" + entry.name());
+    }
+
+    LocalMirror nextCopy = new LocalMirror(directory);
+    nextCopy.updateFrom(store);
+    cluster.startStoppedNodes();
+    simulation.runFor(Duration.ofSeconds(10));
+    nextCopy.updateFrom(store);
+
+    assertThat(nextCopy.listNames()).isNotEmpty();
+    assertThat(directory.resolve(previousId)).isDirectory();
+    assertThat(new LocalMirror(directory.resolve(previousId)).listNames())
+        .containsExactlyInAnyOrderElementsOf(previousNames);
+  }
+
+  @Test
+  void reportsTheFlushesOfAServerThatRegisteredAfterAnOutdatedCopy(@TempDir Path directory)
+      throws IOException {
+    table.flushRanges("");
+    // No trim of another log reveals that the copy is outdated.
+    cluster
+        .getHdfs()
+        .addFaultInjector(
+            (process, operation, path) ->
+                operation == FileOperation.DELETE && path.matches("/logs/[123]/.*")
+                    ? FileFault.FAIL_BEFORE
+                    : null);
+    String owner = table.findOwner("a");
+    Breakpoint registration =
+        cluster.getHdfs().addBreakpoint(FileOperation.CREATE_DIRECTORIES, "/logs/4");
+    String newServer = cluster.addServer();
+    simulation.runFor(Duration.ofSeconds(1));
+    LocalMirror copy = new LocalMirror(directory);
+    copy.updateFrom(store);
+    assertThat(cluster.getAdmin().listServers()).hasSize(3);
+    registration.resume();
+    cluster.getAdmin().awaitServing();
+    table.moveRange("a", newServer);
+    table.putRow("b", "value");
+    table.moveRange("a", owner);
+    cluster.getProcess(newServer).crash();
+    simulation.runFor(Duration.ofSeconds(20));
+    stopNodes();
+    store.delete("/mirror");
+
+    assertThat(restoreCatalog(copy).problems())
+        .singleElement()
+        .asString()
+        .contains("incarnation=4");
+    assertThat(cluster.getHdfs().listFiles(EVIDENCE + "/data/4/")).isNotEmpty();
+  }
+
+  private void replaceClusterId() throws IOException {
+    store.delete(StorePaths.CLUSTER_ID_ROOT);
+    store.createDirectories(StorePaths.CLUSTER_ID_ROOT + "/v1-0");
   }
 
   private Cancellable stallMirror() {
