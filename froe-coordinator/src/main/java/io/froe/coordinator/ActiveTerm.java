@@ -125,6 +125,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
         .forEach(catalog::addListener);
     List.of(publisher, loads, failureTimes, pool, operations, barrier, health)
         .forEach(sessions::addListener);
+    recoveries.addLeaseExpiryListener(barrier::markLeaseExpired);
     loads.addReportListener(timelines::examineRange);
     loads.addReportListener(resizer::examineRange);
     log.addBatchListener(operations::completeOperations);
@@ -175,7 +176,6 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
             replicas,
             new StoreCommands(
                 environment,
-                settings,
                 process.fileStore(),
                 log,
                 recoveries,

@@ -15,16 +15,12 @@ import io.froe.protocol.LossReport;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
-import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
-import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.seal.LogSalvager;
 import io.froe.storage.wal.seal.LogSalvager.Salvage;
-import io.froe.storage.wal.seal.LogSealer;
 import io.grpc.Status;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -52,12 +48,11 @@ public final class StoreCommands {
   private final Publisher publisher;
   private final LoadTracker loads;
   private final Executor executor;
-  private final Duration fenceDelay;
+
   private final AtomicBoolean isRunning = new AtomicBoolean();
 
   public StoreCommands(
       Environment environment,
-      Settings settings,
       FileStore fileStore,
       CatalogLog log,
       RecoveryManager recoveries,
@@ -71,11 +66,6 @@ public final class StoreCommands {
     this.publisher = publisher;
     this.loads = loads;
     this.executor = executor;
-    fenceDelay =
-        LogSealer.addClockMargin(
-            settings
-                .get(LogSettings.DIRECTORY_CHECK_VALIDITY)
-                .plus(settings.get(LogSettings.READ_LEASE)));
     catalog = log.getCatalog();
   }
 
@@ -156,7 +146,7 @@ public final class StoreCommands {
           Status.FAILED_PRECONDITION, "logDirectory=%s is not renamed yet", directory);
     }
     if (request.getIsConfirmed()) {
-      environment.sleep(fenceDelay);
+      environment.sleep(recoveries.getFenceDelay());
     }
     return LogSalvager.salvageDirectory(
         environment,

@@ -26,11 +26,14 @@ import io.froe.storage.wal.seal.LogSealer;
 import io.froe.storage.wal.seal.SealListener;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,6 +64,8 @@ public final class RecoveryManager implements CatalogListener {
   private final RecoveryAssigner assigner;
   private final RecoveryTimelines timelines;
   private final Duration leaseWait;
+  private final Duration fenceDelay;
+  private final List<Consumer<CatalogServer>> leaseExpiryListeners = new ArrayList<>();
 
   public RecoveryManager(
       Environment environment,
@@ -83,6 +88,19 @@ public final class RecoveryManager implements CatalogListener {
     catalog = log.getCatalog();
     loop = log.getLoop();
     leaseWait = LogSealer.addClockMargin(settings.get(LogSettings.READ_LEASE));
+    fenceDelay =
+        leaseWait.plus(
+            LogSealer.addClockMargin(settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY)));
+  }
+
+  /** Returns the time after the rename of its log from which a server answers nothing. */
+  public Duration getFenceDelay() {
+    return fenceDelay;
+  }
+
+  /** Adds a receiver of each server that is not dead {@link #getFenceDelay} after that rename. */
+  public void addLeaseExpiryListener(Consumer<CatalogServer> listener) {
+    leaseExpiryListeners.add(listener);
   }
 
   /** Continues the recoveries that earlier coordinators began. */
@@ -190,6 +208,11 @@ public final class RecoveryManager implements CatalogListener {
           }
 
           @Override
+          public void markRenamed() {
+            loop.schedule(fenceDelay, () -> reportLeaseExpiry(server));
+          }
+
+          @Override
           public void markFenced() {
             loop.schedule(leaseWait, () -> leaseExpiry.complete(null));
           }
@@ -220,6 +243,12 @@ public final class RecoveryManager implements CatalogListener {
             loop.execute(() -> retrySeal(server, failureCount, e));
           }
         });
+  }
+
+  private void reportLeaseExpiry(CatalogServer server) {
+    if (!server.isDead()) {
+      leaseExpiryListeners.forEach(listener -> listener.accept(server));
+    }
   }
 
   private void retrySeal(CatalogServer server, int failureCount, IOException failure) {

@@ -12,7 +12,8 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * Waits until every server has applied the current state or is dead. Confined to the event loop.
+ * Waits until every server has applied the current state or can answer no request. Confined to the
+ * event loop.
  */
 public final class ServerBarrier implements CatalogListener, SessionListener {
   private record Waiter(long index, Set<Long> laggingServers, Consumer<Boolean> callback) {}
@@ -21,6 +22,7 @@ public final class ServerBarrier implements CatalogListener, SessionListener {
   private final SessionManager sessions;
   private final Publisher publisher;
   private final List<Waiter> waiters = new ArrayList<>();
+  private final Set<Long> expiredIncarnations = new TreeSet<>();
 
   public ServerBarrier(CatalogLog log, SessionManager sessions, Publisher publisher) {
     this.log = log;
@@ -58,6 +60,13 @@ public final class ServerBarrier implements CatalogListener, SessionListener {
 
   @Override
   public void onServerDead(CatalogServer server) {
+    expiredIncarnations.remove(server.getIncarnation());
+    markApplied(server.getIncarnation(), Long.MAX_VALUE);
+  }
+
+  /** Stops waiting for a server that answers nothing, although its log is not sealed. */
+  public void markLeaseExpired(CatalogServer server) {
+    expiredIncarnations.add(server.getIncarnation());
     markApplied(server.getIncarnation(), Long.MAX_VALUE);
   }
 
@@ -75,6 +84,7 @@ public final class ServerBarrier implements CatalogListener, SessionListener {
     for (CatalogServer server : log.getCatalog().getServers()) {
       ServerSession session = sessions.findSession(server.getIncarnation());
       if (!server.isDead()
+          && !expiredIncarnations.contains(server.getIncarnation())
           && (session == null || session.getHeartbeat().getAppliedIndex() < waiter.index)) {
         waiter.laggingServers.add(server.getIncarnation());
       }

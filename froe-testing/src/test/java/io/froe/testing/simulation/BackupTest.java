@@ -20,9 +20,14 @@ import com.google.longrunning.Operation;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.DeletedTableSelection;
 import io.froe.protocol.SavedTable;
+import io.froe.protocol.ServerState;
+import io.froe.runtime.filestore.StorePaths;
 import io.froe.server.admin.OperationsService;
 import io.froe.simulation.Breakpoint;
+import io.froe.simulation.FileFault;
+import io.froe.simulation.FileOperation;
 import io.froe.simulation.Simulation;
+import io.froe.storage.wal.LogSettings;
 import io.froe.testing.history.RowCodec;
 import io.froe.transport.ApiTimes;
 import io.grpc.MethodDescriptor;
@@ -303,6 +308,29 @@ final class BackupTest {
     assertThatThrownBy(() -> simulation.await(cluster.getClient().deleteTable(table.getName())))
         .hasMessageContaining("backup.max-entries=18");
     table.verifyRows();
+  }
+
+  @Test
+  void restoresWhileALogCannotBeSealed() throws IOException {
+    createBackup("b", table.getName());
+    String owner = table.findOwner("a");
+    String sealedDirectory = StorePaths.getSealedLogDirectory(admin.findIncarnation(owner));
+    cluster
+        .getHdfs()
+        .addFaultInjector(
+            (process, operation, path) ->
+                operation != FileOperation.RENAME && path.startsWith(sealedDirectory)
+                    ? FileFault.FAIL_BEFORE
+                    : null);
+    cluster.getProcess(owner).crash();
+    long crashNanos = simulation.getNowNanos();
+
+    restoreTable("b", "restored");
+
+    assertThat(Duration.ofNanos(simulation.getNowNanos() - crashNanos))
+        .isGreaterThan(cluster.getSettings().get(LogSettings.DIRECTORY_CHECK_VALIDITY));
+    table.copyModel(INSTANCE + "/tables/restored").verifyRows();
+    assertThat(admin.listServers()).anyMatch(server -> server.getState() == ServerState.FENCING);
   }
 
   private CreateBackupRequest.Builder createRequest(String id, String tableName) {

@@ -74,6 +74,7 @@ public final class LogSealer {
       String directory, String sealedDirectory, long firstFileNumber, SealListener listener)
       throws IOException {
     renameDirectory(directory, sealedDirectory);
+    listener.markRenamed();
     return sealRenamed(sealedDirectory, firstFileNumber, listener);
   }
 

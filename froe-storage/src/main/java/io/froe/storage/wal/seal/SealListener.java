@@ -15,6 +15,9 @@ public interface SealListener {
    */
   default void markFenced() {}
 
+  /** Reports that the log's directory is renamed, so that the writer's next check of it fails. */
+  default void markRenamed() {}
+
   /** Reports, repeatedly, why the attempt waits for the replicas of a file. */
   default void reportUnreadableFile(IOException failure) {}
 }
