@@ -110,11 +110,20 @@ public final class LeaderMonitor implements AutoCloseable {
           state == PortState.OPEN ? nanos.get(0) : 0,
           nanos.subList(1, nanos.size()),
           cpuLoad.getAsDouble());
-      if (window.isSlow() != slowness.isPresent() && !isClosed) {
-        slowness = window.isSlow() ? Optional.of(describeSample(nanos)) : Optional.empty();
+      // Across a link that was slow from the start, two standbys would replace each other in turn.
+      boolean isSlow = window.isSlow() && (window.hasBeenFast() || isLeaderHostFast());
+      if (isSlow != slowness.isPresent() && !isClosed) {
+        slowness = isSlow ? Optional.of(describeSample(nanos)) : Optional.empty();
         listener.accept(this);
       }
     }
+  }
+
+  private boolean isLeaderHostFast() {
+    List<String> hosts =
+        endpoints.stream().map(each -> HostAndPort.fromString(each).getHost()).toList();
+    return window.findFastWitnesses().stream()
+        .anyMatch(index -> hosts.get(index + 1).equals(hosts.get(0)));
   }
 
   /** Returns the mean response time of each of {@code targets} over one second. */

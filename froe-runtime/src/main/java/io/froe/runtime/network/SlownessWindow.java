@@ -22,6 +22,7 @@ final class SlownessWindow {
 
   private final int requiredSlowCount;
   private final Queue<Sample> samples;
+  private int consecutiveFastCount;
 
   SlownessWindow(int requiredSlowCount) {
     this.requiredSlowCount = requiredSlowCount;
@@ -31,6 +32,17 @@ final class SlownessWindow {
   /** {@code cpuLoad} is the busy share of the observer's processors. */
   void addSample(long targetNanos, List<Long> witnessNanos, double cpuLoad) {
     samples.add(new Sample(targetNanos, witnessNanos, cpuLoad));
+    if (!hasBeenFast()) {
+      consecutiveFastCount =
+          targetNanos > 0 && targetNanos * (1 - cpuLoad) <= MIN_SLOW_NANOS
+              ? consecutiveFastCount + 1
+              : 0;
+    }
+  }
+
+  /** Returns whether the process has ever answered quickly in successive samples. */
+  boolean hasBeenFast() {
+    return consecutiveFastCount >= TOLERATED_FAST_SAMPLE_COUNT;
   }
 
   /** Returns whether the next sample needs the witnesses' response times. */
@@ -39,19 +51,26 @@ final class SlownessWindow {
   }
 
   boolean isSlow() {
+    return countSlowSamples() >= requiredSlowCount
+        && 2 * findFastWitnesses().size() > countWitnesses();
+  }
+
+  /** Returns the indexes of the witnesses that are much faster than the process. */
+  List<Integer> findFastWitnesses() {
     List<Sample> compared = samples.stream().filter(each -> !each.witnessNanos.isEmpty()).toList();
-    if (countSlowSamples() < requiredSlowCount || compared.isEmpty()) {
-      return false;
-    }
     long targetNanos = compared.stream().mapToLong(Sample::targetNanos).sum();
-    int witnessCount = compared.get(0).witnessNanos.size();
-    long fastCount =
-        IntStream.range(0, witnessCount)
-            .mapToLong(
-                index -> compared.stream().mapToLong(each -> each.witnessNanos.get(index)).sum())
-            .filter(witnessNanos -> targetNanos > OUTLIER_FACTOR * witnessNanos)
-            .count();
-    return 2 * fastCount > witnessCount;
+    return IntStream.range(0, countWitnesses())
+        .filter(
+            index ->
+                targetNanos
+                    > OUTLIER_FACTOR
+                        * compared.stream().mapToLong(each -> each.witnessNanos.get(index)).sum())
+        .boxed()
+        .toList();
+  }
+
+  private int countWitnesses() {
+    return samples.stream().mapToInt(each -> each.witnessNanos.size()).max().orElse(0);
   }
 
   private long countSlowSamples() {

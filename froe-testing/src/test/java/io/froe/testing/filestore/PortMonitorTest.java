@@ -3,11 +3,13 @@ package io.froe.testing.filestore;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.net.InetAddresses;
 import com.sun.net.httpserver.HttpServer;
 import io.froe.runtime.Settings;
 import io.froe.runtime.network.LeaderMonitor;
 import io.froe.runtime.network.PortMonitor;
 import io.froe.runtime.network.PortState;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -50,9 +52,7 @@ final class PortMonitorTest {
   @Test
   @Tag("full")
   void reportsLeaderWhoseKernelAnswersFasterThanItsProcess() throws Exception {
-    HttpServer witness =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1000);
-    witness.start();
+    HttpServer witness = startWitness();
     try (ServerSocket target = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress());
         LeaderMonitor monitor =
             monitorLeader("127.0.0.1:" + target.getLocalPort(), witness.getAddress().getPort())) {
@@ -72,6 +72,28 @@ final class PortMonitorTest {
       assertThat(states.poll(1, SECONDS)).isNull();
       assertThat(monitor.isSilent()).isFalse();
     }
+  }
+
+  @Test
+  @Tag("full")
+  void sparesLeaderBehindALinkThatWasSlowFromTheStart() throws Exception {
+    HttpServer witness = startWitness();
+    try (ServerSocket target = new ServerSocket(0, 1000, InetAddresses.forString("127.0.0.3"));
+        LeaderMonitor monitor =
+            monitorLeader("127.0.0.3:" + target.getLocalPort(), witness.getAddress().getPort())) {
+      assertThat(states.poll(30, SECONDS)).isEqualTo(PortState.OPEN);
+      states.poll(14, SECONDS);
+      assertThat(monitor.findFault().orElse("")).doesNotContain("it answers");
+    } finally {
+      witness.stop(0);
+    }
+  }
+
+  private static HttpServer startWitness() throws IOException {
+    HttpServer witness =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1000);
+    witness.start();
+    return witness;
   }
 
   private LeaderMonitor monitorLeader(String endpoint, int witnessPort) {
