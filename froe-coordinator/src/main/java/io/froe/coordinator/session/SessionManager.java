@@ -138,7 +138,8 @@ public final class SessionManager implements CatalogListener {
     }
     boolean isFirst = catalog.getAllocatedIncarnations().contains(incarnation);
     if (isFirst) {
-      log.appendRecord(CatalogRecord.newBuilder().setServerRegistered(address));
+      log.appendRecord(
+          CatalogRecord.newBuilder().setServerRegistered(qualifyRepeatedName(address)));
       logger.info("Registered {} at {}", catalog.getServer(incarnation), address.getEndpoint());
     }
     CatalogServer server = catalog.findServer(incarnation);
@@ -155,6 +156,25 @@ public final class SessionManager implements CatalogListener {
     }
     listeners.forEach(listener -> listener.onSessionOpened(session, isFirst));
     return session;
+  }
+
+  /** Verdicts, evictions and commands identify a server by its name, also across restarts. */
+  private ServerAddress qualifyRepeatedName(ServerAddress address) {
+    String qualifiedName = address.getName() + "@" + address.getEndpoint();
+    for (CatalogServer server : catalog.getServers()) {
+      ServerAddress other = server.getAddress();
+      if (other.getName().equals(qualifiedName)
+          || (other.getName().equals(address.getName())
+              && !other.getEndpoint().equals(address.getEndpoint())
+              && sessionsByIncarnation.containsKey(server.getIncarnation()))) {
+        logger.warn(
+            "Two servers have had node.name={}; this one is called {}",
+            address.getName(),
+            qualifiedName);
+        return address.toBuilder().setName(qualifiedName).build();
+      }
+    }
+    return address;
   }
 
   private void receiveHeartbeat(ServerSession session, Heartbeat heartbeat) {

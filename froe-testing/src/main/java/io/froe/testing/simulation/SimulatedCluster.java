@@ -225,6 +225,12 @@ public final class SimulatedCluster implements AutoCloseable {
   /** Starts a new process for a node whose last one has ended, and returns at once. */
   @CanIgnoreReturnValue
   public SimulatedProcess startNode(String name) {
+    return startNode(name, name);
+  }
+
+  /** Like {@link #startNode(String)}, with {@code configuredName} as its {@code node.name}. */
+  @CanIgnoreReturnValue
+  SimulatedProcess startNode(String name, String configuredName) {
     checkState(!nodesByName.containsKey(name) || !getProcess(name).isAlive(), "%s runs", name);
     SimulatedProcess process = simulation.createProcess(name);
     process.setClockOffset(clockOffsetsByName.getOrDefault(name, Duration.ZERO));
@@ -235,7 +241,7 @@ public final class SimulatedCluster implements AutoCloseable {
     Settings nodeSettings =
         settings.withValues(
             Map.of(
-                RuntimeSettings.NODE_NAME.key(), name,
+                RuntimeSettings.NODE_NAME.key(), configuredName,
                 RuntimeSettings.NODE_HOST.key(), name,
                 RuntimeSettings.NODE_RACK.key(), "rack-" + getRackIndex(name)));
     SimulatedScratchStore scratch = new SimulatedScratchStore(process);

@@ -8,6 +8,7 @@ import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.RangeQuery;
 import io.froe.protocol.RangeStatus;
 import io.froe.protocol.RecoveryStatus;
+import io.froe.protocol.ServerState;
 import io.froe.protocol.TableQuery;
 import io.froe.protocol.TableUsage;
 import java.io.IOException;
@@ -123,6 +124,22 @@ final class StatusOutputTest {
     assertThat(listRangeIds(RangeQuery.newBuilder().setRowKey(ByteString.copyFromUtf8("m"))))
         .containsExactly(expected.getRoute().getRangeId());
     assertThat(listRangeIds(RangeQuery.newBuilder().setLimit(2))).hasSize(2);
+  }
+
+  @Test
+  void givesServersWithARepeatedNameDistinctAndStableNames() {
+    for (List<String> hosts : List.of(List.of("server-1"), List.of("server-1", "server-0"))) {
+      hosts.forEach(host -> cluster.getProcess(host).crash());
+      for (String host : hosts) {
+        cluster.startNode(host, /* configuredName= */ "server-0");
+        cluster.getAdmin().awaitServing();
+      }
+
+      assertThat(cluster.getAdmin().listServers())
+          .filteredOn(server -> server.getState() == ServerState.LIVE)
+          .map(server -> server.getAddress().getName())
+          .containsOnlyOnce("server-0", "server-0@" + SimulatedCluster.getEndpoint("server-1"));
+    }
   }
 
   private List<Long> listRangeIds(RangeQuery.Builder query) {
