@@ -6,7 +6,7 @@
 
 **Cause.** An expired lock counted as a death by the running work, although the process still answered its peers. After five deaths, only `admin release` ended the isolation.
 
-**Fix.** A fence for a lost lock or missing heartbeats does not count if a witness has just had an answer. Real kills cannot be told from an exhausted heap, so such an isolation now ends by itself, after a delay that doubles with each further death. Five successive kills during one range's recovery therefore still miss the 60 s of P4.
+**Fix.** A fence for a lost lock or missing heartbeats does not count if a witness has just had an answer. An isolation without a known cause now ends by itself, after a delay that doubles with each further death. Kills have [their own fix](bug-five-kills-isolate-range.md).
 
 **Test.** `WorkIsolationTest.countsNoOwnerThatIsPartitionedOnlyFromTheControlRoles` and `reopensARangeWithoutTheOperatorAfterFiveUnrelatedKills`.
 

@@ -126,6 +126,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
     List.of(publisher, loads, failureTimes, pool, operations, barrier, health)
         .forEach(sessions::addListener);
     recoveries.addLeaseExpiryListener(barrier::markLeaseExpired);
+    health.addKillListener(isolator::recordKill);
     loads.addReportListener(timelines::examineRange);
     loads.addReportListener(resizer::examineRange);
     log.addBatchListener(operations::completeOperations);

@@ -118,8 +118,8 @@ public final class Coordinator {
   }
 
   /** See {@link HealthMonitor#submitExitNotice}. */
-  public void submitExitNotice(String token) {
-    activeTerm.ifPresent(term -> term.health().submitExitNotice(token));
+  public void submitExitNotice(String token, boolean isKilled) {
+    activeTerm.ifPresent(term -> term.health().submitExitNotice(token, isKilled));
   }
 
   /** Returns whether this process has a session with the lock service. */

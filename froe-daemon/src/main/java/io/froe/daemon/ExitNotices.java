@@ -10,6 +10,7 @@ import java.io.PrintStream;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,11 +20,13 @@ import org.slf4j.LoggerFactory;
  * process first, which takes most of a second for a large heap, and so a child process watches it.
  *
  * <p>A notice is one UDP datagram to the coordinator's port, with a random token that the server
- * has sent in its health reports. A lost notice costs only that second.
+ * has sent in its health reports. It says whether another process has killed the server. A lost
+ * notice costs that second, and makes the server's work a suspect.
  */
 final class ExitNotices {
   private static final Logger logger = LoggerFactory.getLogger(ExitNotices.class);
   private static final int MAX_TOKEN_BYTES = 64;
+  private static final String KILL_SUFFIX = " killed";
 
   private ExitNotices() {}
 
@@ -43,8 +46,11 @@ final class ExitNotices {
     };
   }
 
-  /** Passes the token of each notice to {@code listener}, on a thread of its own. */
-  static void startReceiver(DatagramSocket socket, Consumer<String> listener) {
+  /**
+   * Passes the token of each notice, and whether it reports a kill, to {@code listener}, on a
+   * thread of its own.
+   */
+  static void startReceiver(DatagramSocket socket, BiConsumer<String, Boolean> listener) {
     DaemonThreads.startThread(
         "froe-exit-notices",
         () -> {
@@ -53,7 +59,8 @@ final class ExitNotices {
               DatagramPacket packet =
                   new DatagramPacket(new byte[MAX_TOKEN_BYTES], MAX_TOKEN_BYTES);
               socket.receive(packet);
-              listener.accept(new String(packet.getData(), 0, packet.getLength(), UTF_8));
+              String notice = new String(packet.getData(), 0, packet.getLength(), UTF_8);
+              listener.accept(notice.replace(KILL_SUFFIX, ""), notice.endsWith(KILL_SUFFIX));
             }
           } catch (IOException e) {
             logger.warn("Cannot receive exit notices any more: {}", e.toString());

@@ -10,9 +10,10 @@ import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @EnabledOnOs(OS.LINUX)
 final class ExitNoticesTest {
@@ -24,11 +25,12 @@ final class ExitNoticesTest {
     Thread.sleep(60_000);
   }
 
-  @Test
-  void sendsTokenOnlyWhenTheProcessExits() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"KILL,true", "TERM,true", "ALRM,false"})
+  void sendsTokenOnlyWhenTheProcessExits(String signal, boolean isKillExpected) throws Exception {
     BlockingQueue<String> tokens = new LinkedBlockingQueue<>();
     try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
-      ExitNotices.startReceiver(socket, tokens::add);
+      ExitNotices.startReceiver(socket, (token, isKilled) -> tokens.add(token + "," + isKilled));
       // A parent that does not reap the process stands in for the time that a large heap takes.
       Process parent =
           new ProcessBuilder(
@@ -46,9 +48,13 @@ final class ExitNoticesTest {
         long processId = Long.parseLong(parent.inputReader().readLine());
         assertThat(tokens.poll(300, MILLISECONDS)).isNull();
 
-        ProcessHandle.of(processId).orElseThrow().destroyForcibly();
+        assertThat(
+                new ProcessBuilder("bash", "-c", "kill -" + signal + " " + processId)
+                    .start()
+                    .waitFor())
+            .isZero();
 
-        assertThat(tokens.poll(30, SECONDS)).isEqualTo("token-1");
+        assertThat(tokens.poll(30, SECONDS)).isEqualTo("token-1," + isKillExpected);
       } finally {
         parent.destroyForcibly();
       }

@@ -32,6 +32,7 @@ import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -80,6 +82,7 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
 
   private final Map<String, Long> incarnationsByExitToken = new ConcurrentHashMap<>();
 
+  private final List<LongConsumer> killListeners = new ArrayList<>();
   private List<NodeHealth> statuses = List.of();
   private List<NodeHealth> publishedStatuses = List.of();
   private Set<Long> evictedIncarnations = Set.of();
@@ -113,6 +116,11 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
     badRoundCounts = registry.summary("froe.health.bad.rounds");
     exitDetector =
         new ExitDetector(environment, context.transport, log.getLoop(), sessions, this::handleExit);
+  }
+
+  /** Adds a receiver of each incarnation that another process has killed, before its fence. */
+  public void addKillListener(LongConsumer listener) {
+    killListeners.add(listener);
   }
 
   public void startChecks() {
@@ -163,11 +171,18 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
   }
 
   /** Fences the server that has reported {@code token}, if any. May be called on any thread. */
-  public void submitExitNotice(String token) {
+  public void submitExitNotice(String token, boolean isKilled) {
     Long incarnation = incarnationsByExitToken.remove(token);
     if (incarnation != null) {
       environment.reachProbe("health.exit-notice");
-      log.getLoop().execute(() -> handleExit(incarnation));
+      log.getLoop()
+          .execute(
+              () -> {
+                if (isKilled) {
+                  killListeners.forEach(listener -> listener.accept(incarnation));
+                }
+                handleExit(incarnation);
+              });
     }
   }
 

@@ -1,7 +1,9 @@
 package io.froe.coordinator.isolation;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multiset;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogListener;
 import io.froe.coordinator.catalog.CatalogServer;
@@ -20,8 +22,10 @@ import io.froe.protocol.WorkReport;
 import io.froe.runtime.Environment;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -34,6 +38,11 @@ import org.slf4j.LoggerFactory;
 public final class WorkIsolator implements CatalogListener {
   private static final Logger logger = LoggerFactory.getLogger(WorkIsolator.class);
 
+  /** More kills of one range's owners count, because a memory monitor may be reacting to it. */
+  private static final int MAX_IGNORED_KILL_COUNT = 20;
+
+  private static final Duration KILL_WINDOW = Duration.ofMinutes(30);
+
   private record ReceivedReport(WorkReport report, long receivedNanos) {}
 
   private final Environment environment;
@@ -41,6 +50,8 @@ public final class WorkIsolator implements CatalogListener {
   private final Catalog catalog;
   private final Consumer<RangeDescriptor> assignmentSender;
   private final Map<Long, ReceivedReport> reportsByIncarnation = new HashMap<>();
+  private final Set<Long> killedIncarnations = new HashSet<>();
+  private final Multiset<Long> recentKillsByRangeId = HashMultiset.create();
 
   /** {@code assignmentSender} sends a changed descriptor to the range's owner, if it has one. */
   public WorkIsolator(
@@ -97,6 +108,13 @@ public final class WorkIsolator implements CatalogListener {
     return report.build();
   }
 
+  /** Notes that a signal, and not its own work, has ended a server that is about to be fenced. */
+  public void recordKill(long incarnation) {
+    if (reportsByIncarnation.containsKey(incarnation)) {
+      killedIncarnations.add(incarnation);
+    }
+  }
+
   @Override
   public void onServerFencing(CatalogServer server) {
     // This runs before the seal can start, and therefore before the ranges are reassigned.
@@ -108,6 +126,7 @@ public final class WorkIsolator implements CatalogListener {
     if (received == null) {
       return;
     }
+    boolean isKilled = killedIncarnations.remove(server.getIncarnation());
     long reportAgeMillis =
         TimeUnit.NANOSECONDS.toMillis(environment.getMonotonicNanos() - received.receivedNanos);
     List<WorkAttempt> attempts = received.report.getRunningList();
@@ -128,6 +147,12 @@ public final class WorkIsolator implements CatalogListener {
     }
     for (long rangeId : List.copyOf(server.getRangeIds())) {
       RangeDescriptor range = catalog.getRange(rangeId);
+      if (isKilled
+          && !isCauseKnown
+          && suspectsByEpoch.containsKey(range.getEpoch())
+          && tryIgnoreKill(rangeId)) {
+        continue;
+      }
       List<WorkFailure> failures =
           IsolationPolicy.recordDeath(
               range.getWorkFailuresList(), suspectsByEpoch.get(range.getEpoch()));
@@ -141,6 +166,11 @@ public final class WorkIsolator implements CatalogListener {
         }
       }
     }
+  }
+
+  private boolean tryIgnoreKill(long rangeId) {
+    log.getLoop().schedule(KILL_WINDOW, () -> recentKillsByRangeId.remove(rangeId));
+    return recentKillsByRangeId.add(rangeId, 1) < MAX_IGNORED_KILL_COUNT;
   }
 
   private void scheduleExpiry(RangeDescriptor range, WorkFailure failure, boolean isImmediate) {

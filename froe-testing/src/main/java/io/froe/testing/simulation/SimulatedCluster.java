@@ -2,6 +2,7 @@ package io.froe.testing.simulation;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.client.FroeClient;
@@ -248,12 +249,13 @@ public final class SimulatedCluster implements AutoCloseable {
     Coordinator coordinator = null;
     if (serverNames.contains(name)) {
       TableServer.start(
-          process,
-          nodeSettings,
-          hdfs.connect(process),
-          scratch,
-          lockService.connect(process),
-          network.connect(process));
+              process,
+              nodeSettings,
+              hdfs.connect(process),
+              scratch,
+              lockService.connect(process),
+              network.connect(process))
+          .setExitToken(name);
     } else {
       process.setMeterRegistry(new SimpleMeterRegistry());
       coordinator = startCoordinator(process, nodeSettings);
@@ -271,6 +273,13 @@ public final class SimulatedCluster implements AutoCloseable {
             .toList();
     stoppedNames.forEach(this::startNode);
     return !stoppedNames.isEmpty();
+  }
+
+  /** Tells the active coordinator that {@code server} exits because of a signal. */
+  void sendKillNotice(SimulatedProcess server) {
+    String coordinatorName = findActiveCoordinator().orElseThrow().getName();
+    requireNonNull(getNode(coordinatorName).coordinator)
+        .submitExitNotice(server.getName(), /* isKilled= */ true);
   }
 
   /** Adds and starts a server, and returns its name. */

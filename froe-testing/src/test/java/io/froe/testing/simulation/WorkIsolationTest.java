@@ -21,15 +21,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Work that kills its server at a probe. A supervisor restarts the servers. */
 class WorkIsolationTest {
   enum Death {
     /** The work throws, and the server reports that before it halts. */
     ERROR,
-    /** The process vanishes, as after a kill or when its heap is exhausted. */
-    CRASH
+    /** The process vanishes, as when its heap is exhausted. */
+    CRASH,
+    /** The process gets a signal, and its exit notice says so. */
+    KILL
   }
 
   private final SimulatedCluster cluster =
@@ -247,11 +248,8 @@ class WorkIsolationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-five-kills-isolate-range.md",
-      withExceptions = AssertionError.class)
   void healsWithinTheLimitAfterFiveUnrelatedKills() {
-    injectDefect("range.replay-step", Death.CRASH, 5);
+    injectDefect("range.replay-step", Death.KILL, 5);
     cluster.getProcess(table.findOwner("row")).crash();
     for (int second = 0; second < 300 && deathCount < 5; second++) {
       runWithSupervisor(Duration.ofSeconds(1));
@@ -261,6 +259,18 @@ class WorkIsolationTest {
     runWithSupervisor(CheckReport.HEAL_LIMIT);
 
     assertThat(table.findRange("row").getState()).isEqualTo(RangeState.SERVING);
+  }
+
+  @Test
+  @Tag("full")
+  void isolatesARangeWhoseOwnersAreAlwaysKilled() {
+    injectDefect("range.replay-step", Death.KILL, Integer.MAX_VALUE);
+    cluster.getProcess(table.findOwner("row")).crash();
+
+    runWithSupervisor(Duration.ofMinutes(4));
+
+    assertThat(deathCount).isEqualTo(25);
+    assertThat(table.findRange("row").getReport().getBlockingError()).contains("work=REPLAY");
   }
 
   private void setControlRolesReachable(String name, boolean isReachable) {
@@ -288,7 +298,7 @@ class WorkIsolationTest {
           if (!probe.equals(defectProbe)) {
             return;
           }
-          if (death == Death.CRASH) {
+          if (death != Death.ERROR) {
             process.sleep(Duration.ofMillis(100));
           }
           if (deathCount < maxDeathCount) {
@@ -296,6 +306,9 @@ class WorkIsolationTest {
             lastDeathNanos = simulation.getNowNanos();
             if (death == Death.ERROR) {
               throw new InjectedError(probe);
+            }
+            if (death == Death.KILL) {
+              cluster.sendKillNotice(process);
             }
             process.crash();
           }
