@@ -107,7 +107,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
     ServerBarrier barrier = new ServerBarrier(log, sessions, publisher);
     SchemaChanges schemaChanges = new SchemaChanges(environment, log, publisher, barrier);
     RangeMaintenance maintenance = new RangeMaintenance(process.transport(), log);
-    TableSaver saver = new TableSaver(log, maintenance, publisher.getTime());
+    TableSaver saver = new TableSaver(log, maintenance, publisher);
     TableAdmin tables = new TableAdmin(environment, settings, log, schemaChanges, publisher, saver);
 
     List.of(

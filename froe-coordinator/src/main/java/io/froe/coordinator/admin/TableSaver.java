@@ -6,6 +6,7 @@ import com.google.common.collect.MultimapBuilder;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogTable;
 import io.froe.coordinator.session.ClusterTime;
+import io.froe.coordinator.session.Publisher;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.protocol.CatalogRecord;
 import io.froe.protocol.SaveFinished;
@@ -29,15 +30,17 @@ public final class TableSaver {
   private final CatalogLog log;
   private final Catalog catalog;
   private final RangeMaintenance maintenance;
+  private final Publisher publisher;
   private final ClusterTime time;
   private final Set<Long> flushingTableIds = new HashSet<>();
   private final ListMultimap<Long, CompletableFuture<Void>> waitersBySavedId =
       MultimapBuilder.treeKeys().arrayListValues().build();
 
-  public TableSaver(CatalogLog log, RangeMaintenance maintenance, ClusterTime time) {
+  public TableSaver(CatalogLog log, RangeMaintenance maintenance, Publisher publisher) {
     this.log = log;
     this.maintenance = maintenance;
-    this.time = time;
+    this.publisher = publisher;
+    time = publisher.getTime();
     catalog = log.getCatalog();
   }
 
@@ -81,6 +84,7 @@ public final class TableSaver {
         savesByTableId.put(saved.getPendingTableId(), saved);
       }
     }
+    publisher.setBackupStartMicros(catalog.getSavedTables().collectBackupStartMicros());
     savesByTableId.keySet().forEach(tableId -> flushTable(tableId, savesByTableId.get(tableId)));
   }
 

@@ -11,10 +11,12 @@ import com.google.protobuf.ByteString;
 import io.froe.protocol.BackupManifest;
 import io.froe.protocol.FamilyDescriptor;
 import io.froe.protocol.GcRuleChange;
+import io.froe.protocol.RangeCompacted;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.SavedTable;
 import io.froe.protocol.TableDescriptor;
 import io.froe.transport.ApiTimes;
+import io.grpc.Status;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -121,6 +123,20 @@ public final class BackupDecisions {
           table.getName(),
           backup.get().getBackupName());
     }
+  }
+
+  /**
+   * Has the owner repeat a valid compaction's commit until no pending backup needs the cells that
+   * it has discarded. That happens only if the owner learned of the backup late.
+   */
+  public static void checkCompaction(Catalog catalog, RangeCompacted compaction) {
+    long tableId = catalog.getRange(compaction.getRangeId()).getTableId();
+    checkRequest(
+        compaction.getRetentionTimeMicros()
+            <= catalog.savedTables.collectBackupStartMicros().getOrDefault(tableId, Long.MAX_VALUE),
+        Status.UNAVAILABLE,
+        "a pending backup needs the compaction inputs of range=%s",
+        compaction.getRangeId());
   }
 
   /** The first saved table always fits, so that a table of any size can be deleted. */

@@ -8,6 +8,7 @@ import io.froe.protocol.SavedTable;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -51,6 +52,17 @@ public final class SavedTables {
     return getTables().stream()
         .filter(saved -> saved.getPendingTableId() == tableId && !saved.getBackupName().isEmpty())
         .findFirst();
+  }
+
+  /** Returns the start of the oldest pending backup of each table that has one. */
+  public Map<Long, Long> collectBackupStartMicros() {
+    Map<Long, Long> microsByTableId = new TreeMap<>();
+    for (SavedTable saved : getTables()) {
+      if (saved.getPendingTableId() != 0 && !saved.getBackupName().isEmpty()) {
+        microsByTableId.merge(saved.getPendingTableId(), saved.getStartMicros(), Math::min);
+      }
+    }
+    return microsByTableId;
   }
 
   /** Returns a copy in key order. */

@@ -50,6 +50,7 @@ public final class Publisher implements CatalogListener, SessionListener {
   private List<Long> excludedStandbys = List.of();
 
   private List<String> suspendedTableNames = List.of();
+  private Map<Long, Long> backupStartMicrosByTableId;
   private boolean needsHeartbeats;
   private int queuedMessageCount;
 
@@ -59,6 +60,7 @@ public final class Publisher implements CatalogListener, SessionListener {
     this.log = log;
     this.sessions = sessions;
     catalog = log.getCatalog();
+    backupStartMicrosByTableId = catalog.getSavedTables().collectBackupStartMicros();
     clockQuorum = new ClockQuorum(environment, settings, log, sessions);
     time = new ClusterTime(environment, log, sessions, clockQuorum);
   }
@@ -78,6 +80,14 @@ public final class Publisher implements CatalogListener, SessionListener {
   public void setSuspendedTableNames(List<String> tableNames) {
     suspendedTableNames = tableNames;
     sessions.getSessions().forEach(this::markChanged);
+  }
+
+  /** Replaces the start times of the pending backups. */
+  public void setBackupStartMicros(Map<Long, Long> microsByTableId) {
+    if (!microsByTableId.equals(backupStartMicrosByTableId)) {
+      backupStartMicrosByTableId = microsByTableId;
+      sessions.getSessions().forEach(this::markChanged);
+    }
   }
 
   /** Starts to follow the cluster's time, and to publish it again after each step. */
@@ -225,6 +235,7 @@ public final class Publisher implements CatalogListener, SessionListener {
             .setIsSnapshot(session.needsSnapshot)
             .setNeedsHeartbeat(needsHeartbeats)
             .addAllSuspendedTableNames(suspendedTableNames)
+            .putAllBackupStartMicros(backupStartMicrosByTableId)
             .mergeFrom(session.hints.build())
             .addAllExcludedStandbys(excludedStandbys)
             .addAllRevokedEpochs(session.revokedEpochs);

@@ -1,5 +1,6 @@
 package io.froe.coordinator.session;
 
+import io.froe.coordinator.catalog.BackupDecisions;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CommitDecision;
 import io.froe.coordinator.catalog.CommitDecision.Outcome;
@@ -74,6 +75,9 @@ public final class ServerRequests {
           }
           CommitDecision decision = CommitDecision.decideCommit(catalog, request);
           if (decision.outcome() == Outcome.APPLY) {
+            if (request.hasRangeCompacted()) {
+              BackupDecisions.checkCompaction(catalog, request.getRangeCompacted());
+            }
             log.appendRecord(CatalogRecord.newBuilder().setCommitted(request));
           } else {
             // A superseded coordinator would answer from a stale catalog, but it cannot sync.

@@ -14,16 +14,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 
-/** Runs the flushes and compactions that an operator asks for, one request at a time. */
+/**
+ * Runs the flushes and compactions that an operator asks for, one request of each kind at a time.
+ */
 final class MaintenanceHandler extends MaintenanceServiceGrpc.MaintenanceServiceImplBase {
   private final Executor eventThread;
   private final Executor pool;
+  // Backups and log repairs must not wait for a compaction, which can take hours.
+  private final Executor compactionPool;
   private final HostedRanges ranges;
 
   MaintenanceHandler(Environment environment, Executor eventThread, HostedRanges ranges) {
     this.eventThread = eventThread;
     this.ranges = ranges;
     pool = environment.createExecutor("operator-maintenance", 1);
+    compactionPool = environment.createExecutor("operator-compaction", 1);
   }
 
   @Override
@@ -32,7 +37,10 @@ final class MaintenanceHandler extends MaintenanceServiceGrpc.MaintenanceService
     UnaryCalls.sendResponse(
         Environment.submitTask(eventThread, () -> findRanges(request))
             .thenCompose(
-                selected -> Environment.submitTask(pool, () -> runMaintenance(request, selected))),
+                selected ->
+                    Environment.submitTask(
+                        request.getShouldCompact() ? compactionPool : pool,
+                        () -> runMaintenance(request, selected))),
         observer);
   }
 

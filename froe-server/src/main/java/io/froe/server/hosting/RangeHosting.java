@@ -172,6 +172,7 @@ public final class RangeHosting implements RangeHost {
           .getClock()
           .setClusterTime(message.getClusterTimeMicros(), message.getRetentionTimeMicros());
     }
+    context.setBackupStartMicros(message.getBackupStartMicrosMap());
     CompletableFuture<Void> schemaChange = applier.applyMessage(message);
     if (message.hasRouting()) {
       routingListener.accept(message.getRouting());

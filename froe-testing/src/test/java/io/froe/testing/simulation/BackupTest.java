@@ -17,8 +17,12 @@ import com.google.bigtable.admin.v2.RestoreTableRequest;
 import com.google.bigtable.admin.v2.UpdateBackupRequest;
 import com.google.longrunning.GetOperationRequest;
 import com.google.longrunning.Operation;
+import com.google.protobuf.ByteString;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.DeletedTableSelection;
+import io.froe.protocol.MaintenanceRequest;
+import io.froe.protocol.MaintenanceServiceGrpc;
+import io.froe.protocol.RangeSelection;
 import io.froe.protocol.SavedTable;
 import io.froe.protocol.ServerState;
 import io.froe.runtime.filestore.StorePaths;
@@ -34,6 +38,7 @@ import io.grpc.MethodDescriptor;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -41,6 +46,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class BackupTest {
   private static final String INSTANCE = "projects/p/instances/i";
@@ -331,6 +337,60 @@ final class BackupTest {
         .isGreaterThan(cluster.getSettings().get(LogSettings.DIRECTORY_CHECK_VALIDITY));
     table.copyModel(INSTANCE + "/tables/restored").verifyRows();
     assertThat(admin.listServers()).anyMatch(server -> server.getState() == ServerState.FENCING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsCellsThatExpireWhileItIsPending(boolean isOwnerDisconnected) throws IOException {
+    AgedTable aged = new AgedTable(cluster);
+    aged.createWithRows(Duration.ofSeconds(2));
+    admin.call(
+        AdminServiceGrpc.getFlushRangesMethod(),
+        RangeSelection.newBuilder()
+            .setTable(AgedTable.NAME)
+            .setRowKey(ByteString.copyFromUtf8("a"))
+            .build());
+    MaintenanceRequest compaction =
+        MaintenanceRequest.newBuilder()
+            .addEpochs(admin.listRanges(AgedTable.NAME).get(0).getRoute().getEpoch())
+            .setShouldCompact(true)
+            .build();
+    Breakpoint otherFlush =
+        cluster
+            .getHdfs()
+            .addBreakpoint(FileOperation.CLOSE, "/data/" + admin.findIncarnation("server-1") + "/");
+    String coordinator = cluster.awaitActiveCoordinator().getHost();
+    cluster.setLinkOpen(coordinator, "server-0", !isOwnerDisconnected);
+    createBackup("b", AgedTable.NAME);
+
+    CompletableFuture<?> compacted =
+        aged.startCall(
+            "server-0",
+            MaintenanceServiceGrpc.getMaintainRangesMethod(),
+            compaction,
+            Duration.ofMinutes(1));
+    simulation.runFor(Duration.ofMillis(500));
+    assertThat(compacted.isDone()).isNotEqualTo(isOwnerDisconnected);
+    cluster.setLinkOpen(coordinator, "server-0", true);
+    simulation.runFor(Duration.ofSeconds(5));
+    otherFlush.resume();
+    simulation.await(compacted);
+    admin.waitUntil("the backup is complete", () -> getBackup("b").getPendingTableId() == 0);
+    purgeTable(AgedTable.NAME);
+    restoreTable("b", "aged");
+
+    assertThat(aged.readPresence("server-1", "a")).contains(true);
+  }
+
+  @Test
+  void completesDuringAnOperatorsCompaction() {
+    simulation.addBreakpoint("compaction.before-commit");
+    admin.startCall(AdminServiceGrpc.getCompactRangesMethod(), table.createSelection("a"));
+    cluster.runUntilProbe("compaction.before-commit");
+
+    createBackup("b", table.getName());
+
+    assertThat(getBackup("b").getPendingTableId()).isZero();
   }
 
   private CreateBackupRequest.Builder createRequest(String id, String tableName) {

@@ -15,6 +15,7 @@ import io.froe.storage.sstable.BlockCache;
 import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.write.LogWriter;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 
@@ -41,6 +42,7 @@ public final class RangeContext {
   private final MemoryBudget earlyWriteBudget;
 
   private volatile Set<String> suspendedTableNames = Set.of();
+  private volatile Map<Long, Long> backupStartMicrosByTableId = Map.of();
 
   public RangeContext(
       Environment environment,
@@ -103,6 +105,17 @@ public final class RangeContext {
 
   public void setSuspendedTableNames(Collection<String> tableNames) {
     suspendedTableNames = ImmutableSet.copyOf(tableNames);
+  }
+
+  /** Replaces the start times of the pending backups. */
+  public void setBackupStartMicros(Map<Long, Long> microsByTableId) {
+    backupStartMicrosByTableId = Map.copyOf(microsByTableId);
+  }
+
+  /** Returns the time by which a compaction of the table may discard expired cells. */
+  public long getDiscardMicros(long tableId) {
+    long passedMicros = clock.getPassedMicros();
+    return Math.min(passedMicros, backupStartMicrosByTableId.getOrDefault(tableId, Long.MAX_VALUE));
   }
 
   public ClusterClock getClock() {

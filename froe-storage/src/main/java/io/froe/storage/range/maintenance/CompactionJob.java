@@ -65,6 +65,10 @@ final class CompactionJob {
         !isFallback && selection.startIndex() == 0 && selection.reason() != Reason.EXPIRED_FILES;
   }
 
+  Retention getRetention() {
+    return retention;
+  }
+
   /** Blocks; returns no file if no entry and no token remains. A {@code rateLimit} of 0 is none. */
   List<DataFile> writeOutput(FileAttempt attempt, long rateLimit) throws IOException {
     try {

@@ -114,7 +114,8 @@ public final class RangeCompactor {
 
   private @Nullable Selection findPendingSelection(RangeView view) {
     Retention retention =
-        core.findRetention(getCompactionTime(view, context.getClock().getPassedMicros()));
+        core.findRetention(
+            getCompactionTime(view, context.getDiscardMicros(core.getDescriptor().getTableId())));
     return retention == null ? null : selectFiles(view, retention);
   }
 
@@ -140,7 +141,7 @@ public final class RangeCompactor {
   }
 
   private void compactSelectedFiles(boolean isFull) throws IOException {
-    long clockMicros = context.getClock().getPassedMicros();
+    long clockMicros = context.getDiscardMicros(core.getDescriptor().getTableId());
     try (RangeView view = core.tryAcquireView()) {
       if (view == null || view.hasRecoveredRun() || view.getCommittedFiles().isEmpty()) {
         return;
@@ -189,16 +190,19 @@ public final class RangeCompactor {
       List<DataFile> outputs =
           core.runWork(RangeWork.Kind.COMPACTION, "", () -> job.writeOutput(attempt, rateLimit));
       preloader.runWithOpenFiles(
-          outputs, preloader.pollReads(), () -> commitCompaction(inputs, outputs));
+          outputs,
+          preloader.pollReads(),
+          () -> commitCompaction(inputs, outputs, job.getRetention()));
     }
   }
 
-  private void commitCompaction(List<FileReference> inputs, List<DataFile> outputs)
-      throws IOException {
+  private void commitCompaction(
+      List<FileReference> inputs, List<DataFile> outputs, Retention retention) throws IOException {
     RangeCompacted.Builder commit =
         RangeCompacted.newBuilder()
             .setRangeId(core.getDescriptor().getId())
             .setEpoch(core.getEpoch())
+            .setRetentionTimeMicros(retention.schema().hasMaxAgeRule() ? retention.timeMicros() : 0)
             .addAllOutputs(outputs);
     inputs.forEach(file -> commit.addInputs(file.getDescriptor().getId()));
     context.getEnvironment().reachProbe("compaction.before-commit");
