@@ -133,7 +133,7 @@ groups:
         expr: avg(froe_problem{cause="retention_lag"}) > 0.5
         for: 1m
         labels: {severity: warning}
-        annotations: {summary: "The retention time is over an hour behind the clocks; see `froe admin accept-time`"}
+        annotations: {summary: "The retention time is far behind the clocks; see `froe admin accept-time`"}
       - alert: FroeLowSpace
         expr: avg(froe_problem{cause="low_space"}) > 0.5
         for: 1m

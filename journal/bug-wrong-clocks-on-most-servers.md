@@ -8,10 +8,10 @@
 
 **Fix.** The retention time closes only a lag of up to a minute, which covers a takeover. With a larger one it advances at the monotonic rate, until `admin accept-time --confirm`. A time-range delete records the retention time [where it can](bug-expired-version-returns.md). Clocks over a minute behind the recorded retention time count as unconfirmed. A cluster without data accepts them, because its first server set the time alone. Keeping the previous time instead was rejected: that may have been the wrong one.
 
-**Test.** `UnconfirmedTimeTest`: `discardsNoCellEarlyWhileAllClocksStayAhead`, `keepsCellsOutsideADeletedTimeRangeWhileAllClocksAreAhead` and `assignsNoTimestampWhileAllClocksAreBehind`.
+A change of a max-age rule, and a time-range delete under an intersection of age and versions, must use the clocks' time. They were at first refused only from a lag of an hour, so smaller errors still lost cells. They are now refused from the lag that the retention time does not close. Hiding the cells until the retention time has reached the recorded time would only postpone their loss.
 
-**Cost.** Reasoned: outages of the coordinators of over a minute add up, and expired data stays on disk that much longer. From an hour on, the verdict asks for `admin accept-time`. One new field in the coordinator's message.
+**Test.** `UnconfirmedTimeTest`: `discardsNoCellEarlyWhileAllClocksStayAhead`, `keepsCellsOutsideADeletedTimeRangeWhileAllClocksAreAhead`, `assignsNoTimestampWhileAllClocksAreBehind`, `keepsCellsThroughARuleChangeWhileAllClocksAreLessThanAnHourAhead` and `keepsAVersionThroughATimeRangeDeleteWhileAllClocksAreMinutesAhead`.
 
-**Open.** While most clocks are ahead, reads and conditional writes miss cells that have expired by them, and server timestamps are ahead. A restart with all clocks ahead by D gives every process the same inputs as a restart after an outage that was longer by D, where those answers are right. Only an operator's confirmation after every outage could separate the two.
+**Cost.** Reasoned: outages of the coordinators of over a minute add up, and expired data stays on disk that much longer. After each such outage, those rule changes and deletes need `admin accept-time`. One new field in the coordinator's message.
 
-If the clocks are less than an hour ahead, a change of a max-age rule, or a time-range delete under an intersection of age and versions, makes that expiry final. By the same argument, only refusing them after every outage would exclude this; a limit below the documented hour would only reduce it. `keepsCellsThroughARuleChangeWhileAllClocksAreLessThanAnHourAhead` is expected to fail.
+**Open.** While most clocks are ahead, reads and conditional writes miss cells that have expired by them, and server timestamps are ahead. A restart with all clocks ahead by D gives every process the same inputs as a restart after an outage that was longer by D, where those answers are right. Only an operator's confirmation after every outage could separate the two. `returnsUnexpiredCellsAfterARestartWithAllClocksAhead` is expected to fail.

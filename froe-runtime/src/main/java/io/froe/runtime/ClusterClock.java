@@ -11,11 +11,13 @@ public final class ClusterClock {
   /** Covers the delay of the cluster's time, and ordinary differences between clocks. */
   private static final long TOLERANCE_MICROS = 10_000_000;
 
-  /** A larger lag of the retention time means a long outage, or that all clocks are wrong. */
-  public static final Duration MAX_RETENTION_LAG = Duration.ofHours(1);
+  /**
+   * Covers a takeover, and bounds how early wrong clocks can make expiry final. A larger lag of the
+   * retention time means an outage, or that all clocks are wrong.
+   */
+  public static final Duration MAX_RETENTION_LAG = Duration.ofMinutes(1);
 
-  /** Covers a takeover. It also bounds how early wrong clocks can make a compaction discard. */
-  private static final long MAX_CATCH_UP_MICROS = 60_000_000;
+  private static final long MAX_CATCH_UP_MICROS = MAX_RETENTION_LAG.toNanos() / 1000;
 
   private final Environment environment;
 
@@ -86,6 +88,11 @@ public final class ClusterClock {
   /** Returns a time that has surely passed, by which cells may expire permanently. */
   public long getPassedMicros() {
     return isUnconfirmed ? 0 : Math.min(environment.getWallMicros(), getRetentionMicros());
+  }
+
+  /** Returns whether this process's {@code nowMicros} is too far ahead to make expiry final. */
+  public boolean exceedsRetentionLag(long nowMicros) {
+    return nowMicros - getRetentionMicros() > MAX_CATCH_UP_MICROS + TOLERANCE_MICROS;
   }
 
   /** Returns the retention time: {@link #getMicros}, less its forward jumps. */

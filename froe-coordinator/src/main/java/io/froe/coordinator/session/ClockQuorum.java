@@ -18,6 +18,7 @@ final class ClockQuorum {
   private final long maxSpreadMicros;
   private final long absenceTimeoutNanos;
   private long lastCompleteNanos;
+  private OptionalLong disagreementStartNanos = OptionalLong.empty();
 
   ClockQuorum(Environment environment, Settings settings, CatalogLog log, SessionManager sessions) {
     this.environment = environment;
@@ -32,7 +33,7 @@ final class ClockQuorum {
    * Returns the latest time that such a majority has reached, minus the monotonic time; empty while
    * most servers are missing or disagree.
    */
-  OptionalLong findOffsetMicros() {
+  OptionalLong findOffsetMicros(OptionalLong previousMicros) {
     updateExpectedCount();
     long[] offsets =
         sessions.getSessions().stream()
@@ -43,10 +44,28 @@ final class ClockQuorum {
     int majority = log.getCatalog().getExpectedServerCount() / 2 + 1;
     for (int index = offsets.length - majority; index >= 0; index--) {
       if (offsets[index + majority - 1] - offsets[index] <= maxSpreadMicros) {
-        return OptionalLong.of(offsets[index]);
+        return majority > 1 || isConfirmed(offsets[index], previousMicros)
+            ? OptionalLong.of(offsets[index])
+            : OptionalLong.empty();
       }
     }
     return OptionalLong.empty();
+  }
+
+  /**
+   * One server alone needs this coordinator's clock or the previous time to agree. Without a
+   * previous time, it decides after the absence timeout.
+   */
+  private boolean isConfirmed(long offsetMicros, OptionalLong previousMicros) {
+    long nowNanos = environment.getMonotonicNanos();
+    if (Math.abs(nowNanos / 1000 + offsetMicros - environment.getWallMicros()) <= maxSpreadMicros) {
+      return true;
+    }
+    if (previousMicros.isPresent()) {
+      return Math.abs(offsetMicros - previousMicros.getAsLong()) <= maxSpreadMicros;
+    }
+    disagreementStartNanos = OptionalLong.of(disagreementStartNanos.orElse(nowNanos));
+    return nowNanos - disagreementStartNanos.getAsLong() > absenceTimeoutNanos;
   }
 
   /** Call it when a session opens, so that the count is durable with the registration. */

@@ -12,6 +12,7 @@ import io.froe.storage.row.GcPolicy;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 
 /**
  * The two times that the coordinator publishes: the one on which most servers agree, and the
@@ -24,13 +25,15 @@ public final class ClusterTime {
   private static final long MAX_CLOCK_STEP_MICROS = 2_000_000;
   private static final long RECORD_INTERVAL_MICROS = 10_000_000;
   private static final Duration MAX_REGRESSION = Duration.ofMinutes(1);
+  private static final Duration MAX_UNREPORTED_LAG = Duration.ofHours(1);
 
   /**
    * What the verdict reports. Each duration is zero if it does not apply.
    *
    * @param unconfirmedDuration how long this term has lacked a cluster time
    * @param regression how far the clocks are behind the retention time
-   * @param retentionLag how far they are ahead of it, if any data expires by it
+   * @param retentionLag how far they are ahead of it, if that can refuse writes or keeps much
+   *     expired data
    */
   public record Condition(
       Duration unconfirmedDuration, Duration regression, Duration retentionLag) {}
@@ -99,14 +102,24 @@ public final class ClusterTime {
     return new Condition(
         Duration.ZERO,
         hasRegression() ? getRegression() : Duration.ZERO,
-        hasExpiringData() ? getRetentionLag() : Duration.ZERO);
+        shouldReportLag() ? getRetentionLag() : Duration.ZERO);
+  }
+
+  private boolean shouldReportLag() {
+    return getRetentionLag().compareTo(MAX_UNREPORTED_LAG) > 0
+        ? hasExpiringData()
+        : hasGcPolicy(GcPolicy::intersectsAgeAndRank);
   }
 
   private boolean hasExpiringData() {
     return !log.getCatalog().getSavedTables().getTables().isEmpty()
-        || log.getCatalog().getTables().stream()
-            .flatMap(table -> table.getDescriptor().getFamiliesList().stream())
-            .anyMatch(family -> GcPolicy.compile(family.getGcRule()).hasMaxAge());
+        || hasGcPolicy(GcPolicy::hasMaxAge);
+  }
+
+  private boolean hasGcPolicy(Predicate<GcPolicy> condition) {
+    return log.getCatalog().getTables().stream()
+        .flatMap(table -> table.getDescriptor().getFamiliesList().stream())
+        .anyMatch(family -> condition.test(GcPolicy.compile(family.getGcRule())));
   }
 
   private Duration getRetentionLag() {
@@ -134,7 +147,7 @@ public final class ClusterTime {
     checkRequest(
         lag.compareTo(ClusterClock.MAX_RETENTION_LAG) <= 0,
         Status.FAILED_PRECONDITION,
-        "a max-age rule cannot change while the clocks are lagSeconds=%s ahead of the retention time, as after a long outage or a jump of all clocks. If they are right, run `froe admin accept-time --confirm`",
+        "a max-age rule cannot change while the clocks are lagSeconds=%s ahead of the retention time, as after an outage or a jump of all clocks. If they are right, run `froe admin accept-time --confirm`",
         lag.toSeconds());
     long monotonicMicros = environment.getMonotonicNanos() / 1000;
     return sessions.getSessions().stream()
@@ -161,7 +174,7 @@ public final class ClusterTime {
 
   /** Follows the servers' clocks, and returns whether the time must be published again. */
   boolean updateTimes() {
-    OptionalLong offset = quorum.findOffsetMicros();
+    OptionalLong offset = quorum.findOffsetMicros(offsetMicros);
     if (offset.isEmpty()) {
       return false;
     }

@@ -14,7 +14,6 @@ import io.froe.runtime.ClusterClock;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.EntryType;
 import io.froe.storage.row.Family;
-import io.froe.storage.row.GcPolicy;
 import io.froe.storage.row.TableSchema;
 import java.io.IOException;
 import java.util.List;
@@ -183,10 +182,10 @@ public final class MutationTranslator {
     Bytes.putLong(value, 0, startMicros);
     // What the GC rule has expired by this time stays gone.
     long deleteMicros = clock.getRetentionMicros();
-    if (intersectsAgeAndRank(family.gcPolicy())) {
+    if (family.gcPolicy().intersectsAgeAndRank()) {
       // The delete lowers the ranks of older versions, so it needs the time that reads use.
       long nowMicros = clock.getMicros();
-      if (nowMicros - deleteMicros > ClusterClock.MAX_RETENTION_LAG.toNanos() / 1000) {
+      if (clock.exceedsRetentionLag(nowMicros)) {
         edit.markDeleteTimeUnconfirmed();
       }
       deleteMicros = nowMicros;
@@ -195,13 +194,6 @@ public final class MutationTranslator {
     edit.setDeleteTime(deleteMicros);
     edit.addMutation(
         EntryType.DELETE_TIME_RANGE, familyId, qualifier, endMicros, ByteString.copyFrom(value));
-  }
-
-  /** Returns whether {@code policy} can keep a version past its max-age because of its rank. */
-  private static boolean intersectsAgeAndRank(GcPolicy policy) {
-    return policy instanceof GcPolicy.Union union
-        ? union.policies().stream().anyMatch(MutationTranslator::intersectsAgeAndRank)
-        : policy.hasMaxAge() && policy.dependsOnRank();
   }
 
   private void addAggregateInput(

@@ -29,6 +29,13 @@ public sealed interface GcPolicy {
     return streamMaxAgeMicros().findAny().isPresent();
   }
 
+  /** Returns whether a version can outlast its max-age because of its rank. */
+  default boolean intersectsAgeAndRank() {
+    return this instanceof Union union
+        ? union.policies.stream().anyMatch(GcPolicy::intersectsAgeAndRank)
+        : hasMaxAge() && dependsOnRank();
+  }
+
   /** Returns the age of each max-age rule within this one. */
   default LongStream streamMaxAgeMicros() {
     if (this instanceof Union union) {

@@ -18,6 +18,7 @@ import io.grpc.Status.Code;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,10 +56,7 @@ final class UnconfirmedTimeTest {
 
   @Test
   void uncoversNoExpiredVersionWhileTheRetentionTimeLags() throws IOException {
-    GcRule.Builder rule = GcRule.newBuilder();
-    rule.getIntersectionBuilder().addRulesBuilder().setMaxNumVersions(1);
-    rule.getIntersectionBuilder().addRulesBuilder().getMaxAgeBuilder().setSeconds(7200);
-    createTable(rule);
+    createTable(createIntersection(/* maxAgeSeconds= */ 7200));
     long newestMicros = (cluster.getSimulation().getWallMicros() / 1000 + 1000) * 1000;
     assertThat(table.mutateRow(SERVER, "a", createCell(newestMicros))).isEqualTo(Code.OK);
     setClocks(Duration.ofHours(3));
@@ -135,14 +133,7 @@ final class UnconfirmedTimeTest {
   @Test
   void confirmsTheTimeWithoutRetiredServers() throws IOException {
     table.createWithRows(Duration.ofDays(30));
-    for (String name : List.of("server-1", "server-2")) {
-      cluster
-          .getAdmin()
-          .call(
-              AdminServiceGrpc.getDrainServerMethod(),
-              DrainServerRequest.newBuilder().setServer(name).build());
-      cluster.getProcess(name).crash();
-    }
+    retireOtherServers();
     restartWithOneServer();
 
     assertThat(table.readPresence(SERVER, "z")).contains(true);
@@ -158,9 +149,6 @@ final class UnconfirmedTimeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-wrong-clocks-on-most-servers.md",
-      withExceptions = AssertionError.class)
   void keepsCellsThroughARuleChangeWhileAllClocksAreLessThanAnHourAhead() throws IOException {
     cluster.getSimulation().await(table.startCreation(Duration.ofMinutes(10), AgedTable.TIMEOUT));
     runForSeconds(5);
@@ -170,6 +158,73 @@ final class UnconfirmedTimeTest {
     setClocks(Duration.ZERO);
 
     assertThat(table.readPresence(SERVER, "a").orElseThrow()).isTrue();
+  }
+
+  @Test
+  void keepsAVersionThroughATimeRangeDeleteWhileAllClocksAreMinutesAhead() throws IOException {
+    createTable(createIntersection(/* maxAgeSeconds= */ 100));
+    long newestMicros = cluster.getSimulation().getWallMicros() / 1000 * 1000 + 1_000_000;
+    assertThat(table.mutateRow(SERVER, "a", createCell(newestMicros))).isEqualTo(Code.OK);
+    setClocks(Duration.ofMinutes(2));
+
+    table.mutateRow(SERVER, "a", createDelete(newestMicros));
+    setClocks(Duration.ZERO);
+
+    assertThat(table.mutateRow(SERVER, "a", createDelete(newestMicros))).isEqualTo(Code.OK);
+    assertThat(table.readPresence(SERVER, "a")).contains(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresAWrongClockOnTheLastUndrainedServer(boolean restartsCluster) throws IOException {
+    table.createWithRows(Duration.ofDays(30));
+    retireOtherServers();
+
+    cluster.setClockOffset(SERVER, Duration.ofDays(365));
+    runForSeconds(5);
+    if (restartsCluster) {
+      restartWithOneServer();
+    }
+
+    assertThat(table.readPresence(SERVER, "a"))
+        .isEqualTo(restartsCluster ? Optional.empty() : Optional.of(true));
+    cluster.setClockOffset(SERVER, Duration.ZERO);
+    runForSeconds(2);
+    assertThat(table.readPresence(SERVER, "a")).contains(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-wrong-clocks-on-most-servers.md",
+      withExceptions = AssertionError.class)
+  void returnsUnexpiredCellsAfterARestartWithAllClocksAhead() throws IOException {
+    cluster.getSimulation().await(table.startCreation(Duration.ofHours(1), AgedTable.TIMEOUT));
+    runForSeconds(5);
+    checkState(table.writeCell(SERVER, "z", AgedTable.FAMILY) == Code.OK);
+
+    setClocks(Duration.ofHours(2));
+    cluster.restartAfterPowerLoss();
+    runForSeconds(30);
+
+    assertThat(table.readPresence(SERVER, "z").orElseThrow()).isTrue();
+  }
+
+  private static GcRule.Builder createIntersection(long maxAgeSeconds) {
+    GcRule.Builder rule = GcRule.newBuilder();
+    rule.getIntersectionBuilder().addRulesBuilder().setMaxNumVersions(1);
+    rule.getIntersectionBuilder().addRulesBuilder().getMaxAgeBuilder().setSeconds(maxAgeSeconds);
+    return rule;
+  }
+
+  private void retireOtherServers() {
+    for (String name : List.of("server-1", "server-2")) {
+      cluster
+          .getAdmin()
+          .call(
+              AdminServiceGrpc.getDrainServerMethod(),
+              DrainServerRequest.newBuilder().setServer(name).build());
+      cluster.getProcess(name).crash();
+    }
   }
 
   private void createTable(GcRule.Builder rule) throws IOException {
