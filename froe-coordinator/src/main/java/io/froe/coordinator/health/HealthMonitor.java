@@ -179,6 +179,7 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
           .execute(
               () -> {
                 if (isKilled) {
+                  logger.info("A signal has ended incarnation={}", incarnation);
                   killListeners.forEach(listener -> listener.accept(incarnation));
                 }
                 handleExit(incarnation);
