@@ -1,5 +1,6 @@
 package io.froe.testing.chaos;
 
+import java.nio.file.Path;
 import static io.froe.runtime.filestore.FileStore.REPLICA_COUNT;
 
 import com.google.common.collect.Multimaps;
@@ -22,10 +23,10 @@ final class PowerLoss {
   static void cutPower(Injection fault) throws IOException {
     fault.killAllNodes();
     fault.addStep("drop unsynced bytes and noted lengths");
+    List<Path> noteFiles = Disks.listFiles(fault.cluster.getSyncedLengthDirectory());
     for (ReplicaFile replica : ReplicaFile.listReplicas(fault.cluster.getNodes(Role.DATANODE))) {
-      long syncedLength = replica.isOpen() ? replica.readRecordedLength() : 0;
-      if (syncedLength > 0) {
-        replica.truncateTo(syncedLength);
+      if (replica.isOpen()) {
+        replica.dropUnacknowledgedBytes(noteFiles);
       }
     }
     Disks.deleteDirectory(fault.cluster.getSyncedLengthDirectory());

@@ -1,5 +1,8 @@
 package io.froe.testing.chaos;
 
+import org.apache.hadoop.hdfs.server.common.StorageInfo;
+import com.google.common.primitives.Longs;
+import io.froe.hdfs.datanode.LengthRecordFile.LengthRecord;
 import io.froe.cli.cluster.Node;
 import io.froe.hdfs.datanode.LengthRecordFile;
 import java.io.IOException;
@@ -44,15 +47,32 @@ record ReplicaFile(Node node, String blockName, long generationStamp, Path check
     return checksumFile.resolveSibling(blockName).toFile().length();
   }
 
-  /** Returns the recorded length of an open replica, or 0 if there is none. */
-  long readRecordedLength() throws IOException {
+  /**
+   * Truncates an open replica to its noted length. The recorded length replaces a note that an
+   * earlier power loss has deleted, and a replica with neither loses all bytes.
+   */
+  void dropUnacknowledgedBytes(List<Path> noteFiles) throws IOException {
     Path poolDirectory = checksumFile.resolveSibling("../..").normalize();
     ExtendedBlockId id =
         new ExtendedBlockId(Block.getBlockId(blockName), poolDirectory.getFileName().toString());
-    return new LengthRecordFile(poolDirectory.resolveSibling(".."), id)
-        .findRecord()
-        .map(LengthRecordFile.LengthRecord::length)
-        .orElse(0L);
+    LengthRecordFile recordFile = new LengthRecordFile(poolDirectory.resolveSibling(".."), id);
+    long recordedLength = recordFile.findRecord().map(LengthRecord::length).orElse(0L);
+    String dataNodeUuid =
+        StorageInfo.readPropertiesFile(poolDirectory.resolveSibling("VERSION").toFile())
+            .getProperty("datanodeUuid");
+    long length = recordedLength;
+    for (Path file : noteFiles) {
+      if (file.toString().contains(dataNodeUuid)
+          && file.toString().endsWith("_" + id.getBlockId())
+          && Files.size(file) == Long.BYTES) {
+        length = Longs.fromByteArray(Files.readAllBytes(file));
+      }
+    }
+    truncateTo(length);
+    if (recordedLength > 0) {
+      // The processes are killed in sequence, so a later one may have recorded a pipeline's end.
+      recordFile.overwriteRecord(new LengthRecord(length, /* isFinal= */ false));
+    }
   }
 
   /** Moves an open replica as its DataNode does when the writer closes the file. */
