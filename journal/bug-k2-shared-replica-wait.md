@@ -6,7 +6,7 @@
 
 **Cause.** Files share one wait for their third replica, and another log's seal had used it up. Its end counted as proof.
 
-**Fix.** The proof is now [two recorded lengths](bug-k1-late-third-replica.md). The shared wait stays only as a margin, and no promise depends on it.
+**Fix.** The seal now [waits for the third](bug-two-recent-disk-images.md). The shared wait stays only as a margin for replicas that the operator trusts, and no promise depends on it.
 
 **Test.** `ReplicaLossTest.waitsWithoutTimeoutForTheIntactReplicaBesideTwoTruncatedRebootedOnes` and `needsAllThreeReplicasThatHaveNoRecordedLength`.
 

@@ -80,6 +80,7 @@ final class GuardedDataset {
     return new ReplicaHandler(replica, /* reference= */ null) {
       @Override
       public void close() throws IOException {
+        fence.recordPipelineEnd(block);
         handler.close();
         reporter.addReplica(blockId);
       }

@@ -24,7 +24,7 @@ import org.apache.hadoop.io.IOUtils;
  * another version, counts as absent. Has one writer at a time.
  */
 public final class LengthRecordFile {
-  /** {@code isFinal}: the replica is finalized, so that no later record can have existed. */
+  /** {@code isFinal}: the replica accepts no further sync, so no later one was acknowledged. */
   public record LengthRecord(long length, boolean isFinal) {}
 
   private static final String DIRECTORY_NAME = "froe-replica-lengths";
@@ -47,7 +47,7 @@ public final class LengthRecordFile {
   /** Returns after {@code record} is fsynced. */
   void storeRecord(LengthRecord record) throws IOException {
     try {
-      Files.write(file, encodeRecord(record), WRITE, DSYNC);
+      overwriteRecord(record);
     } catch (NoSuchFileException e) {
       Path directory = dataDirectory.resolve(DIRECTORY_NAME);
       if (!Files.isDirectory(directory)) {
@@ -57,6 +57,11 @@ public final class LengthRecordFile {
       Files.write(file, encodeRecord(record), CREATE, WRITE, DSYNC);
       IOUtils.fsync(directory.toFile());
     }
+  }
+
+  /** Like {@link #storeRecord}, but throws {@link NoSuchFileException} if there is no record. */
+  public void overwriteRecord(LengthRecord record) throws IOException {
+    Files.write(file, encodeRecord(record), WRITE, DSYNC);
   }
 
   public Optional<LengthRecord> findRecord() throws IOException {

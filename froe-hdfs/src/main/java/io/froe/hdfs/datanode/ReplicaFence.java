@@ -116,6 +116,28 @@ final class ReplicaFence {
     forgetNotedLength(blockId);
   }
 
+  /**
+   * Fences an open replica whose pipeline has ended, and stores its noted length as a final record.
+   * A disk image with that record is from after the last acknowledgment.
+   */
+  void recordPipelineEnd(ExtendedBlock block) {
+    ExtendedBlockId blockId = ExtendedBlockId.fromExtendedBlock(block);
+    SyncGate gate = gates.get(blockId);
+    if (gate == null) {
+      return;
+    }
+    gate.rejectSyncs();
+    OptionalLong notedLength = gate.findNotedLength();
+    try {
+      if (notedLength.isPresent()) {
+        new LengthRecordFile(findReplica(block), blockId)
+            .overwriteRecord(new LengthRecord(notedLength.getAsLong(), /* isFinal= */ true));
+      }
+    } catch (IOException e) {
+      logger.warn("Cannot record the final length of block={}: {}", blockId, e.toString());
+    }
+  }
+
   /** Discards the state of a replica that is about to be deleted. */
   @SuppressWarnings("deprecation") // No other method returns a replica in any state.
   void forgetReplica(ExtendedBlockId blockId) throws IOException {

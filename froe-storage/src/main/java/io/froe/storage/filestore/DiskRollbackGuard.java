@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a DataNode from rejoining with an old disk image. The stale replica of an open log file
- * would otherwise count as one of the two that prove its length after a reboot.
+ * would otherwise pass for an intact one after a reboot.
  *
  * <p>Each data directory has a counter that grows while the DataNode runs. Invariant: a value is
  * fsynced on the disk before the NameNode stores it, so a disk whose value is below the NameNode's

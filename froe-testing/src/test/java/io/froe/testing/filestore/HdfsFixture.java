@@ -1,5 +1,8 @@
 package io.froe.testing.filestore;
 
+import io.froe.runtime.process.Signals;
+import org.apache.hadoop.hdfs.ExtendedBlockId;
+import io.froe.hdfs.datanode.LengthRecordFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -119,6 +122,12 @@ final class HdfsFixture implements AutoCloseable {
     }
   }
 
+  LengthRecordFile getRecordFile(Node node, String path) throws IOException {
+    return new LengthRecordFile(
+        node.dataDirectory().resolve("blocks"),
+        ExtendedBlockId.fromExtendedBlock(getLastBlock(path).getBlock()));
+  }
+
   /** Starts a recovery without Froe's client, as a stock NameNode does when a lease expires. */
   void forceLeaseRecovery(String path) throws IOException {
     inspector
@@ -200,6 +209,16 @@ final class HdfsFixture implements AutoCloseable {
 
   void killNodes(List<Node> nodes) throws IOException {
     cluster.killNodes(nodes.stream().map(Node::name).toList());
+  }
+
+  /** As in a power loss, none of {@code nodes} observes the exit of another. */
+  void killNodesSimultaneously(List<Node> nodes) throws IOException {
+    Signals.pauseProcesses(
+        nodes.stream()
+            .flatMap(node -> cluster.findProcess(node.name()).stream())
+            .map(ProcessHandle::pid)
+            .toList());
+    killNodes(nodes);
   }
 
   /** Starts the stopped nodes among {@code nodes}, and waits until all running nodes serve. */

@@ -1,5 +1,8 @@
 package io.froe.testing.filestore;
 
+import io.froe.runtime.process.Polling;
+import io.froe.hdfs.datanode.LengthRecordFile.LengthRecord;
+import io.froe.hdfs.datanode.LengthRecordFile;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -78,16 +81,33 @@ class LoneReplicaIT {
   }
 
   @Test
-  void waitsForASecondReplicaAfterAReboot() throws IOException {
+  void waitsForTheIntactReplicaBesideTwoRolledBackRebootedOnes() throws IOException {
     rebootDataNodes();
-    truncateReplica(nodes.get(0));
-    hdfs.startNodes(nodes.subList(0, 1));
+    for (Node node : nodes.subList(0, 2)) {
+      truncateReplica(node);
+      hdfs.getRecordFile(node, path).overwriteRecord(new LengthRecord(oldLength, /* isFinal= */ false));
+    }
+    hdfs.startNodes(nodes.subList(0, 2));
 
     CompletableFuture<SealedLog> seal = log.startSeal();
     hdfs.environment.sleep(Duration.ofSeconds(10));
     assertThat(seal).isNotDone();
-    hdfs.startNodes(nodes.subList(0, 2));
+    hdfs.startNodes(nodes);
     log.assertRecovered(seal);
+  }
+
+  @Test
+  void sealsFromOneRebootedReplicaWhosePipelineHadEnded() throws IOException {
+    hdfs.killNodes(nodes.subList(0, 2));
+    LengthRecordFile recordFile = hdfs.getRecordFile(nodes.get(2), path);
+    Polling.waitUntil(
+        "the record is final",
+        Duration.ofMinutes(1),
+        () -> recordFile.findRecord().filter(LengthRecord::isFinal).isPresent());
+    rebootDataNodes();
+    hdfs.startNodes(nodes.subList(2, 3));
+
+    log.assertRecovered(log.startSeal());
   }
 
   @Test
@@ -114,7 +134,7 @@ class LoneReplicaIT {
 
   @Test
   void sealsFromOneRebootedReplicaOnceTheOtherNodesReturnEmpty() throws IOException {
-    hdfs.killNodes(hdfs.cluster.getNodes());
+    hdfs.killNodesSimultaneously(hdfs.cluster.getNodes());
     rebootDataNodes();
     hdfs.cluster.destroyNode(nodes.get(1).name());
     hdfs.cluster.destroyNode(nodes.get(2).name());
@@ -135,7 +155,7 @@ class LoneReplicaIT {
   }
 
   private void rebootDataNodes() throws IOException {
-    hdfs.killNodes(nodes);
+    hdfs.killNodesSimultaneously(nodes);
     try (Stream<Path> files = Files.walk(hdfs.cluster.getSyncedLengthDirectory())) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         Files.delete(file);

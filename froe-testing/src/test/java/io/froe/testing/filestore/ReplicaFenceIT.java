@@ -156,7 +156,7 @@ class ReplicaFenceIT {
     WritableFile file = writeLogFile(path);
     List<Path> blockFiles = findBlockFiles(path);
     List<Node> nameNodes = hdfs.cluster.getNodes(Role.NAMENODE);
-    hdfs.killNodes(getDataNodes());
+    hdfs.killNodesSimultaneously(getDataNodes());
     hdfs.killNodes(nameNodes);
     file.abort();
     try (FileChannel truncated = FileChannel.open(blockFiles.get(1), WRITE);

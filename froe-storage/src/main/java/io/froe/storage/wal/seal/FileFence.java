@@ -105,7 +105,7 @@ final class FileFence {
           return result;
         }
         reportDelay(
-            "no replica is known to be complete. That takes one noted length, two recorded lengths or responses from all three DataNodes, and a replica that is not truncated: "
+            "no replica is known to be complete. That takes one noted length or responses from all three DataNodes, and a replica that is not truncated: "
                 + current.describeOutcomes());
       } catch (IOException e) {
         round = startRound();

@@ -4,7 +4,6 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReplicaReport;
 import java.util.Collection;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
@@ -17,10 +16,9 @@ final class SealedLength {
    *
    * <p>An acknowledgment needs all three nodes, so any fenced node's noted length is such a bound.
    * A reboot loses the note. Then the longest replica counts if every node has responded and one
-   * replica shows no damage. Otherwise it takes the recorded lengths of two nodes, because one
-   * could be from a disk image that is too recent for the disk counter. A trusted replica needs no
-   * second one, but yields to a longer one: the operator trusts a whole node for the sake of one
-   * file.
+   * replica shows no damage. Two responses prove nothing, because both could be from disk images
+   * that are too recent for the disk counter. A trusted replica needs no other, but yields to a
+   * longer one: the operator trusts a whole node for the sake of one file.
    *
    * @param reports of the replicas in which no corruption has been found
    * @param validLengths the offset of the first corrupt chunk of each other replica; 0 if it is
@@ -35,10 +33,6 @@ final class SealedLength {
         reports.stream()
             .filter(report -> report.notedLength().isEmpty() && !report.isTruncated())
             .toList();
-    LongSummaryStatistics recordedLengths =
-        reports.stream()
-            .flatMapToLong(report -> report.recordedLength().stream())
-            .summaryStatistics();
     boolean hasIntactReplica =
         reports.size() + validLengths.size() >= FileStore.REPLICA_COUNT
             ? !candidates.isEmpty()
@@ -47,10 +41,7 @@ final class SealedLength {
         Stream.concat(reports.stream().map(ReplicaReport::readableLength), validLengths.stream())
             .reduce(0L, Math::max);
     if (!hasIntactReplica) {
-      if (!hasWaited || recordedLengths.getCount() < 2) {
-        return notedBound;
-      }
-      bound = Math.max(bound, recordedLengths.getMax());
+      return notedBound;
     }
     return OptionalLong.of(Math.min(bound, notedBound.orElse(bound)));
   }

@@ -136,10 +136,12 @@ class ReplicaLossTest {
     }
     nodes.forEach(StorageNode::cutPower);
     nodes.subList(0, 2).forEach(StorageNode::restart);
-    assertThatThrownBy(log::sealLog).isInstanceOf(CorruptLogException.class);
+    CompletableFuture<SealedLog> seal = log.startSeal(1);
+    log.simulation.runFor(ofSeconds(100));
+    assertThat(seal).isNotDone();
 
     nodes.get(2).restart();
-    log.assertRecovered(log.sealLog());
+    log.assertRecovered(log.simulation.await(seal));
   }
 
   @ParameterizedTest
@@ -174,7 +176,7 @@ class ReplicaLossTest {
   }
 
   @Test
-  void waitsForASecondReplicaAfterAReboot() throws IOException {
+  void waitsForEveryReplicaAfterAReboot() throws IOException {
     List<StorageNode> nodes = writeRecords();
     log.writerProcess.crash();
     nodes.forEach(StorageNode::cutPower);
@@ -184,6 +186,10 @@ class ReplicaLossTest {
     assertThat(seal).isNotDone();
 
     nodes.get(1).restart();
+    log.simulation.runFor(ofSeconds(100));
+    assertThat(seal).isNotDone();
+
+    nodes.get(2).restart();
     log.simulation.runUntil(seal::isDone, ofSeconds(15));
     log.assertRecovered(log.simulation.await(seal));
   }
@@ -247,6 +253,7 @@ class ReplicaLossTest {
       fourNodes.writeRecords(50, 100);
       fourNodes.writerProcess.crash();
       fourNodes.hdfs.getNodes().forEach(StorageNode::cutPower);
+      fourNodes.hdfs.getNodes().forEach(node -> node.setTrustsUnverifiedReplicas(true));
       fourNodes.hdfs.getNodes().forEach(StorageNode::restart);
       List<StorageNode> sharedNodes = new ArrayList<>(fourNodes.getCurrentFileNodes());
       sharedNodes.retainAll(fourNodes.hdfs.getReplicaNodes(LogFixture.getPath(2)));
@@ -312,8 +319,7 @@ class ReplicaLossTest {
     assertThat(SealedLength.findUpperBound(List.of(oldImage), List.of(), true)).isEmpty();
     assertThat(SealedLength.findUpperBound(List.of(oldImage, rebooted), List.of(), false))
         .isEmpty();
-    assertThat(SealedLength.findUpperBound(List.of(oldImage, rebooted), List.of(), true))
-        .hasValue(1536);
+    assertThat(SealedLength.findUpperBound(List.of(oldImage, rebooted), List.of(), true)).isEmpty();
     assertThat(
             SealedLength.findUpperBound(List.of(truncated, oldImage, rebooted), List.of(), false))
         .hasValue(1536);
@@ -415,9 +421,6 @@ class ReplicaLossTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-two-recent-disk-images.md",
-      withExceptions = AssertionError.class)
   void waitsForTheIntactReplicaBesideTwoRolledBackRebootedOnes() throws IOException {
     List<StorageNode> nodes = writeRecords();
     log.writerProcess.crash();
@@ -430,6 +433,8 @@ class ReplicaLossTest {
     log.simulation.runFor(ofSeconds(100));
 
     assertThat(seal).isNotDone();
+    nodes.get(2).restart();
+    log.assertRecovered(log.simulation.await(seal));
   }
 
   @Test
