@@ -1,5 +1,8 @@
 package io.froe.hdfs;
 
+import org.apache.hadoop.hdfs.qjournal.client.ReportingJournalManager;
+import io.froe.hdfs.journalnode.WriterReporter;
+import io.froe.hdfs.journalnode.WriterNote;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Joiner;
@@ -120,6 +123,10 @@ public final class HdfsDaemons {
     boolean acceptsOldDisk = settings.get(HdfsDaemonSettings.ACCEPT_OLD_DISK);
     if (nameNodes.size() > 1) {
       configureHighAvailability(index);
+      WriterNote note =
+          new WriterNote(Path.of(settings.get(HdfsDaemonSettings.SYNCED_LENGTH_DIRECTORY)), directory);
+      ReportingJournalManager.installListener(configuration, note);
+      new WriterReporter(note, index, nameNodes.size(), journalClients).startReporting();
       awaitPeers(
           "JournalNodes", journalClients, JournalNodeClient::isVoting, journalNodes.size() / 2 + 1);
       while (!directories.isFormatted()) {

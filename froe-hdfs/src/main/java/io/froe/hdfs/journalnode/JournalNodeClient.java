@@ -1,5 +1,6 @@
 package io.froe.hdfs.journalnode;
 
+import io.froe.protocol.WriterReport;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
@@ -75,7 +76,13 @@ public final class JournalNodeClient implements JournalSource {
     return endpoint.toString();
   }
 
-  private JournalState fetchStatus() {
+  void reportWriter(WriterReport report) throws IOException {
+    BytesValue bytes = BytesValue.of(UnsafeByteOperations.unsafeWrap(report.toByteArray()));
+    callNode(proxy -> proxy.reportWriter(null, bytes));
+  }
+
+  /** Returns the default instance if the JournalNode does not answer. */
+  JournalState fetchStatus() {
     try {
       return JournalState.parseFrom(callNode(proxy -> proxy.getStatus(null, EMPTY_REQUEST)));
     } catch (IOException e) {

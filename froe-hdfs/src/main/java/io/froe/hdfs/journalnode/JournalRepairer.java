@@ -1,5 +1,8 @@
 package io.froe.hdfs.journalnode;
 
+import com.google.common.collect.DiscreteDomain;
+import java.util.concurrent.ConcurrentHashMap;
+import io.froe.protocol.WriterReport;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.collect.HashMultiset;
@@ -25,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Gives a journal that may be old or empty all that its JournalNode can have acknowledged.
  *
  * <p>A committed edit or epoch is on a majority. So one intact disk has it among all members, and
- * one among any voting members that intersect every majority. Not thread-safe.
+ * one among any voting members that intersect every majority. Fewer members suffice if they have
+ * all that each NameNode reports to have sent. Only {@link #addWriterReport} is thread-safe.
  */
 final class JournalRepairer {
   private record Replica(JournalSource source, JournalSegment segment) {}
@@ -35,6 +39,7 @@ final class JournalRepairer {
   private final boolean trustsMajority;
   private final Duration writeTimeout;
   private final Stopwatch uptime;
+  private final Map<Integer, WriterReport> reportsByNameNodeIndex = new ConcurrentHashMap<>();
   private @Nullable JournalState initialState;
 
   /**
@@ -57,9 +62,15 @@ final class JournalRepairer {
     uptime = Stopwatch.createStarted(ticker);
   }
 
+  /** The bound of {@code report} must have been read after the start of this process. */
+  void addWriterReport(WriterReport report) {
+    reportsByNameNodeIndex.put(report.getNamenodeIndex(), report);
+  }
+
   /** Returns if the JournalNode may vote. An exception gives the reason for another attempt. */
   void repairJournal() throws IOException {
-    Map<JournalSource, JournalState> states = fetchStates();
+    List<WriterReport> reports = List.copyOf(reportsByNameNodeIndex.values());
+    Map<JournalSource, JournalState> states = fetchStates(reports);
     String clusterId = chooseClusterId(states.values());
     if (clusterId.isEmpty()) {
       return;
@@ -68,7 +79,10 @@ final class JournalRepairer {
     Map.Entry<JournalSource, JournalState> newest =
         Collections.max(
             states.entrySet(), Map.Entry.comparingByValue(JournalStates.RECOVERY_ORDER));
-    checkNoEditInTransit(states.values(), newest.getValue());
+    boolean reliesOnReports = hasAllSentEdits(states.values(), reports);
+    if (!reliesOnReports) {
+      checkNoEditInTransit(states.values(), newest.getValue());
+    }
 
     String ownClusterId = directory.readState().getClusterId();
     if (ownClusterId.isEmpty()) {
@@ -81,13 +95,18 @@ final class JournalRepairer {
     for (JournalState state : states.values()) {
       directory.raisePromisedEpoch(state.getPromisedEpoch());
     }
+    if (reliesOnReports) {
+      for (WriterReport report : reports) {
+        directory.raisePromisedEpoch(report.getBound().getEpoch());
+      }
+    }
     copyFinalizedSegments(states);
     if (JournalStates.isAhead(newest.getValue(), directory.readState())) {
       directory.copySegment(newest.getKey(), JournalStates.getLastSegment(newest.getValue()));
     }
   }
 
-  private Map<JournalSource, JournalState> fetchStates() throws IOException {
+  private Map<JournalSource, JournalState> fetchStates(List<WriterReport> reports) throws IOException {
     Map<JournalSource, JournalState> states = new LinkedHashMap<>();
     List<String> failures = new ArrayList<>();
     for (JournalSource member : members) {
@@ -101,10 +120,33 @@ final class JournalRepairer {
     long votingCount = states.values().stream().filter(JournalState::getIsVoting).count();
     if (failures.isEmpty()
         || votingCount + majority > members.size()
-        || (trustsMajority && states.size() >= majority)) {
+        || (states.size() >= majority && (trustsMajority || hasAllSentEdits(states.values(), reports)))) {
       return states;
     }
     throw new IOException("JournalNodes that may have newer edits do not answer: " + failures);
+  }
+
+  /** Returns whether every NameNode has reported, and {@code states} lack none of their edits. */
+  private static boolean hasAllSentEdits(
+      Collection<JournalState> states, List<WriterReport> reports) {
+    JournalState newest = Collections.max(states, JournalStates.RECOVERY_ORDER);
+    if (reports.isEmpty() || newest.getSegmentsCount() == 0) {
+      return false;
+    }
+    RangeSet<Long> missingIds = TreeRangeSet.create();
+    missingIds.add(
+        getTransactionIds(newest.getSegments(0))
+            .span(getTransactionIds(JournalStates.getLastSegment(newest))));
+    states.stream()
+        .flatMap(state -> state.getSegmentsList().stream())
+        .forEach(segment -> missingIds.remove(getTransactionIds(segment).canonical(DiscreteDomain.longs())));
+    return missingIds.isEmpty()
+        && states.stream().map(JournalState::getClusterId).allMatch(id -> id.isEmpty() || id.equals(newest.getClusterId()))
+        && reports.stream()
+            .allMatch(
+                report ->
+                    report.getNamenodeCount() == reports.size()
+                        && JournalStates.coversBound(newest, report.getBound()));
   }
 
   /** Returns the ID of most formatted journals, or an empty one if none is formatted. */

@@ -1,5 +1,8 @@
 package io.froe.hdfs.journalnode;
 
+import java.util.UUID;
+import com.google.protobuf.Empty;
+import io.froe.protocol.WriterReport;
 import static org.apache.hadoop.fs.CommonConfigurationKeys.SECURITY_QJOURNAL_SERVICE_PROTOCOL_ACL;
 import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_QJOURNAL_WRITE_TXNS_TIMEOUT_DEFAULT;
 import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_QJOURNAL_WRITE_TXNS_TIMEOUT_KEY;
@@ -34,6 +37,7 @@ public final class JournalServer {
   private static final double WARNINGS_PER_SECOND = 0.1;
 
   private final GatedJournalNode node = new GatedJournalNode();
+  private final String processId = UUID.randomUUID().toString();
   private final String journalId;
   private final JournalDirectory directory;
   private final JournalNote note;
@@ -80,6 +84,7 @@ public final class JournalServer {
             ImmutableMap.of(
                 "getStatus", request -> getStatus(),
                 "readState", request -> readState(),
+                "reportWriter", request -> acceptReport(WriterReport.parseFrom(request)),
                 "readChunk", request -> readChunk(JournalChunkRequest.parseFrom(request))))
         .registerProtocol(
             node.getConf(),
@@ -122,8 +127,16 @@ public final class JournalServer {
     }
   }
 
+  private Empty acceptReport(WriterReport report) {
+    if (report.getProcessId().equals(processId)) {
+      repairer.addWriterReport(report);
+    }
+    return Empty.getDefaultInstance();
+  }
+
   private JournalState getStatus() {
     return JournalState.newBuilder()
+        .setProcessId(processId)
         .setIsVoting(journal != null)
         .setPromisedEpoch(note.getPromisedEpoch())
         .build();

@@ -1,5 +1,6 @@
 package io.froe.hdfs.journalnode;
 
+import io.froe.protocol.WriterBound;
 import io.froe.protocol.JournalSegment;
 import io.froe.protocol.JournalState;
 import java.util.Comparator;
@@ -21,6 +22,13 @@ final class JournalStates {
   static JournalSegment getLastSegment(JournalState state) {
     int count = state.getSegmentsCount();
     return count == 0 ? JournalSegment.getDefaultInstance() : state.getSegments(count - 1);
+  }
+
+  /** Returns whether nothing within {@code bound} ranks above {@code state}. */
+  static boolean coversBound(JournalState state, WriterBound bound) {
+    return bound.getIsRecovering()
+        ? getLastSegment(state).getEpoch() > bound.getEpoch()
+        : !isAhead(JournalState.newBuilder().addSegments(bound.getLastSegment()).build(), state);
   }
 
   static boolean isAhead(JournalState state, JournalState other) {

@@ -56,16 +56,20 @@ public record EpochMonitor(NameNode nameNode, JournalNodeClient journalNode) {
     }
   }
 
+  /** Hadoop's getter throws during a transition to active, while the field is still negative. */
+  static long readEpoch(QuorumJournalManager manager) throws ReflectiveOperationException {
+    Object loggers = FieldUtils.readField(manager, "loggers", true);
+    return (Long) FieldUtils.readField(loggers, "myEpoch", true);
+  }
+
   /** Returns a negative number unless this NameNode has started an epoch. */
   private long getWriterEpoch() {
     JournalSet journals = nameNode.getNamesystem().getEditLog().getJournalSet();
     try {
       for (Object manager :
           (List<?>) MethodUtils.invokeMethod(journals, true, "getJournalManagers")) {
-        if (manager instanceof QuorumJournalManager) {
-          Object loggers = FieldUtils.readField(manager, "loggers", true);
-          // Its getter throws during a transition to active, while the field is still negative.
-          return (Long) FieldUtils.readField(loggers, "myEpoch", true);
+        if (manager instanceof QuorumJournalManager quorumManager) {
+          return readEpoch(quorumManager);
         }
       }
       return -1;

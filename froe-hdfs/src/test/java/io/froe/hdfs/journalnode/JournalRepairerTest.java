@@ -1,5 +1,7 @@
 package io.froe.hdfs.journalnode;
 
+import io.froe.protocol.WriterBound;
+import io.froe.protocol.WriterReport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -87,6 +89,48 @@ class JournalRepairerTest {
   }
 
   @Test
+  void votesWithOnePeerThatHasAllEditsOfEveryNameNode() throws IOException {
+    stalePeer.isRunning = false;
+    currentPeer.hasWriter = true;
+    JournalRepairer repairer = createRepairer(/* trustsMajority= */ false);
+    repairer.addWriterReport(createReport(0, createBound(3, 21, 25)));
+    assertRefused(repairer, "do not answer");
+
+    repairer.addWriterReport(createReport(1, createBound(2, 21, 40)));
+    repairer.repairJournal();
+
+    assertSameState(currentPeer);
+  }
+
+  @Test
+  void waitsForThePeerThatMayHaveALaterRequestOfANameNode() throws IOException {
+    stalePeer.isRunning = false;
+    JournalRepairer repairer = createRepairer(/* trustsMajority= */ false);
+    repairer.addWriterReport(createReport(0, createBound(1, 11, 12)));
+
+    for (WriterBound bound :
+        List.of(
+            createBound(3, 21, 26),
+            createBound(4, 21, 21),
+            createBound(3, 26, 26),
+            WriterBound.newBuilder().setEpoch(3).setIsRecovering(true).build())) {
+      repairer.addWriterReport(createReport(1, bound));
+      assertRefused(repairer, "do not answer");
+    }
+  }
+
+  @Test
+  void waitsForThePeerThatHasAMissingSegment() throws IOException {
+    stalePeer.isRunning = false;
+    Files.delete(currentPeer.getFile(NNStorage.getFinalizedEditsFileName(11, 20)));
+    JournalRepairer repairer = createRepairer(/* trustsMajority= */ false);
+    repairer.addWriterReport(createReport(0, createBound(3, 21, 25)));
+    repairer.addWriterReport(createReport(1, createBound(1, 11, 12)));
+
+    assertRefused(repairer, "do not answer");
+  }
+
+  @Test
   void keepsItsOwnNewerSegment() throws IOException {
     local.formatJournal("cluster", 3);
     local.writeOpenSegment(21, 26);
@@ -158,6 +202,16 @@ class JournalRepairerTest {
     local.writeOpenSegment(100, 101);
 
     assertRefused(createRepairer(/* trustsMajority= */ true), "clusterId=other, expected cluster");
+  }
+
+  private static WriterBound createBound(long epoch, long firstId, long lastId) {
+    WriterBound.Builder bound = WriterBound.newBuilder().setEpoch(epoch);
+    bound.getLastSegmentBuilder().setEpoch(epoch).setFirstTransactionId(firstId).setLastTransactionId(lastId);
+    return bound.build();
+  }
+
+  private static WriterReport createReport(int nameNodeIndex, WriterBound bound) {
+    return WriterReport.newBuilder().setNamenodeIndex(nameNodeIndex).setNamenodeCount(2).setBound(bound).build();
   }
 
   private JournalFiles addMember() {

@@ -1,5 +1,9 @@
 package io.froe.testing.filestore;
 
+import org.apache.commons.io.filefilter.TrueFileFilter;
+import org.apache.commons.io.filefilter.NameFileFilter;
+import java.util.Collection;
+import java.io.File;
 import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -182,6 +186,28 @@ class HdfsMetadataFaultsIT {
     hdfs.killNodes(List.of(late));
     hdfs.startNodes(hdfs.cluster.getNodes(Role.NAMENODE));
     assertThat(hdfs.store.exists(path)).isTrue();
+  }
+
+  @Test
+  void verifiesARebootedJournalNodeByTheNameNodesWhileAnotherIsDown() throws IOException {
+    List<Node> nameNodes = hdfs.cluster.getNodes(Role.NAMENODE);
+    List<Node> dataNodes = hdfs.cluster.getNodes(Role.DATANODE);
+    awaitFullJournalQuorum();
+    Polling.waitUntil("both NameNodes have a note", TIMEOUT, () -> listNotes("bound").size() == 2);
+    // Without their disk counters, no edit is in transit when the NameNodes are killed.
+    hdfs.killNodes(dataNodes);
+    hdfs.killNodes(journalNodes.subList(2, 3));
+    hdfs.store.createDirectories("/before-reboot");
+    hdfs.killNodesSimultaneously(nameNodes);
+    hdfs.killNodes(journalNodes.subList(0, 2));
+    for (File note : listNotes("state")) {
+      Files.delete(note.toPath());
+    }
+
+    hdfs.startNodes(
+        Stream.of(journalNodes.subList(0, 2), nameNodes, dataNodes).flatMap(List::stream).toList());
+
+    assertThat(hdfs.store.confirmDurable("/before-reboot")).isTrue();
   }
 
   /** With {@code storageKey}, the processes share only that directory. */
@@ -451,6 +477,11 @@ class HdfsMetadataFaultsIT {
     } finally {
       hdfs.killNodes(nameNodes);
     }
+  }
+
+  private static Collection<File> listNotes(String name) {
+    return FileUtils.listFiles(
+        hdfs.cluster.getSyncedLengthDirectory().toFile(), new NameFileFilter(name), TrueFileFilter.INSTANCE);
   }
 
   private static String getElectionPath(String name) {
