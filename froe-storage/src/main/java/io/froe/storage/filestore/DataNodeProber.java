@@ -1,5 +1,7 @@
 package io.froe.storage.filestore;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.froe.runtime.Environment;
@@ -27,6 +29,7 @@ import org.apache.hadoop.ipc.RetriableException;
  * <p>Suspicion only orders choices, and never affects safety. Thread-safe.
  */
 final class DataNodeProber {
+  private static final Logger logger = LoggerFactory.getLogger(DataNodeProber.class);
   private static final long RECHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private final DataNodeClient client;
@@ -36,6 +39,7 @@ final class DataNodeProber {
   private final Map<String, Long> recheckNanosBySuspect = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Boolean>> pingsByAddress = new ConcurrentHashMap<>();
   private final Map<String, Long> firstUnansweredPingNanosByAddress = new ConcurrentHashMap<>();
+  private final Map<String, Long> responseNanosByStockAddress = new ConcurrentHashMap<>();
   private volatile Set<String> unhealthyAddresses = Set.of();
 
   DataNodeProber(DataNodeClient client, Duration responseTimeout, Executor executor) {
@@ -65,11 +69,18 @@ final class DataNodeProber {
   }
 
   /**
-   * Returns 2 for a node that reports a slow or failing disk, 1 for one that is only evicted and
+   * Returns 3 for a stock DataNode, 2 for a node that reports a slow or failing disk, 1 for one that is only evicted and
    * may be repaired already, and otherwise 0. Nodes with a lower level are used first.
    */
   int getDegradationLevel(DatanodeInfo node) {
     long nowNanos = System.nanoTime();
+    Long stockResponseNanos = responseNanosByStockAddress.get(node.getXferAddr());
+    if (stockResponseNanos != null) {
+      if (nowNanos - stockResponseNanos > RECHECK_INTERVAL_NANOS) {
+        pingNode(node);
+      }
+      return 3;
+    }
     boolean isSlow = diskRanking.isSlow(node.getXferAddr(), nowNanos);
     if (isSlow && diskRanking.getAgeNanos(node.getXferAddr(), nowNanos) > RECHECK_INTERVAL_NANOS) {
       pingNode(node);
@@ -108,6 +119,13 @@ final class DataNodeProber {
               boolean hasAnswered = failure == null || isFromRunningNode(failure);
               diskRanking.recordDelay(
                   node.getXferAddr(), failure == null ? syncDelay : null, System.nanoTime());
+              if (failure instanceof StockDaemonException) {
+                if (responseNanosByStockAddress.put(node.getXferAddr(), System.nanoTime()) == null) {
+ logger.warn("New files avoid a DataNode: {}", failure.getMessage());
+}
+              } else {
+                responseNanosByStockAddress.remove(node.getXferAddr());
+              }
               if (hasAnswered) {
                 recheckNanosBySuspect.remove(node.getXferAddr());
                 firstUnansweredPingNanosByAddress.remove(node.getXferAddr());

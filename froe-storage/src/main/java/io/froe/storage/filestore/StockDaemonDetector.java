@@ -1,5 +1,6 @@
 package io.froe.storage.filestore;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,8 +28,8 @@ public final class StockDaemonDetector {
   }
 
   /**
-   * Completes with a message if the first daemons that this process uses are stock ones. A stock
-   * DataNode that joins later only fails the log files that are placed on it.
+   * Completes with a message if this process starts on a stock NameNode, or on a pipeline of only
+   * stock DataNodes. Those rank last, so that pipeline is chosen only if no other node responds.
    */
   public CompletableFuture<String> getRefusal() {
     return refusal;
@@ -44,14 +45,18 @@ public final class StockDaemonDetector {
   /** Blocks for one call to each node that has not answered a ping yet. */
   void checkPipeline(List<DatanodeInfo> nodes) throws IOException {
     checkNameNode();
+    List<StockDaemonException> failures = new ArrayList<>();
     for (DatanodeInfo node : nodes) {
       if (!dataNodeClient.isKnownToHaveExtension(node)) {
         try {
           var unused = dataNodeClient.requestSyncDelay(node);
         } catch (StockDaemonException e) {
-          throw recordRefusal(e);
+          failures.add(e);
         }
       }
+    }
+    if (!failures.isEmpty()) {
+      throw failures.size() == nodes.size() ? recordRefusal(failures.get(0)) : failures.get(0);
     }
     hasVerifiedPipeline = true;
   }
