@@ -1,5 +1,6 @@
 package io.froe.coordinator.durability;
 
+import io.froe.coordinator.store.MirrorDirectory;
 import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.store.CatalogFiles;
 import io.froe.coordinator.store.CatalogLog;
@@ -17,7 +18,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Counts the replicas of the servers' logs and of the catalog's files. An open log file counts only
+ * Counts the replicas of the servers' logs, the catalog and its mirror. An open log file counts only
  * until its {@link PrefixCopy} exists.
  */
 final class LogFileScan implements FileScan {
@@ -37,6 +38,7 @@ final class LogFileScan implements FileScan {
   @Override
   public void countReplicas(FileStore fileStore) throws IOException {
     fileStore.countReplicas(catalogFiles.getDirectory(), this::addCount);
+    fileStore.countReplicas(MirrorDirectory.ROOT, this::addCount);
     fileStore.countReplicas(StorePaths.LOG_ROOT, this::addCount);
   }
 
@@ -67,6 +69,7 @@ final class LogFileScan implements FileScan {
         .filter(
             count ->
                 sealedPaths.contains(count.path())
+                    || MirrorDirectory.isMirrorFile(count.path())
                     || catalogFiles.isSnapshot(count.path())
                     || isInUnsealedLog(count.path(), firstNumbersByDirectory))
         .toList();

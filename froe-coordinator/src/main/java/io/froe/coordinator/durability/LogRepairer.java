@@ -1,5 +1,6 @@
 package io.froe.coordinator.durability;
 
+import io.froe.coordinator.store.MirrorDirectory;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import io.froe.coordinator.catalog.CatalogServer;
@@ -75,6 +76,9 @@ final class LogRepairer {
         .anyMatch(LogRepairer::needsReplacement)) {
       environment.reachProbe("durability.snapshot-requested");
       log.requestSnapshot();
+    }
+    if (countsByDirectory.get(MirrorDirectory.ROOT).stream().anyMatch(LogRepairer::needsReplacement)) {
+      log.requestMirrorState();
     }
     for (CatalogServer server : log.getCatalog().getServers()) {
       if (server.isLive()) {

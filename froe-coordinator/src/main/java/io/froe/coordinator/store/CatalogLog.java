@@ -148,6 +148,12 @@ public final class CatalogLog {
     return isMirrorStalled;
   }
 
+  /** Has the mirror's files replaced by one with the current state. */
+  public void requestMirrorState() {
+    mirror.requireState();
+    appendBarrier();
+  }
+
   /** Updates the mirror at once, and completes when that is done. */
   public CompletableFuture<Void> awaitMirror() {
     CompletableFuture<Void> end = new CompletableFuture<>();

@@ -22,8 +22,8 @@ import java.util.stream.Collectors;
  * The files of the catalog's mirror: the state at some index, and the records after it. Each name
  * has the index of the file's last record, which was durable before the file was created. Blocks.
  */
-final class MirrorDirectory {
-  static final String ROOT = "/mirror";
+public final class MirrorDirectory {
+  public static final String ROOT = "/mirror";
   static final String STATE_PREFIX = "state-";
   static final String RECORDS_PREFIX = "records-";
 
@@ -123,6 +123,11 @@ final class MirrorDirectory {
 
   static String getPath(String prefix, long index) {
     return ROOT + "/" + prefix + index;
+  }
+
+  /** Returns whether {@code path} is a finished file of the mirror. */
+  public static boolean isMirrorFile(String path) {
+    return path.startsWith(ROOT + "/") && isComplete(path.substring(ROOT.length() + 1));
   }
 
   static boolean isComplete(String name) {

@@ -144,6 +144,11 @@ final class MirrorWriter {
     return !pause.isDone() && failureCount == 0;
   }
 
+  /** Makes the next file a state, which supersedes all earlier files. */
+  void requireState() {
+    needsState = true;
+  }
+
   /** Has the current records written without a pause. */
   void skipPause(CatalogLog log) {
     urgentIndex = log.getCatalog().getIndex();

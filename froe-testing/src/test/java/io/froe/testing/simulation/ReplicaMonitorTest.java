@@ -103,6 +103,19 @@ final class ReplicaMonitorTest {
     table.verifyRowsAcrossPowerLoss();
   }
 
+  @Test
+  void reportsAndReplacesAMirrorFileThatHasLostAllReplicas() throws IOException {
+    startCluster(builder);
+    runForSeconds(2);
+    String path = cluster.getHdfs().listFiles("/mirror/state-").get(0);
+    destroyAllReplicas(path);
+    assertThat(checkReplicas().getDeficitsList()).map(ReplicaDeficit::getPath).contains(path);
+
+    awaitReplicas();
+
+    assertThat(cluster.getHdfs().listFiles("/mirror/state-")).isNotEmpty().doesNotContain(path);
+  }
+
   private void startCluster(SimulatedCluster.Builder configuredBuilder) throws IOException {
     cluster = configuredBuilder.startCluster();
     table = cluster.createTable();
