@@ -33,11 +33,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lets a standby NameNode find that the active one cannot serve, although its host and its
- * ZooKeeper session live: it hangs with its namespace locked, or is cut off from the DataNodes.
+ * ZooKeeper session live: it hangs with its namespace locked or its edit log stalled, or is cut off from the DataNodes.
  * Thread-safe.
  */
 final class ActivePeerProbe implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ActivePeerProbe.class);
+  private static final String MISSING_PATH = "/froe-missing-path";
   private static final long MIN_INTERVAL_MILLIS = 1000;
   private static final int REQUIRED_SAMPLE_COUNT = 6;
 
@@ -47,6 +48,10 @@ final class ActivePeerProbe implements AutoCloseable {
   private final Configuration configuration;
   private final NameNode nameNode;
   private final String peerAddress;
+
+  /** Whether the peer's edits also wait for its own disk. */
+  private final boolean hasLocalEdits;
+
   private final List<JournalNodeClient> journalNodes;
   private final HeartbeatCounter ownCounter = new HeartbeatCounter();
   private final HeartbeatCounter peerCounter = new HeartbeatCounter();
@@ -59,12 +64,14 @@ final class ActivePeerProbe implements AutoCloseable {
       Configuration configuration,
       NameNode nameNode,
       String peerAddress,
+      boolean hasLocalEdits,
       Duration callTimeout,
       List<JournalNodeClient> journalNodes) {
     this.configuration = new Configuration(configuration);
     this.configuration.setLong("ipc.client.rpc-timeout.ms", callTimeout.toMillis());
     this.nameNode = nameNode;
     this.peerAddress = peerAddress;
+    this.hasLocalEdits = hasLocalEdits;
     this.journalNodes = journalNodes;
   }
 
@@ -129,6 +136,10 @@ final class ActivePeerProbe implements AutoCloseable {
       int peerCount = peerCounter.countHeartbeatingNodes(peer);
       int ownCount = ownCounter.countHeartbeatingNodes(nameNode.getRpcServer());
       wasPeerActive = isActive;
+      if (isActive && hasLocalEdits) {
+        // A "not found" waits for a sync of the edit log, which holds no lock that the others need.
+        peer.getFileInfo(MISSING_PATH);
+      }
       return isActive
           && ownCount >= FileStore.REPLICA_COUNT
           && (peerCount < FileStore.REPLICA_COUNT || ownCount > 2 * peerCount);

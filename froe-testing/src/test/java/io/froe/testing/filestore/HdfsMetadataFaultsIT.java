@@ -1,5 +1,6 @@
 package io.froe.testing.filestore;
 
+import io.froe.testing.cluster.StalledEditLogPlugin;
 import org.apache.commons.io.filefilter.TrueFileFilter;
 import org.apache.commons.io.filefilter.NameFileFilter;
 import java.util.Collection;
@@ -208,6 +209,8 @@ class HdfsMetadataFaultsIT {
         Stream.of(journalNodes.subList(0, 2), nameNodes, dataNodes).flatMap(List::stream).toList());
 
     assertThat(hdfs.store.confirmDurable("/before-reboot")).isTrue();
+    hdfs.startNodes(journalNodes);
+    Polling.waitUntil("the third JournalNode votes", TIMEOUT, () -> isAnsweringNameNodes(journalNodes.get(2)));
   }
 
   /** With {@code storageKey}, the processes share only that directory. */
@@ -394,6 +397,37 @@ class HdfsMetadataFaultsIT {
     } finally {
       hdfs.killNodes(List.of(active));
       Files.delete(pipe);
+    }
+  }
+
+  @Test
+  void replacesANameNodeWhoseLocalEditLogStalls(@TempDir Path directory) throws Exception {
+    List<Node> nameNodes = hdfs.cluster.getNodes(Role.NAMENODE);
+    Path markerFile = directory.resolve("stalled");
+    Map<String, String> values = new HashMap<>();
+    // Under this name, the JournalNodes count as being on other hosts.
+    values.put(
+        "namenode.journal-endpoints",
+        journalNodes.stream().map(node -> "localhost:" + node.port()).collect(Collectors.joining(",")));
+    // A roll would wait for the sync under the namespace lock.
+    values.put("hdfs.dfs.ha.log-roll.period", "-1");
+    hdfs.killNodes(nameNodes);
+    try {
+      Map<String, String> activeValues = new HashMap<>(values);
+      activeValues.put("hdfs.dfs.namenode.plugins", StalledEditLogPlugin.class.getName());
+      activeValues.put("hdfs." + StalledEditLogPlugin.MARKER_KEY, markerFile.toString());
+      hdfs.cluster.startNode(nameNodes.get(0).name(), activeValues);
+      awaitActiveNameNode(nameNodes.get(0));
+      hdfs.cluster.startNode(nameNodes.get(1).name(), values);
+      awaitStandbyController(nameNodes.get(1));
+
+      Files.createFile(markerFile);
+
+      Polling.waitUntil(
+          "the active NameNode exits", Duration.ofSeconds(90), () -> !hdfs.cluster.isRunning(nameNodes.get(0).name()));
+      assertThat(hdfs.store.confirmDurable("/")).isTrue();
+    } finally {
+      hdfs.killNodes(nameNodes);
     }
   }
 
