@@ -8,6 +8,6 @@
 
 **Fix.** The monitor reads the epoch's field, which is negative until then. A peer that was never seen active is replaced after 35 s of timeouts.
 
-**Test.** That test, which meets the race only sometimes.
+**Test.** `EpochMonitorTest` reads the epoch of a journal that has none yet. The test above meets the race only sometimes.
 
 **Cost.** A transition to active that locks the namespace for over 35 s causes another failover.
