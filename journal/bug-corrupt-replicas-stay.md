@@ -6,10 +6,8 @@
 
 **Cause.** HDFS copies no block to a node with a corrupt replica of it, and deletes those only once three are intact.
 
-**Fix.** `CorruptReplicaRemover` in the NameNode deletes one replica with a wrong length while an unreported one is reachable, and the next only after the copy.
+**Fix.** `CorruptReplicaRemover` in the NameNode has the DataNodes verify the checksums of such a block. It deletes one reported replica if its own node finds it damaged and another is intact, and the next only after the copy. It withdraws the report of an intact replica. The first version trusted the reports, and [destroyed an intact replica](bug-remover-deletes-last-intact-replica.md).
 
-**Open.** Replicas with a checksum failure still stay. Deleting those too [destroyed an intact one](bug-remover-deletes-last-intact-replica.md).
+**Test.** `ReplicaFenceIT.replacesTruncatedReplicasWithoutASpareDataNode` and `replacesAReplicaWithAChecksumErrorWithoutASpareDataNode`.
 
-**Test.** `ReplicaFenceIT.replacesTruncatedReplicasWithoutASpareDataNode`.
-
-**Cost.** Reasoned: a pass over the corrupt blocks every 5 s, through three of Hadoop's package-private members.
+**Cost.** Reasoned: a pass over the corrupt blocks every 5 s, through five of Hadoop's private members. A block whose repair has stopped is read on up to three nodes every 10 s. DataNodes have a new call, and with Kerberos they admit the principals of the other HDFS daemons to Froe's calls.

@@ -6,8 +6,8 @@
 
 **Cause.** `CorruptReplicaRemover` trusted a checksum report, and never verified the remaining replicas.
 
-**Fix.** It deletes only a replica whose length differs from the block's, which cannot be intact.
+**Fix.** The DataNodes [verify](bug-corrupt-replicas-stay.md) the reported replica and one that stays, before any deletion.
 
-**Test.** No test covers the false report yet. `ReplicaFenceIT.replacesTruncatedReplicasWithoutASpareDataNode` covers the remaining repair.
+**Test.** `ReplicaFenceIT.keepsTheOnlyIntactReplicaAfterAWrongReport`.
 
-**Cost.** On three or four DataNodes, replicas with checksum failures [are not replaced](bug-corrupt-replicas-stay.md).
+**Cost.** That of the verification.

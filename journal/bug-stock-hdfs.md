@@ -8,6 +8,6 @@
 
 **Fix.** Froe refuses stock daemons. The ways to keep P1 on them were checked against Hadoop's source, and each fails. Never recovering a lease: `BlockSender` serves no restarted open replica, so a power loss would block for good. Recovering only when all three respond: the shortest still wins, and a client cannot learn the lengths first. Closing a file for each sync would hold, but makes every write wait for three NameNode edits, measured at 18 ms and 545 files a second for a whole cluster. The timed seal and the lease recovery are removed, so seeds that drew stock DataNodes now run on Froe's, with power losses.
 
-**Test.** `StockDataNodeIT`. By hand, 0.1.0 stored flushed and unflushed rows on Hadoop's own NameNode and DataNodes, and all were killed. The new coordinator exited on them with the message. Froe's daemons on the same directories then served the same rows. That run had no JournalNodes.
+**Test.** `StockDataNodeIT`, and `StockMigrationIT`, which stores a file and an open log on Hadoop's own daemons. By hand, 0.1.0 stored flushed and unflushed rows on Hadoop's own NameNode and DataNodes, and all were killed. The new coordinator exited on them with the message. Froe's daemons on the same directories then served the same rows. That run had no JournalNodes.
 
 **Cost.** Users of a stock HDFS must replace its daemons. `log.lease-recovery-retry-delay` is gone.

@@ -33,8 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lets a standby NameNode find that the active one cannot serve, although its host and its
- * ZooKeeper session live: it hangs with its namespace locked or its edit log stalled, or is cut off from the DataNodes.
- * Thread-safe.
+ * ZooKeeper session live: it hangs with its namespace locked or its edit log stalled, or is cut off
+ * from the DataNodes. Thread-safe.
  */
 final class ActivePeerProbe implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ActivePeerProbe.class);

@@ -56,7 +56,7 @@ public final class HdfsDaemonSettings {
       Setting.defineString(
           "datanode.synced-length-directory",
           "/dev/shm",
-          "Where a DataNode or JournalNode notes what it has synced. It must not be restored"
+          "Where an HDFS daemon notes what it has synced or sent. It must not be restored"
               + " together with the node's disks. A local cluster uses its own directory.");
   public static final Setting<Boolean> TRUST_UNVERIFIED_REPLICAS =
       Setting.defineBoolean(

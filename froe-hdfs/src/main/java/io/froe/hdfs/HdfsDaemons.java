@@ -1,19 +1,18 @@
 package io.froe.hdfs;
 
-import org.apache.hadoop.hdfs.qjournal.client.ReportingJournalManager;
-import io.froe.hdfs.journalnode.WriterReporter;
-import io.froe.hdfs.journalnode.WriterNote;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Joiner;
-import com.google.common.collect.ImmutableSet;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.hdfs.datanode.DataDirectories;
 import io.froe.hdfs.datanode.DataNodeExtensionService;
 import io.froe.hdfs.datanode.GuardedDatasetFactory;
 import io.froe.hdfs.datanode.SmallBlockVolumePolicy;
 import io.froe.hdfs.journalnode.JournalNodeClient;
 import io.froe.hdfs.journalnode.JournalServer;
+import io.froe.hdfs.journalnode.WriterNote;
+import io.froe.hdfs.journalnode.WriterReporter;
 import io.froe.hdfs.namenode.EpochMonitor;
 import io.froe.hdfs.namenode.GuardedNameNode;
 import io.froe.runtime.RuntimeSettings;
@@ -35,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.qjournal.client.ReportingJournalManager;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.datanode.fsdataset.FsDatasetSpi;
 import org.apache.hadoop.hdfs.server.namenode.FSNamesystem;
@@ -124,7 +124,8 @@ public final class HdfsDaemons {
     if (nameNodes.size() > 1) {
       configureHighAvailability(index);
       WriterNote note =
-          new WriterNote(Path.of(settings.get(HdfsDaemonSettings.SYNCED_LENGTH_DIRECTORY)), directory);
+          new WriterNote(
+              Path.of(settings.get(HdfsDaemonSettings.SYNCED_LENGTH_DIRECTORY)), directory);
       ReportingJournalManager.installListener(configuration, note);
       new WriterReporter(note, index, nameNodes.size(), journalClients).startReporting();
       awaitPeers(
@@ -150,7 +151,7 @@ public final class HdfsDaemons {
     excludedHosts.startWatching(nameNode, initialExclusions);
     new ScheduledBlockCleaner(nameNode.getNamesystem().getBlockManager().getDatanodeManager())
         .startCleaning();
-    new CorruptReplicaRemover(nameNode).startRemoving();
+    new CorruptReplicaRemover(nameNode, configuration).startRemoving();
     new CorrelatedFailureMonitor(nameNode)
         .startMonitoring(settings.get(HdfsDaemonSettings.CORRELATED_FAILURE_TIMEOUT));
     if (nameNodes.size() > 1) {
@@ -242,16 +243,12 @@ public final class HdfsDaemons {
     // A DataNode that finds no NameNode sleeps for 5 s before its next attempt.
     awaitPeers("NameNodes", nameNodes, Ports::isListening, 1);
     configureAccess("datanode", configuration.get("dfs.datanode.hostname"));
-    List<Path> blockDirectories =
-        DataNode.getStorageLocations(configuration).stream()
-            .map(location -> Path.of(location.getUri()))
-            .toList();
-    lockDirectories(blockDirectories, "datanode");
-    DiskRollbackGuard.protectDirectories(settings, blockDirectories);
-    new MetadataSyncer(blockDirectories).startSyncing();
+    DataDirectories blockDirectories = DataDirectories.openDirectories(configuration);
+    DiskRollbackGuard.protectDirectories(settings, blockDirectories.paths());
+    new MetadataSyncer(blockDirectories.paths()).startSyncing();
     DataNode dataNode = DataNode.instantiateDataNode(new String[0], configuration);
     if (FsDatasetSpi.Factory.getFactory(configuration) instanceof GuardedDatasetFactory) {
-      DataNodeExtensionService.registerService(dataNode, getNodeUsers());
+      DataNodeExtensionService.registerService(dataNode, blockDirectories, getNodeUsers());
     }
     dataNode.runDatanodeDaemon();
     while (dataNode.isDatanodeUp()) {
@@ -259,13 +256,14 @@ public final class HdfsDaemons {
     }
   }
 
-  /** Returns the short user names of this daemon, and of the servers and coordinators. */
+  /** Returns the short user names of the HDFS daemons, and of the servers and coordinators. */
   private Set<String> getNodeUsers() throws IOException {
-    String ownUser = UserGroupInformation.getLoginUser().getShortUserName();
-    String principal = settings.get(HdfsSettings.KERBEROS_PRINCIPAL);
-    return principal.isEmpty()
-        ? ImmutableSet.of(ownUser)
-        : ImmutableSet.of(ownUser, new HadoopKerberosName(principal).getShortName());
+    Set<String> users = new HashSet<>();
+    users.add(UserGroupInformation.getLoginUser().getShortUserName());
+    for (String principal : HdfsAuthorization.listPrincipals(settings, configuration)) {
+      users.add(new HadoopKerberosName(principal).getShortName());
+    }
+    return users;
   }
 
   private void serveJournal() throws IOException, InterruptedException {
@@ -287,7 +285,8 @@ public final class HdfsDaemons {
               + configuration.get("dfs.nameservices"));
     }
     Path journalDirectory = Path.of(configuration.get("dfs.journalnode.edits.dir"));
-    lockDirectories(List.of(journalDirectory), "journalnode");
+    // HDFS takes its own lock only after Froe's checks and repairs of this directory.
+    DirectoryLocks.lockDirectory(journalDirectory, "journalnode");
     new MetadataSyncer(List.of(journalDirectory)).startSyncing();
     configureAccess("journalnode", settings.get(RuntimeSettings.NODE_HOST));
     String journalId = configuration.get("dfs.nameservices", HdfsDefaults.NAMESERVICE);
@@ -299,11 +298,7 @@ public final class HdfsDaemons {
             Path.of(settings.get(HdfsDaemonSettings.SYNCED_LENGTH_DIRECTORY)),
             journalClients,
             settings.get(HdfsDaemonSettings.TRUST_UNVERIFIED_JOURNAL));
-    Set<String> users = new HashSet<>(getNodeUsers());
-    for (String principal : HdfsAuthorization.listPrincipals(settings, configuration)) {
-      users.add(new HadoopKerberosName(principal).getShortName());
-    }
-    server.startVoting(users);
+    server.startVoting(getNodeUsers());
     Path segmentDirectory = journalDirectory.resolve(journalId).resolve("current");
     while (!server.isStopped()) {
       StaleSegments.renameSegments(segmentDirectory.toFile());
@@ -325,13 +320,6 @@ public final class HdfsDaemons {
     HdfsAuthorization.restrictAccess(
         settings, configuration, "dfs." + role + ".keytab.file", this::setDefault);
     WebPageFilter.installFilter(settings, configuration);
-  }
-
-  /** HDFS takes its own locks only after Froe's checks and repairs of these directories. */
-  private static void lockDirectories(List<Path> directories, String role) throws IOException {
-    for (Path storageDirectory : directories) {
-      DirectoryLocks.lockDirectory(storageDirectory, role);
-    }
   }
 
   private static <T> void awaitPeers(

@@ -58,7 +58,8 @@ final class PeerFailover implements AutoCloseable {
             configuration,
             nameNode,
             peer.toString(),
-            settings.get(HdfsDaemonSettings.JOURNAL_ENDPOINTS).stream().noneMatch(node -> node.getHost().equals(peer.getHost())),
+            settings.get(HdfsDaemonSettings.JOURNAL_ENDPOINTS).stream()
+                .noneMatch(node -> node.getHost().equals(peer.getHost())),
             settings.get(RuntimeSettings.LOCK_SESSION_TIMEOUT),
             JournalNodeClient.createClients(
                 settings.get(HdfsDaemonSettings.JOURNAL_ENDPOINTS), configuration));

@@ -351,7 +351,8 @@ public final class AdminCommand {
       ReplicaWaiter.awaitReplicas(
           client, connection.getTimeout(OPERATION_TIMEOUT), System.err::println);
     }
-    System.out.println("Every file has three usable replicas. This counts responding DataNodes, and does not verify the checksums of closed files.");
+    System.out.println(
+        "Every file has three usable replicas. This counts responding DataNodes, and does not verify the checksums of closed files.");
   }
 
   @Command(

@@ -1,9 +1,9 @@
 package io.froe.coordinator.durability;
 
-import io.froe.coordinator.store.MirrorDirectory;
 import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.store.CatalogFiles;
 import io.froe.coordinator.store.CatalogLog;
+import io.froe.coordinator.store.MirrorDirectory;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReplicaCount;
 import io.froe.runtime.filestore.StorePaths;
@@ -18,8 +18,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Counts the replicas of the servers' logs, the catalog and its mirror. An open log file counts only
- * until its {@link PrefixCopy} exists.
+ * Counts the replicas of the servers' logs, the catalog and its mirror. An open log file counts
+ * only until its {@link PrefixCopy} exists.
  */
 final class LogFileScan implements FileScan {
   private final CatalogFiles catalogFiles;

@@ -1,11 +1,11 @@
 package io.froe.coordinator.durability;
 
-import io.froe.coordinator.store.MirrorDirectory;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.durability.ScanCycle.Deficit;
 import io.froe.coordinator.store.CatalogLog;
+import io.froe.coordinator.store.MirrorDirectory;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.LogReplica;
@@ -77,7 +77,8 @@ final class LogRepairer {
       environment.reachProbe("durability.snapshot-requested");
       log.requestSnapshot();
     }
-    if (countsByDirectory.get(MirrorDirectory.ROOT).stream().anyMatch(LogRepairer::needsReplacement)) {
+    if (countsByDirectory.get(MirrorDirectory.ROOT).stream()
+        .anyMatch(LogRepairer::needsReplacement)) {
       log.requestMirrorState();
     }
     for (CatalogServer server : log.getCatalog().getServers()) {

@@ -3,9 +3,12 @@ package io.froe.hdfs.datanode;
 import static org.apache.hadoop.fs.CommonConfigurationKeys.SECURITY_CLIENT_DATANODE_PROTOCOL_ACL;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.protobuf.BoolValue;
 import io.froe.hdfs.extension.ExtensionService;
 import io.froe.protocol.DiskStatus;
 import io.froe.protocol.ReplicaId;
+import io.froe.protocol.ReplicaLengths;
+import io.froe.protocol.VerifyPartRequest;
 import io.froe.storage.filestore.DataNodeExtensionProtocol;
 import java.io.IOException;
 import java.util.Set;
@@ -18,9 +21,11 @@ import org.apache.hadoop.ipc.RetriableException;
 /** Serves {@link DataNodeExtensionProtocol} on a DataNode's IPC port. Thread-safe. */
 public final class DataNodeExtensionService {
   private final DataNode dataNode;
+  private final DataDirectories directories;
 
-  private DataNodeExtensionService(DataNode dataNode) {
+  private DataNodeExtensionService(DataNode dataNode, DataDirectories directories) {
     this.dataNode = dataNode;
+    this.directories = directories;
   }
 
   /**
@@ -28,9 +33,10 @@ public final class DataNodeExtensionService {
    *
    * @param allowedUsers the short names of the Kerberos principals that may call it
    */
-  public static void registerService(DataNode dataNode, Set<String> allowedUsers)
-      throws IOException {
-    new ExtensionService(allowedUsers, new DataNodeExtensionService(dataNode).createHandlers())
+  public static void registerService(
+      DataNode dataNode, DataDirectories directories, Set<String> allowedUsers) throws IOException {
+    new ExtensionService(
+            allowedUsers, new DataNodeExtensionService(dataNode, directories).createHandlers())
         .registerProtocol(
             dataNode.getConf(),
             dataNode.ipcServer,
@@ -42,14 +48,45 @@ public final class DataNodeExtensionService {
   private ImmutableMap<String, ExtensionService.Handler> createHandlers() {
     return ImmutableMap.of(
         "fenceReplica",
-        request -> getDataset().getFence().fenceReplica(parseBlock(request)),
+        request -> fenceReplica(ReplicaId.parseFrom(request)),
+        "verifyPart",
+        request -> verifyPart(VerifyPartRequest.parseFrom(request)),
         "inspectReplica",
-        request -> getDataset().getFence().verifyReplica(parseBlock(request)),
+        request ->
+            getDataset().getFence().verifyReplica(resolveBlock(ReplicaId.parseFrom(request))),
         "getDiskStatus",
         request ->
             DiskStatus.newBuilder()
                 .setSyncDelayNanos(getDataset().getDelayMonitor().getDelayNanos())
                 .build());
+  }
+
+  /** A sealer takes {@link ReplicaNotFoundException} for proof that the replica is lost. */
+  private ReplicaLengths fenceReplica(ReplicaId id) throws IOException {
+    try {
+      return getDataset().getFence().fenceReplica(resolveBlock(id));
+    } catch (ReplicaNotFoundException e) {
+      if (directories.hasChangedAddress()
+          && !id.getDatanodeUuid().equals(dataNode.getDatanodeUuid())) {
+        throw new RetriableException(
+            "this DataNode has moved here from another address, and does not replace datanodeUuid="
+                + id.getDatanodeUuid());
+      }
+      if (directories.hasFailedVolume() || dataNode.getFSDataset().getNumFailedVolumes() > 0) {
+        throw new RetriableException(
+            "blockId="
+                + id.getBlockId()
+                + " may be on a failed volume: repair it, or remove it from dfs.datanode.data.dir");
+      }
+      throw e;
+    }
+  }
+
+  private BoolValue verifyPart(VerifyPartRequest part) throws IOException {
+    return BoolValue.of(
+        getDataset()
+            .getFence()
+            .isPartIntact(resolveBlock(part.getReplica()), part.getOffset(), part.getLength()));
   }
 
   private GuardedDataset getDataset() throws RetriableException {
@@ -60,8 +97,7 @@ public final class DataNodeExtensionService {
     return GuardedDatasetFactory.DATASET_OVERRIDES.getOverrides(dataset);
   }
 
-  private ExtendedBlock parseBlock(byte[] request) throws IOException {
-    ReplicaId id = ReplicaId.parseFrom(request);
+  private ExtendedBlock resolveBlock(ReplicaId id) throws IOException {
     ExtendedBlock block =
         new ExtendedBlock(id.getBlockPoolId(), id.getBlockId(), 0, id.getGenerationStamp());
     if (!id.getDatanodeUuid().equals(dataNode.getDatanodeUuid())) {

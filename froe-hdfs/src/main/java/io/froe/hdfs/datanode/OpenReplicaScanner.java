@@ -1,18 +1,26 @@
 package io.froe.hdfs.datanode;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.io.ByteStreams;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.hdfs.server.datanode.BlockMetadataHeader;
+import org.apache.hadoop.hdfs.server.datanode.CorruptMetaHeaderException;
 import org.apache.hadoop.hdfs.server.datanode.ReplicaInfo;
 import org.apache.hadoop.util.DataChecksum;
 
-/** Verifies the checksums of open replicas, which HDFS's block scanner skips. Thread-safe. */
+/**
+ * Verifies the checksums of open replicas, which HDFS's block scanner skips, and of others on
+ * request. Thread-safe.
+ */
 final class OpenReplicaScanner {
   private static final int MAX_STEP_LENGTH = 4 << 20;
 
@@ -26,19 +34,37 @@ final class OpenReplicaScanner {
   void verifyNextPart(ReplicaInfo replica, long syncedLength) throws IOException {
     long offset = offsetsByBlockId.asMap().getOrDefault(replica.getBlockId(), 0L);
     long end = Math.min(syncedLength, offset + MAX_STEP_LENGTH);
+    verifyBytes(replica, offset, end, /* includesPartialChunk= */ false);
+    offsetsByBlockId.put(replica.getBlockId(), end < syncedLength ? end : 0);
+  }
+
+  /** Returns whether a finalized replica has these bytes, with valid checksums. */
+  static boolean isPartIntact(ReplicaInfo replica, long offset, int length) throws IOException {
+    checkArgument(length <= MAX_STEP_LENGTH, "length=%s exceeds %s", length, MAX_STEP_LENGTH);
+    try {
+      verifyBytes(replica, offset, offset + length, /* includesPartialChunk= */ true);
+      return true;
+    } catch (ChecksumException | CorruptMetaHeaderException | EOFException e) {
+      return false;
+    }
+  }
+
+  private static void verifyBytes(
+      ReplicaInfo replica, long offset, long end, boolean includesPartialChunk) throws IOException {
     try (InputStream data = replica.getDataInputStream(offset);
         DataInputStream checksums = new DataInputStream(replica.getMetadataInputStream(0))) {
       DataChecksum checksum = BlockMetadataHeader.readHeader(checksums).getChecksum();
       int chunkLength = checksum.getBytesPerChecksum();
-      int chunkCount = (int) Math.max(0, (end - offset) / chunkLength);
+      int length = (int) Math.max(0, end - offset);
+      length -= includesPartialChunk ? 0 : length % chunkLength;
+      int chunkCount = (length + chunkLength - 1) / chunkLength;
       checksums.skipNBytes(offset / chunkLength * checksum.getChecksumSize());
       checksum.verifyChunkedSums(
-          readBytes(data, chunkCount * chunkLength),
+          readBytes(data, length),
           readBytes(checksums, chunkCount * checksum.getChecksumSize()),
           replica.getBlockName(),
           offset);
     }
-    offsetsByBlockId.put(replica.getBlockId(), end < syncedLength ? end : 0);
   }
 
   private static ByteBuffer readBytes(InputStream input, int length) throws IOException {

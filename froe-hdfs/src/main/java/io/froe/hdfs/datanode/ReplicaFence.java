@@ -64,6 +64,10 @@ final class ReplicaFence {
     return lengths;
   }
 
+  boolean isPartIntact(ExtendedBlock block, long offset, int length) throws IOException {
+    return OpenReplicaScanner.isPartIntact(findReplica(block), offset, length);
+  }
+
   ReplicaLengths inspectReplica(ExtendedBlock block) throws IOException {
     OptionalLong notedLength = findNotedLength(ExtendedBlockId.fromExtendedBlock(block));
     ReplicaInfo replica = findReplica(block);

@@ -1,12 +1,12 @@
 package io.froe.hdfs.journalnode;
 
-import io.froe.protocol.WriterReport;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.froe.protocol.JournalChunkRequest;
 import io.froe.protocol.JournalSegment;
 import io.froe.protocol.JournalState;
+import io.froe.protocol.WriterReport;
 import java.io.IOException;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;

@@ -1,10 +1,8 @@
 package io.froe.hdfs.journalnode;
 
-import com.google.common.collect.DiscreteDomain;
-import java.util.concurrent.ConcurrentHashMap;
-import io.froe.protocol.WriterReport;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
+import com.google.common.collect.DiscreteDomain;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
@@ -14,6 +12,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.froe.protocol.JournalSegment;
 import io.froe.protocol.JournalState;
+import io.froe.protocol.WriterReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,7 +106,8 @@ final class JournalRepairer {
     }
   }
 
-  private Map<JournalSource, JournalState> fetchStates(List<WriterReport> reports) throws IOException {
+  private Map<JournalSource, JournalState> fetchStates(List<WriterReport> reports)
+      throws IOException {
     Map<JournalSource, JournalState> states = new LinkedHashMap<>();
     List<String> failures = new ArrayList<>();
     for (JournalSource member : members) {
@@ -120,7 +121,8 @@ final class JournalRepairer {
     long votingCount = states.values().stream().filter(JournalState::getIsVoting).count();
     if (failures.isEmpty()
         || votingCount + majority > members.size()
-        || (states.size() >= majority && (trustsMajority || hasAllSentEdits(states.values(), reports)))) {
+        || (states.size() >= majority
+            && (trustsMajority || hasAllSentEdits(states.values(), reports)))) {
       return states;
     }
     throw new IOException("JournalNodes that may have newer edits do not answer: " + failures);
@@ -139,9 +141,13 @@ final class JournalRepairer {
             .span(getTransactionIds(JournalStates.getLastSegment(newest))));
     states.stream()
         .flatMap(state -> state.getSegmentsList().stream())
-        .forEach(segment -> missingIds.remove(getTransactionIds(segment).canonical(DiscreteDomain.longs())));
+        .forEach(
+            segment ->
+                missingIds.remove(getTransactionIds(segment).canonical(DiscreteDomain.longs())));
     return missingIds.isEmpty()
-        && states.stream().map(JournalState::getClusterId).allMatch(id -> id.isEmpty() || id.equals(newest.getClusterId()))
+        && states.stream()
+            .map(JournalState::getClusterId)
+            .allMatch(id -> id.isEmpty() || id.equals(newest.getClusterId()))
         && reports.stream()
             .allMatch(
                 report ->

@@ -1,8 +1,5 @@
 package io.froe.hdfs.journalnode;
 
-import java.util.UUID;
-import com.google.protobuf.Empty;
-import io.froe.protocol.WriterReport;
 import static org.apache.hadoop.fs.CommonConfigurationKeys.SECURITY_QJOURNAL_SERVICE_PROTOCOL_ACL;
 import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_QJOURNAL_WRITE_TXNS_TIMEOUT_DEFAULT;
 import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_QJOURNAL_WRITE_TXNS_TIMEOUT_KEY;
@@ -11,14 +8,17 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.Empty;
 import io.froe.hdfs.extension.ExtensionService;
 import io.froe.protocol.JournalChunkRequest;
 import io.froe.protocol.JournalState;
+import io.froe.protocol.WriterReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.qjournal.server.GatedJournalNode;
 import org.apache.hadoop.hdfs.qjournal.server.Journal;

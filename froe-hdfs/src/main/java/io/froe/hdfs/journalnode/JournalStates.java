@@ -1,8 +1,8 @@
 package io.froe.hdfs.journalnode;
 
-import io.froe.protocol.WriterBound;
 import io.froe.protocol.JournalSegment;
 import io.froe.protocol.JournalState;
+import io.froe.protocol.WriterBound;
 import java.util.Comparator;
 
 /** Compares copies of the NameNodes' edit log. */

@@ -1,13 +1,13 @@
 package io.froe.hdfs.journalnode;
 
-import io.froe.protocol.WriterBound;
-import io.froe.protocol.WriterReport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.base.Ticker;
 import io.froe.protocol.JournalState;
+import io.froe.protocol.WriterBound;
+import io.froe.protocol.WriterReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -206,12 +206,20 @@ class JournalRepairerTest {
 
   private static WriterBound createBound(long epoch, long firstId, long lastId) {
     WriterBound.Builder bound = WriterBound.newBuilder().setEpoch(epoch);
-    bound.getLastSegmentBuilder().setEpoch(epoch).setFirstTransactionId(firstId).setLastTransactionId(lastId);
+    bound
+        .getLastSegmentBuilder()
+        .setEpoch(epoch)
+        .setFirstTransactionId(firstId)
+        .setLastTransactionId(lastId);
     return bound.build();
   }
 
   private static WriterReport createReport(int nameNodeIndex, WriterBound bound) {
-    return WriterReport.newBuilder().setNamenodeIndex(nameNodeIndex).setNamenodeCount(2).setBound(bound).build();
+    return WriterReport.newBuilder()
+        .setNamenodeIndex(nameNodeIndex)
+        .setNamenodeCount(2)
+        .setBound(bound)
+        .build();
   }
 
   private JournalFiles addMember() {

@@ -23,7 +23,8 @@ class EpochMonitorTest {
             "froe")) {
       assertThat(EpochMonitor.readEpoch(manager)).isNegative();
 
-      MethodUtils.invokeMethod(FieldUtils.readField(manager, "loggers", true), true, "setEpoch", 7L);
+      MethodUtils.invokeMethod(
+          FieldUtils.readField(manager, "loggers", true), true, "setEpoch", 7L);
 
       assertThat(EpochMonitor.readEpoch(manager)).isEqualTo(7);
     }

@@ -7,7 +7,8 @@ import java.util.OptionalLong;
  *
  * @param readableLength the bytes that the replica holds, whether or not they are corrupt.
  * @param notedLength an upper bound of the length that this node has acknowledged, which no old
- *     disk image can lower. Empty after a reboot of its machine, unless its pipeline had ended before.
+ *     disk image can lower. Empty after a reboot of its machine, unless its pipeline had ended
+ *     before.
  * @param recordedLength the length of the node's last sync according to its disk, if there is no
  *     noted length. It reveals a truncated replica, but is rolled back together with the disk.
  * @param isTrusted the operator accepts this replica, which has no noted length, if no other

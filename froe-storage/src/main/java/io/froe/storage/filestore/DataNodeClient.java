@@ -5,9 +5,11 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Sets;
 import com.google.common.reflect.Reflection;
+import com.google.protobuf.BoolValue;
 import io.froe.protocol.DiskStatus;
 import io.froe.protocol.ReplicaId;
 import io.froe.protocol.ReplicaLengths;
+import io.froe.protocol.VerifyPartRequest;
 import io.froe.runtime.filestore.ReplicaLostException;
 import io.froe.runtime.filestore.ReplicaReport;
 import java.io.Closeable;
@@ -40,7 +42,9 @@ import org.apache.hadoop.thirdparty.protobuf.BytesValue;
 import org.apache.hadoop.thirdparty.protobuf.ServiceException;
 
 /** Calls the IPC ports of DataNodes. Thread-safe; each call blocks for up to the socket timeout. */
-final class DataNodeClient implements Closeable {
+public final class DataNodeClient implements Closeable {
+  private static final int VERIFIED_PART_LENGTH = 4 << 20;
+
   private interface ExtensionCall {
     BytesValue sendCall(DataNodeExtensionProtocol proxy) throws ServiceException, IOException;
   }
@@ -58,7 +62,8 @@ final class DataNodeClient implements Closeable {
       CacheBuilder.newBuilder().build();
   private final Set<String> extendedNodeUuids = Sets.newConcurrentHashSet();
 
-  DataNodeClient(DfsClientConf clientSettings, Configuration configuration) throws IOException {
+  public DataNodeClient(DfsClientConf clientSettings, Configuration configuration)
+      throws IOException {
     this.configuration = new Configuration(configuration);
     RPC.setProtocolEngine(
         this.configuration, DataNodeExtensionProtocol.class, ProtobufRpcEngine2.class);
@@ -77,6 +82,27 @@ final class DataNodeClient implements Closeable {
   ReplicaReport inspectReplica(DatanodeInfo node, LocatedBlock block) throws IOException {
     BytesValue request = encodeReplicaId(node, block.getBlock());
     return requestReport(node, block, proxy -> proxy.inspectReplica(null, request));
+  }
+
+  /**
+   * Has {@code node} verify the checksums of its whole replica of a complete block, in one call for
+   * each part. Throws if the outcome is unknown.
+   */
+  public boolean isReplicaIntact(DatanodeInfo node, ExtendedBlock block) throws IOException {
+    for (long offset = 0; offset < block.getNumBytes(); offset += VERIFIED_PART_LENGTH) {
+      VerifyPartRequest part =
+          VerifyPartRequest.newBuilder()
+              .setReplica(createReplicaId(node, block))
+              .setOffset(offset)
+              .setLength((int) Math.min(VERIFIED_PART_LENGTH, block.getNumBytes() - offset))
+              .build();
+      BytesValue request = BytesValue.of(ByteString.copyFrom(part.toByteArray()));
+      if (!BoolValue.parseFrom(callExtension(node, proxy -> proxy.verifyPart(null, request)))
+          .getValue()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns the duration of the node's slowest recent fsync. */
@@ -196,13 +222,15 @@ final class DataNodeClient implements Closeable {
   }
 
   private static BytesValue encodeReplicaId(DatanodeInfo node, ExtendedBlock block) {
-    ReplicaId id =
-        ReplicaId.newBuilder()
-            .setDatanodeUuid(node.getDatanodeUuid())
-            .setBlockPoolId(block.getBlockPoolId())
-            .setBlockId(block.getBlockId())
-            .setGenerationStamp(block.getGenerationStamp())
-            .build();
-    return BytesValue.of(ByteString.copyFrom(id.toByteArray()));
+    return BytesValue.of(ByteString.copyFrom(createReplicaId(node, block).toByteArray()));
+  }
+
+  private static ReplicaId createReplicaId(DatanodeInfo node, ExtendedBlock block) {
+    return ReplicaId.newBuilder()
+        .setDatanodeUuid(node.getDatanodeUuid())
+        .setBlockPoolId(block.getBlockPoolId())
+        .setBlockId(block.getBlockId())
+        .setGenerationStamp(block.getGenerationStamp())
+        .build();
   }
 }

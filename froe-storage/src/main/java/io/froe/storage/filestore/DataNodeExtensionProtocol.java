@@ -27,6 +27,10 @@ public interface DataNodeExtensionProtocol {
   BytesValue inspectReplica(@Nullable RpcController controller, BytesValue request)
       throws ServiceException, IOException;
 
+  /** Returns a {@code BoolValue}: whether the bytes of a {@code VerifyPartRequest} are intact. */
+  BytesValue verifyPart(@Nullable RpcController controller, BytesValue request)
+      throws ServiceException, IOException;
+
   /** Returns the {@code DiskStatus}. The request is empty. */
   BytesValue getDiskStatus(@Nullable RpcController controller, BytesValue request)
       throws ServiceException, IOException;

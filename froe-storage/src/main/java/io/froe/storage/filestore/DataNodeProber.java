@@ -1,7 +1,5 @@
 package io.froe.storage.filestore;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.froe.runtime.Environment;
@@ -21,6 +19,8 @@ import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.ipc.RetriableException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Asks DataNodes directly about themselves and their replicas, and remembers which ones did not
@@ -69,8 +69,9 @@ final class DataNodeProber {
   }
 
   /**
-   * Returns 3 for a stock DataNode, 2 for a node that reports a slow or failing disk, 1 for one that is only evicted and
-   * may be repaired already, and otherwise 0. Nodes with a lower level are used first.
+   * Returns 3 for a stock DataNode, 2 for a node that reports a slow or failing disk, 1 for one
+   * that is only evicted and may be repaired already, and otherwise 0. Nodes with a lower level are
+   * used first.
    */
   int getDegradationLevel(DatanodeInfo node) {
     long nowNanos = System.nanoTime();
@@ -120,9 +121,10 @@ final class DataNodeProber {
               diskRanking.recordDelay(
                   node.getXferAddr(), failure == null ? syncDelay : null, System.nanoTime());
               if (failure instanceof StockDaemonException) {
-                if (responseNanosByStockAddress.put(node.getXferAddr(), System.nanoTime()) == null) {
- logger.warn("New files avoid a DataNode: {}", failure.getMessage());
-}
+                if (responseNanosByStockAddress.put(node.getXferAddr(), System.nanoTime())
+                    == null) {
+                  logger.warn("New files avoid a DataNode: {}", failure.getMessage());
+                }
               } else {
                 responseNanosByStockAddress.remove(node.getXferAddr());
               }

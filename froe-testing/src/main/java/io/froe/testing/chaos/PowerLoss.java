@@ -1,12 +1,12 @@
 package io.froe.testing.chaos;
 
-import java.nio.file.Path;
 import static io.froe.runtime.filestore.FileStore.REPLICA_COUNT;
 
 import com.google.common.collect.Multimaps;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.Role;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -1,10 +1,9 @@
 package io.froe.testing.chaos;
 
-import org.apache.hadoop.hdfs.server.common.StorageInfo;
 import com.google.common.primitives.Longs;
-import io.froe.hdfs.datanode.LengthRecordFile.LengthRecord;
 import io.froe.cli.cluster.Node;
 import io.froe.hdfs.datanode.LengthRecordFile;
+import io.froe.hdfs.datanode.LengthRecordFile.LengthRecord;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -16,6 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.hadoop.hdfs.ExtendedBlockId;
 import org.apache.hadoop.hdfs.protocol.Block;
+import org.apache.hadoop.hdfs.server.common.StorageInfo;
 import org.apache.hadoop.hdfs.server.datanode.BlockMetadataHeader;
 import org.apache.hadoop.hdfs.server.datanode.DatanodeUtil;
 

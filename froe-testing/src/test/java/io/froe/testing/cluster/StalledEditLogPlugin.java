@@ -1,18 +1,18 @@
 package io.froe.testing.cluster;
 
-import org.apache.hadoop.hdfs.qjournal.client.ReportingJournalManager;
-import org.apache.hadoop.conf.Configuration;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.runtime.process.DaemonThreads;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import org.apache.commons.lang3.reflect.FieldUtils;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.qjournal.client.ReportingJournalManager;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.apache.hadoop.util.ServicePlugin;
 
 /** A NameNode plugin that blocks all syncs of the edit log once a marker file exists. */
-public final class StalledEditLogPlugin implements ServicePlugin, ReportingJournalManager.SendListener {
+public final class StalledEditLogPlugin
+    implements ServicePlugin, ReportingJournalManager.SendListener {
   public static final String MARKER_KEY = "froe.test.stall-marker";
 
   @Override

@@ -1,8 +1,5 @@
 package io.froe.testing.filestore;
 
-import io.froe.runtime.process.Signals;
-import org.apache.hadoop.hdfs.ExtendedBlockId;
-import io.froe.hdfs.datanode.LengthRecordFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -10,11 +7,14 @@ import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.Role;
+import io.froe.hdfs.datanode.LengthRecordFile;
 import io.froe.protocol.ReplicaId;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
+import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.process.Polling;
+import io.froe.runtime.process.Signals;
 import io.froe.storage.filestore.DataNodeExtensionProtocol;
 import io.froe.storage.filestore.HdfsDefaults;
 import io.froe.storage.filestore.HdfsFileStore;
@@ -44,6 +44,7 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.DFSUtilClient;
+import org.apache.hadoop.hdfs.ExtendedBlockId;
 import org.apache.hadoop.hdfs.protocol.ClientDatanodeProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
@@ -126,6 +127,16 @@ final class HdfsFixture implements AutoCloseable {
     return new LengthRecordFile(
         node.dataDirectory().resolve("blocks"),
         ExtendedBlockId.fromExtendedBlock(getLastBlock(path).getBlock()));
+  }
+
+  /** Sends the report of a reader that has seen a checksum error on {@code node}. */
+  void reportCorruptReplica(Node node, String path) throws IOException {
+    LocatedBlock block = getLastBlock(path);
+    DatanodeInfo[] nodes =
+        Stream.of(block.getLocations())
+            .filter(location -> location.getXferAddr().equals(node.getEndpoint()))
+            .toArray(DatanodeInfo[]::new);
+    inspector.reportBadBlocks(new LocatedBlock[] {new LocatedBlock(block.getBlock(), nodes)});
   }
 
   /** Starts a recovery without Froe's client, as a stock NameNode does when a lease expires. */
@@ -213,11 +224,14 @@ final class HdfsFixture implements AutoCloseable {
 
   /** As in a power loss, none of {@code nodes} observes the exit of another. */
   void killNodesSimultaneously(List<Node> nodes) throws IOException {
-    Signals.pauseProcesses(
+    List<Long> pids =
         nodes.stream()
             .flatMap(node -> cluster.findProcess(node.name()).stream())
             .map(ProcessHandle::pid)
-            .toList());
+            .toList();
+    if (!pids.isEmpty()) {
+      Signals.pauseProcesses(pids);
+    }
     killNodes(nodes);
   }
 
@@ -253,11 +267,16 @@ final class HdfsFixture implements AutoCloseable {
 
   /** Starts a log that a busy machine does not move off the file which a test damages. */
   CountingLog startLog(String directory) throws IOException {
-    return new CountingLog(directory, settings.withValue(LogSettings.SLOW_SYNC_TIMEOUT, "1m"));
+    return startLog(directory, store);
+  }
+
+  CountingLog startLog(String directory, FileStore writerStore) throws IOException {
+    return new CountingLog(
+        directory, writerStore, settings.withValue(LogSettings.SLOW_SYNC_TIMEOUT, "1m"));
   }
 
   CountingLog startLogWithDefaultTimeouts(String directory) throws IOException {
-    return new CountingLog(directory, settings);
+    return new CountingLog(directory, store, settings);
   }
 
   @Override
@@ -281,10 +300,13 @@ final class HdfsFixture implements AutoCloseable {
     private final AtomicLong acknowledgedCount = new AtomicLong();
     private long appendedCount;
 
-    private CountingLog(String directory, Settings writerSettings) throws IOException {
+    private CountingLog(String directory, FileStore writerStore, Settings writerSettings)
+        throws IOException {
       this.directory = directory;
-      store.createDirectories(directory);
-      writer = LogWriter.create(writerEnvironment, store, writerSettings, directory, failure -> {});
+      writerStore.createDirectories(directory);
+      writer =
+          LogWriter.create(
+              writerEnvironment, writerStore, writerSettings, directory, failure -> {});
     }
 
     String getCurrentPath() {

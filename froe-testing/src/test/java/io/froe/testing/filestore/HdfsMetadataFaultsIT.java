@@ -1,10 +1,5 @@
 package io.froe.testing.filestore;
 
-import io.froe.testing.cluster.StalledEditLogPlugin;
-import org.apache.commons.io.filefilter.TrueFileFilter;
-import org.apache.commons.io.filefilter.NameFileFilter;
-import java.util.Collection;
-import java.io.File;
 import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -22,6 +17,8 @@ import io.froe.runtime.process.Ports;
 import io.froe.storage.filestore.DiskRollbackGuard;
 import io.froe.storage.filestore.HdfsDefaults;
 import io.froe.storage.filestore.HdfsSettings;
+import io.froe.testing.cluster.StalledEditLogPlugin;
+import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -31,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +41,8 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.filefilter.NameFileFilter;
+import org.apache.commons.io.filefilter.TrueFileFilter;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryUntilElapsed;
@@ -210,7 +210,8 @@ class HdfsMetadataFaultsIT {
 
     assertThat(hdfs.store.confirmDurable("/before-reboot")).isTrue();
     hdfs.startNodes(journalNodes);
-    Polling.waitUntil("the third JournalNode votes", TIMEOUT, () -> isAnsweringNameNodes(journalNodes.get(2)));
+    Polling.waitUntil(
+        "the third JournalNode votes", TIMEOUT, () -> isAnsweringNameNodes(journalNodes.get(2)));
   }
 
   /** With {@code storageKey}, the processes share only that directory. */
@@ -408,7 +409,9 @@ class HdfsMetadataFaultsIT {
     // Under this name, the JournalNodes count as being on other hosts.
     values.put(
         "namenode.journal-endpoints",
-        journalNodes.stream().map(node -> "localhost:" + node.port()).collect(Collectors.joining(",")));
+        journalNodes.stream()
+            .map(node -> "localhost:" + node.port())
+            .collect(Collectors.joining(",")));
     // A roll would wait for the sync under the namespace lock.
     values.put("hdfs.dfs.ha.log-roll.period", "-1");
     hdfs.killNodes(nameNodes);
@@ -424,7 +427,9 @@ class HdfsMetadataFaultsIT {
       Files.createFile(markerFile);
 
       Polling.waitUntil(
-          "the active NameNode exits", Duration.ofSeconds(90), () -> !hdfs.cluster.isRunning(nameNodes.get(0).name()));
+          "the active NameNode exits",
+          Duration.ofSeconds(90),
+          () -> !hdfs.cluster.isRunning(nameNodes.get(0).name()));
       assertThat(hdfs.store.confirmDurable("/")).isTrue();
     } finally {
       hdfs.killNodes(nameNodes);
@@ -515,7 +520,9 @@ class HdfsMetadataFaultsIT {
 
   private static Collection<File> listNotes(String name) {
     return FileUtils.listFiles(
-        hdfs.cluster.getSyncedLengthDirectory().toFile(), new NameFileFilter(name), TrueFileFilter.INSTANCE);
+        hdfs.cluster.getSyncedLengthDirectory().toFile(),
+        new NameFileFilter(name),
+        TrueFileFilter.INSTANCE);
   }
 
   private static String getElectionPath(String name) {

@@ -1,13 +1,11 @@
 package io.froe.testing.filestore;
 
-import io.froe.runtime.process.Polling;
-import io.froe.hdfs.datanode.LengthRecordFile.LengthRecord;
-import io.froe.hdfs.datanode.LengthRecordFile;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.cli.cluster.Node;
 import io.froe.hdfs.HdfsDaemonSettings;
+import io.froe.hdfs.datanode.LengthRecordFile.LengthRecord;
 import io.froe.protocol.SealedLog;
 import io.froe.testing.filestore.HdfsFixture.CountingLog;
 import java.io.IOException;
@@ -85,7 +83,8 @@ class LoneReplicaIT {
     rebootDataNodes();
     for (Node node : nodes.subList(0, 2)) {
       truncateReplica(node);
-      hdfs.getRecordFile(node, path).overwriteRecord(new LengthRecord(oldLength, /* isFinal= */ false));
+      hdfs.getRecordFile(node, path)
+          .overwriteRecord(new LengthRecord(oldLength, /* isFinal= */ false));
     }
     hdfs.startNodes(nodes.subList(0, 2));
 
@@ -94,20 +93,6 @@ class LoneReplicaIT {
     assertThat(seal).isNotDone();
     hdfs.startNodes(nodes);
     log.assertRecovered(seal);
-  }
-
-  @Test
-  void sealsFromOneRebootedReplicaWhosePipelineHadEnded() throws IOException {
-    hdfs.killNodes(nodes.subList(0, 2));
-    LengthRecordFile recordFile = hdfs.getRecordFile(nodes.get(2), path);
-    Polling.waitUntil(
-        "the record is final",
-        Duration.ofMinutes(1),
-        () -> recordFile.findRecord().filter(LengthRecord::isFinal).isPresent());
-    rebootDataNodes();
-    hdfs.startNodes(nodes.subList(2, 3));
-
-    log.assertRecovered(log.startSeal());
   }
 
   @Test

@@ -4,12 +4,17 @@ import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.cli.cluster.Node;
+import io.froe.protocol.SealedLog;
+import io.froe.runtime.filestore.WritableFile;
 import io.froe.runtime.process.Polling;
 import io.froe.testing.filestore.HdfsFixture.CountingLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -44,5 +49,46 @@ class OldNameNodeDiskIT {
       hdfs.startNodes(List.of(nameNode));
       log.assertRecovered(log.startSeal());
     }
+  }
+
+  @Test
+  void servesTheEarlierFilesOfADiskThatTheOperatorAccepts(@TempDir Path directory)
+      throws IOException {
+    try (HdfsFixture hdfs = new HdfsFixture(directory, 3, /* isHighlyAvailable= */ false)) {
+      Node nameNode = hdfs.cluster.getNode("namenode-0");
+      CountingLog earlierLog = hdfs.startLog("/earlier");
+      earlierLog.writeRecords(100);
+      CompletableFuture<SealedLog> seal = earlierLog.startSeal();
+      earlierLog.assertRecovered(seal);
+      Path image = directory.resolve("old");
+      hdfs.cluster.pauseNode(nameNode.name());
+      FileUtils.copyDirectory(nameNode.dataDirectory().toFile(), image.toFile());
+      hdfs.cluster.resumeNode(nameNode.name());
+      for (int index = 0; index < 10; index++) {
+        writeFile(hdfs, "/later-" + index);
+      }
+      hdfs.killNodes(List.of(nameNode));
+      FileUtils.deleteDirectory(nameNode.dataDirectory().toFile());
+      Files.move(image, nameNode.dataDirectory());
+
+      hdfs.cluster.startNode(nameNode.name(), Map.of("namenode.accept-old-disk", "true"));
+      hdfs.cluster.awaitServing(TIMEOUT);
+
+      earlierLog.assertRecovered(seal);
+      assertThat(hdfs.store.exists("/later-0")).isFalse();
+      CountingLog newLog = hdfs.startLog("/new");
+      newLog.writeRecords(100);
+      newLog.stopWriterTasks();
+      hdfs.killNodes(List.of(nameNode));
+      hdfs.cluster.startNode(nameNode.name(), Map.of("namenode.accept-old-disk", "false"));
+      hdfs.cluster.awaitServing(TIMEOUT);
+      newLog.assertRecovered(newLog.startSeal());
+    }
+  }
+
+  private static void writeFile(HdfsFixture hdfs, String path) throws IOException {
+    WritableFile file = hdfs.store.createLogFile(path, 512, Set.of());
+    file.write(new byte[512], 0, 512);
+    file.close();
   }
 }

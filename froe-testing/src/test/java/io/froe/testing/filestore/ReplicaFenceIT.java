@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.Role;
 import io.froe.hdfs.HdfsDaemonSettings;
+import io.froe.hdfs.datanode.LengthRecordFile;
+import io.froe.hdfs.datanode.LengthRecordFile.LengthRecord;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.ReadableFile;
@@ -211,6 +213,26 @@ class ReplicaFenceIT {
   }
 
   @Test
+  void keepsTheNotedLengthOfAnEndedPipelineThroughAReboot() throws IOException {
+    String path = "/ended";
+    WritableFile file = writeLogFile(path);
+    LengthRecordFile recordFile = hdfs.getRecordFile(getDataNodes().get(1), path);
+    hdfs.killNodes(getDataNodes().subList(0, 1));
+    assertThatThrownBy(file::sync).isInstanceOf(IOException.class);
+    file.abort();
+    Polling.waitUntil(
+        "the record is final",
+        TIMEOUT,
+        () -> recordFile.findRecord().filter(LengthRecord::isFinal).isPresent());
+
+    hdfs.killNodes(getDataNodes().subList(1, 2));
+    FileUtils.deleteDirectory(hdfs.cluster.getSyncedLengthDirectory().toFile());
+    hdfs.startNodes(getDataNodes());
+
+    assertThat(fenceReplica(path, 1).notedLength()).hasValue(SYNCED_LENGTH);
+  }
+
+  @Test
   void countsOnlyReplicasThatRespondWithTheirSyncedBytes() throws IOException {
     String path = "/counted/file";
     hdfs.store.createDirectories("/counted");
@@ -274,6 +296,47 @@ class ReplicaFenceIT {
   }
 
   @Test
+  void replacesAReplicaWithAChecksumErrorWithoutASpareDataNode() throws IOException {
+    String path = "/checksum-error";
+    byte[] content = Arrays.copyOf(CONTENT, (5 << 20) + 100);
+    writeClosedFile(path, content);
+    Path blockFile = findBlockFiles(path).get(0);
+    try (FileChannel channel = FileChannel.open(blockFile, WRITE)) {
+      channel.write(ByteBuffer.allocate(50), content.length - 50);
+    }
+
+    hdfs.reportCorruptReplica(getDataNodes().get(0), path);
+
+    Polling.waitUntil(
+        "the replica is replaced",
+        TIMEOUT,
+        () -> catchThrowable(() -> assertThat(blockFile).hasBinaryContent(content)) == null);
+  }
+
+  @Test
+  void keepsTheOnlyIntactReplicaAfterAWrongReport() throws IOException {
+    String path = "/wrong-report";
+    byte[] content = Arrays.copyOf(CONTENT, SYNCED_LENGTH);
+    writeClosedFile(path, content);
+    List<Path> blockFiles = findBlockFiles(path);
+    corruptBlockFile(blockFiles.get(0));
+    corruptBlockFile(blockFiles.get(1));
+    Node intactNode = getDataNodes().get(2);
+
+    hdfs.reportCorruptReplica(intactNode, path);
+
+    Polling.waitUntil(
+        "the NameNode has acted on the report",
+        TIMEOUT,
+        () ->
+            Files.notExists(blockFiles.get(2))
+                || Files.readString(hdfs.cluster.getLogFile("namenode-0"))
+                    .contains("but is intact"));
+    assertThat(blockFiles.get(2)).hasBinaryContent(content);
+    assertThat(hdfs.findReplicaNodes(path)).contains(intactNode);
+  }
+
+  @Test
   void writesACatalogFileWithoutRoomForADataBlock() throws IOException {
     try (HdfsFileStore store =
         HdfsFileStore.connect(hdfs.settings.withValue(HdfsSettings.DATA_BLOCK_SIZE, "1000000GB"))) {
@@ -334,6 +397,14 @@ class ReplicaFenceIT {
     file.write(CONTENT, 512, SYNCED_LENGTH - 512);
     file.sync();
     return file;
+  }
+
+  private static void writeClosedFile(String path, byte[] content) throws IOException {
+    WritableFile file = hdfs.store.createLogFile(path, content.length, Set.of());
+    file.write(content, 0, content.length);
+    file.close();
+    Polling.waitUntil(
+        "the replicas are reported", TIMEOUT, () -> hdfs.findReplicaNodes(path).size() == 3);
   }
 
   private static void corruptBlockFile(Path blockFile) throws IOException {

@@ -3,7 +3,6 @@ package io.froe.storage.wal.seal;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.SealedLog;
@@ -12,7 +11,6 @@ import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileOperation;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.StorageNode;
-import io.froe.storage.wal.CorruptLogException;
 import io.froe.storage.wal.LogFixture;
 import io.froe.storage.wal.LogSettings;
 import io.froe.storage.wal.copy.PrefixCopier;

@@ -1,0 +1,95 @@
+package io.froe.hdfs.datanode;
+
+import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_DATANODE_DATA_DIR_KEY;
+import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_DATANODE_FAILED_VOLUMES_TOLERATED_KEY;
+import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_DATANODE_IPC_ADDRESS_KEY;
+
+import com.google.common.io.MoreFiles;
+import io.froe.runtime.process.DirectoryLocks;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.server.datanode.DataNode;
+import org.apache.hadoop.hdfs.server.datanode.StorageLocation;
+import org.apache.hadoop.io.IOUtils;
+import org.apache.hadoop.net.NetUtils;
+import org.apache.hadoop.util.DiskChecker;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The working data directories of a starting DataNode.
+ *
+ * @param hasFailedVolume whether a configured directory is not among {@code paths}
+ * @param hasChangedAddress whether one of them has been served at another address
+ */
+public record DataDirectories(
+    List<Path> paths, boolean hasFailedVolume, boolean hasChangedAddress) {
+  private static final Logger logger = LoggerFactory.getLogger(DataDirectories.class);
+
+  /** Has one empty file for each address. The suffix is the version of the format. */
+  private static final String ADDRESS_DIRECTORY_NAME = "froe-addresses-1";
+
+  /**
+   * Locks the working directories. It removes the others from {@code configuration}, so that HDFS
+   * cannot use one that has missed the check for a rollback.
+   */
+  public static DataDirectories openDirectories(Configuration configuration) throws IOException {
+    int toleratedCount = configuration.getInt(DFS_DATANODE_FAILED_VOLUMES_TOLERATED_KEY, 0);
+    String[] locations = configuration.getTrimmedStrings(DFS_DATANODE_DATA_DIR_KEY);
+    int maxFailedCount =
+        toleratedCount == DataNode.MAX_VOLUME_FAILURE_TOLERATED_LIMIT
+            ? locations.length - 1
+            : toleratedCount;
+    int failedCount = 0;
+    Map<String, Path> pathsByLocation = new LinkedHashMap<>();
+    for (String location : locations) {
+      Path path = Path.of(StorageLocation.parse(location).getUri());
+      try {
+        // Without a write, because a full disk must still serve its replicas.
+        DiskChecker.checkDir(path.toFile());
+        pathsByLocation.put(location, path);
+      } catch (DiskChecker.DiskErrorException e) {
+        if (++failedCount > maxFailedCount) {
+          throw new IOException(
+              "dataDirectory=%s has failed, and hdfs.%s=%d: %s"
+                  .formatted(
+                      path,
+                      DFS_DATANODE_FAILED_VOLUMES_TOLERATED_KEY,
+                      toleratedCount,
+                      e.getMessage()),
+              e);
+        }
+        logger.error("Starting without the failed dataDirectory={}", path, e);
+      }
+    }
+    configuration.set(DFS_DATANODE_DATA_DIR_KEY, String.join(",", pathsByLocation.keySet()));
+    configuration.setInt(DFS_DATANODE_FAILED_VOLUMES_TOLERATED_KEY, maxFailedCount - failedCount);
+
+    InetSocketAddress address =
+        NetUtils.createSocketAddr(configuration.get(DFS_DATANODE_IPC_ADDRESS_KEY));
+    boolean hasChangedAddress = false;
+    for (Path path : pathsByLocation.values()) {
+      DirectoryLocks.lockDirectory(path, "datanode");
+      hasChangedAddress |= addAddress(path, address) > 1;
+    }
+    return new DataDirectories(
+        List.copyOf(pathsByLocation.values()), failedCount > 0, hasChangedAddress);
+  }
+
+  /** Returns the number of addresses at which {@code dataDirectory} has been served. */
+  private static int addAddress(Path dataDirectory, InetSocketAddress address) throws IOException {
+    Path directory = Files.createDirectories(dataDirectory.resolve(ADDRESS_DIRECTORY_NAME));
+    String ipAddress = InetAddress.getByName(address.getHostString()).getHostAddress();
+    MoreFiles.touch(directory.resolve(ipAddress + "_" + address.getPort()));
+    IOUtils.fsync(directory.toFile());
+    IOUtils.fsync(dataDirectory.toFile());
+    return MoreFiles.listFiles(directory).size();
+  }
+}

@@ -1,0 +1,132 @@
+package io.froe.testing.filestore;
+
+import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.froe.cli.cluster.Node;
+import io.froe.daemon.config.Role;
+import io.froe.runtime.filestore.LogReplica;
+import io.froe.runtime.filestore.ReplicaLostException;
+import io.froe.runtime.filestore.WritableFile;
+import io.froe.runtime.process.Polling;
+import io.froe.storage.filestore.HdfsFileStore;
+import io.froe.storage.filestore.HdfsSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.hadoop.hdfs.server.datanode.fsdataset.impl.FsDatasetFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One of four DataNodes restarts with another address, other volumes or HDFS's own dataset. */
+@Tag("full")
+class DataNodeChangesIT {
+  private static final String PATH = "/open";
+
+  private HdfsFixture hdfs;
+
+  @BeforeEach
+  void startHdfs(@TempDir Path directory) throws IOException {
+    hdfs = new HdfsFixture(directory, 4, /* isHighlyAvailable= */ false);
+    hdfs.store.createDirectories("/");
+    syncLogFile(hdfs.store, PATH);
+  }
+
+  @AfterEach
+  void stopHdfs() throws IOException {
+    hdfs.close();
+  }
+
+  @Test
+  void reportsNoLossForTheNodeWhoseAddressItHasTaken() throws IOException {
+    List<Node> holders = hdfs.findReplicaNodes(PATH);
+    List<Node> others = new ArrayList<>(hdfs.cluster.getNodes(Role.DATANODE));
+    others.removeAll(holders);
+    LogReplica replica = findReplica(holders.get(0));
+    hdfs.killNodes(List.of(holders.get(0), others.get(0)));
+
+    hdfs.cluster.startNode(
+        others.get(0).name(), Map.of("node.port", Integer.toString(holders.get(0).port())));
+
+    assertNoLossReported(replica, "has moved here");
+  }
+
+  @Test
+  void startsWithAFailedVolumeAndReportsNoLossOfItsReplicas() throws IOException {
+    Node node = hdfs.findReplicaNodes(PATH).get(0);
+    LogReplica replica = findReplica(node);
+    hdfs.killNodes(List.of(node));
+    Path volume = node.dataDirectory().resolve("blocks");
+    Files.move(volume, volume.resolveSibling("unmounted"));
+    Files.createFile(volume);
+
+    hdfs.cluster.startNode(
+        node.name(),
+        Map.of(
+            "hdfs.dfs.datanode.data.dir",
+            volume + "," + volume.resolveSibling("second"),
+            "hdfs.dfs.datanode.failed.volumes.tolerated",
+            "1"));
+
+    assertThat(hdfs.cluster.awaitListening(node.name(), TIMEOUT)).isTrue();
+    assertNoLossReported(replica, "may be on a failed volume");
+  }
+
+  @Test
+  void writesLogsBesideOneStockDataNode() throws IOException {
+    Node node = hdfs.cluster.getNode("datanode-0");
+    hdfs.killNodes(List.of(node));
+    hdfs.cluster.startNode(
+        node.name(),
+        Map.of("hdfs.dfs.datanode.fsdataset.factory", FsDatasetFactory.class.getName()));
+    hdfs.killNodes(List.of(node));
+    hdfs.startNodes(List.of(node));
+
+    for (int index = 0; index < 10; index++) {
+      try (HdfsFileStore store =
+          HdfsFileStore.connect(
+              hdfs.settings.withValue(HdfsSettings.DATANODE_RESPONSE_TIMEOUT, "10s"))) {
+        WritableFile file = syncLogFile(store, "/log-" + index);
+
+        assertThat(file.getPipelineNodes()).doesNotContain(node.getEndpoint());
+        assertThat(store.getStockDaemonDetector().getRefusal()).isNotDone();
+        file.close();
+      }
+    }
+  }
+
+  private static WritableFile syncLogFile(HdfsFileStore store, String path) throws IOException {
+    WritableFile file = store.createLogFile(path, 1024, Set.of());
+    file.write(new byte[512], 0, 512);
+    file.sync();
+    return file;
+  }
+
+  private LogReplica findReplica(Node node) throws IOException {
+    return hdfs.store.listLogReplicas(PATH).stream()
+        .filter(replica -> replica.getNodeName().equals(node.getEndpoint()))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private static void assertNoLossReported(LogReplica replica, String reason) throws IOException {
+    Polling.waitUntil(
+        "the DataNode has started",
+        TIMEOUT,
+        () -> {
+          Throwable failure = catchThrowable(replica::fenceReplica);
+          return failure instanceof ReplicaLostException
+              || String.valueOf(failure).contains(reason);
+        });
+    assertThatThrownBy(replica::fenceReplica).isNotInstanceOf(ReplicaLostException.class);
+  }
+}
