@@ -16,6 +16,7 @@ import io.froe.runtime.filestore.LocalScratchStore;
 import io.froe.runtime.lock.LockService;
 import io.froe.runtime.memory.MemoryPlan;
 import io.froe.server.TableServer;
+import io.froe.storage.compression.Zstandard;
 import io.froe.storage.filestore.HdfsFileStore;
 import io.froe.storage.wal.seal.SealWarmUp;
 import io.froe.transport.GrpcTransport;
@@ -39,6 +40,7 @@ final class FroeDaemons {
 
   static void runServer(Settings settings) throws IOException, InterruptedException {
     MemoryPlan.createFrom(settings).validatePlan(Runtime.getRuntime().maxMemory());
+    Zstandard.loadLibrary();
     Path directory = Path.of(settings.get(RuntimeSettings.NODE_DIRECTORY));
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     SystemEnvironment environment = SystemEnvironment.createForProcess(registry);

@@ -2,6 +2,7 @@ package io.froe.storage.compression;
 
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.util.Native;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -10,7 +11,8 @@ import java.util.concurrent.ArrayBlockingQueue;
  * Zstandard with reused native contexts: creating one costs twice as much as decoding a 16 KB
  * block. A context carries nothing from one call to the next, so the pools affect no result.
  *
- * <p>Thread-safe; never blocks. Failures are {@link com.github.luben.zstd.ZstdException}s.
+ * <p>Thread-safe; never blocks after {@link #loadLibrary}. Failures are {@link
+ * com.github.luben.zstd.ZstdException}s.
  */
 public final class Zstandard {
   /** Leaves literals without entropy coding, which would make text slow to decode. */
@@ -23,6 +25,11 @@ public final class Zstandard {
       new ArrayBlockingQueue<>(MAX_IDLE_CONTEXTS);
 
   private Zstandard() {}
+
+  /** Unpacks and loads the native library, which the first use would do otherwise. */
+  public static void loadLibrary() {
+    Native.load();
+  }
 
   /** Writes one frame from {@code outputOffset} on, and returns its length. */
   public static int compressBytes(
