@@ -8,6 +8,6 @@
 
 **Fix.** It removes all of them under the namespace lock.
 
-**Test.** `ReplicationIT.restoresThreeReplicasWhileTwoDataNodesStayDown`, which meets this race only by chance.
+**Test.** `CorrelatedFailureMonitorTest.holdsTheBlockLockBetweenTwoRemovals`, and `ReplicationIT.restoresThreeReplicasWhileTwoDataNodesStayDown`, which meets this race only by chance.
 
 **Cost.** None.

@@ -51,4 +51,4 @@ On 8-core VMs, and the last two on 4 cores.
 ## Open
 
 - A broken link between two DataNodes shows in no ping, so a log finds a working pipeline by trial. With four DataNodes, healthy ranges paused for up to 4.2 s, and one more server was fenced. The simulation has no links between DataNodes.
-- Of two servers, one had a delay of 676 ms, and the other was fenced for the broken link: one seed in 3,000.
+- Of two servers, one had a delay of 676 ms, and the other was fenced for the broken link: one seed in 3,000. Since `bd44ba9a` the one that is slow to report is evicted.

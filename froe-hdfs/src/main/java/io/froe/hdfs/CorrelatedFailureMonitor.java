@@ -1,5 +1,6 @@
 package io.froe.hdfs;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -104,7 +105,8 @@ final class CorrelatedFailureMonitor {
   }
 
   /** Holds the lock throughout, or HDFS could choose one of the nodes as the source of a copy. */
-  private void removeNodes(Set<DatanodeDescriptor> nodes) throws IOException {
+  @VisibleForTesting
+  void removeNodes(Set<DatanodeDescriptor> nodes) throws IOException {
     for (DatanodeDescriptor node : nodes) {
       logger.warn("Declaring node={} dead: it is one of several silent DataNodes", node);
     }

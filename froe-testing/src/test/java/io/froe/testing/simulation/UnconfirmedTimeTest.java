@@ -209,6 +209,19 @@ final class UnconfirmedTimeTest {
     assertThat(table.readPresence(SERVER, "z").orElseThrow()).isTrue();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-restart-waits-for-clock-quorum.md",
+      withExceptions = AssertionError.class)
+  void readsUnderAMaxAgeRuleAfterARestartWithAMinorityOfServers() throws IOException {
+    cluster.getSimulation().await(table.startCreation(Duration.ofDays(30), AgedTable.TIMEOUT));
+
+    restartWithOneServer();
+    runForSeconds(30);
+
+    assertThat(table.readPresence(SERVER, "a")).isPresent();
+  }
+
   private static GcRule.Builder createIntersection(long maxAgeSeconds) {
     GcRule.Builder rule = GcRule.newBuilder();
     rule.getIntersectionBuilder().addRulesBuilder().setMaxNumVersions(1);
