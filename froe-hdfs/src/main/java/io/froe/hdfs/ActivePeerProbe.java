@@ -1,5 +1,6 @@
 package io.froe.hdfs;
 
+import org.apache.hadoop.net.ConnectTimeoutException;
 import static com.google.common.collect.ImmutableMap.toImmutableMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -99,6 +100,11 @@ final class ActivePeerProbe implements AutoCloseable {
     isClosed = true;
   }
 
+  /** Across a broken link, two standbys that never connect would replace each other in turn. */
+  static boolean indicatesHang(Exception failure, boolean wasPeerActive) {
+    return failure instanceof ConnectTimeoutException ? wasPeerActive : failure instanceof SocketTimeoutException;
+  }
+
   private Optional<String> findFault() {
     try {
       if (nameNode.isStandbyState()) {
@@ -109,7 +115,7 @@ final class ActivePeerProbe implements AutoCloseable {
             : Optional.of("it gets no heartbeats from the DataNodes that reach this one");
       }
     } catch (IOException | RuntimeException e) {
-      if (e instanceof SocketTimeoutException) {
+      if (indicatesHang(e, wasPeerActive)) {
         return wasPeerActive || sinceAnswer.elapsed().compareTo(TRANSITION_TIMEOUT) >= 0
             ? Optional.of("it hangs: " + e.getMessage())
             : Optional.empty();
