@@ -289,7 +289,7 @@ public final class HdfsDaemons {
     DirectoryLocks.lockDirectory(journalDirectory, "journalnode");
     new MetadataSyncer(List.of(journalDirectory)).startSyncing();
     configureAccess("journalnode", settings.get(RuntimeSettings.NODE_HOST));
-    String journalId = configuration.get("dfs.nameservices", HdfsDefaults.NAMESERVICE);
+    String journalId = JournalIds.resolveId(configuration, journalDirectory);
     JournalServer server =
         new JournalServer(
             configuration,
