@@ -1,6 +1,5 @@
 package io.froe.hdfs;
 
-import org.apache.hadoop.net.ConnectTimeoutException;
 import static com.google.common.collect.ImmutableMap.toImmutableMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -27,6 +26,7 @@ import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.apache.hadoop.ipc.RPC;
+import org.apache.hadoop.net.ConnectTimeoutException;
 import org.apache.hadoop.net.NetUtils;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.slf4j.Logger;
@@ -102,7 +102,9 @@ final class ActivePeerProbe implements AutoCloseable {
 
   /** Across a broken link, two standbys that never connect would replace each other in turn. */
   static boolean indicatesHang(Exception failure, boolean wasPeerActive) {
-    return failure instanceof ConnectTimeoutException ? wasPeerActive : failure instanceof SocketTimeoutException;
+    return failure instanceof ConnectTimeoutException
+        ? wasPeerActive
+        : failure instanceof SocketTimeoutException;
   }
 
   private Optional<String> findFault() {

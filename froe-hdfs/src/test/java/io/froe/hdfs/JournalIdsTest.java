@@ -15,7 +15,8 @@ class JournalIdsTest {
   void servesAStockJournalOnlyUnderItsOwnId(@TempDir Path directory) throws IOException {
     Configuration configuration = new Configuration(/* loadDefaults= */ false);
     assertThat(JournalIds.resolveId(configuration, directory)).isEqualTo("froe");
-    Files.createFile(Files.createDirectories(directory.resolve("mycluster/current")).resolve("VERSION"));
+    Files.createFile(
+        Files.createDirectories(directory.resolve("mycluster/current")).resolve("VERSION"));
     assertThatIOException()
         .isThrownBy(() -> JournalIds.resolveId(configuration, directory))
         .withMessageContaining("journalIds=[mycluster], expected froe");

@@ -1,7 +1,11 @@
 package io.froe.hdfs.namenode;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.primitives.Longs;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.protocol.Block;
+import org.apache.hadoop.hdfs.server.blockmanagement.BlockIdManager;
 import org.apache.hadoop.hdfs.server.namenode.FSNamesystem;
 import org.apache.hadoop.hdfs.server.protocol.StorageBlockReport;
 import org.slf4j.Logger;
@@ -14,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class RollbackDetector {
   private static final Logger logger = LoggerFactory.getLogger(RollbackDetector.class);
   private static final String OVERRIDE_KEY = GuardedNameNode.ACCEPT_OLD_DISK_KEY;
+  private static final long MIN_SKIPPED_ID_COUNT = 1L << 32;
 
   private final FSNamesystem namesystem;
   private final boolean isEnabled;
@@ -22,6 +27,24 @@ final class RollbackDetector {
     this.namesystem = namesystem;
     // One of several NameNodes loads the later edits from the JournalNodes.
     isEnabled = !namesystem.isHaEnabled() && !configuration.getBoolean(OVERRIDE_KEY, false);
+    if (!namesystem.isHaEnabled() && !isEnabled) {
+      skipLostIds(namesystem.getBlockManager().getBlockIdManager());
+    }
+  }
+
+  /**
+   * Continues above the block IDs and stamps of the lost edits. Their replicas then neither hold
+   * safe mode nor pass for those of new files. The clock separates two restores of one copy.
+   */
+  private static void skipLostIds(BlockIdManager ids) {
+    long lastId =
+        Longs.max(
+                ids.getLastAllocatedContiguousBlockId(),
+                ids.getGenerationStamp(),
+                MILLISECONDS.toMicros(System.currentTimeMillis()))
+            + MIN_SKIPPED_ID_COUNT;
+    ids.setLastAllocatedContiguousBlockId(lastId);
+    ids.setGenerationStamp(lastId);
   }
 
   void checkReport(StorageBlockReport report) {

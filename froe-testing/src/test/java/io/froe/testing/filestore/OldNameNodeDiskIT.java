@@ -60,6 +60,7 @@ class OldNameNodeDiskIT {
       earlierLog.writeRecords(100);
       CompletableFuture<SealedLog> seal = earlierLog.startSeal();
       earlierLog.assertRecovered(seal);
+      writeFile(hdfs, "/closed");
       Path image = directory.resolve("old");
       hdfs.cluster.pauseNode(nameNode.name());
       FileUtils.copyDirectory(nameNode.dataDirectory().toFile(), image.toFile());
@@ -71,7 +72,14 @@ class OldNameNodeDiskIT {
       FileUtils.deleteDirectory(nameNode.dataDirectory().toFile());
       Files.move(image, nameNode.dataDirectory());
 
-      hdfs.cluster.startNode(nameNode.name(), Map.of("namenode.accept-old-disk", "true"));
+      // Safe mode then outlasts the first block report, which has the later replicas.
+      hdfs.cluster.startNode(
+          nameNode.name(),
+          Map.of(
+              "namenode.accept-old-disk",
+              "true",
+              "hdfs.dfs.namenode.safemode.replication.min",
+              "2"));
       hdfs.cluster.awaitServing(TIMEOUT);
 
       earlierLog.assertRecovered(seal);
