@@ -234,6 +234,7 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   private void configureConnection(
       io.grpc.netty.shaded.io.netty.channel.Channel channel, Http2ConnectionHandler http2) {
     ResetReplacer.installHandler(http2);
+    IdleResetFilter.installFilter(http2);
     leaseFilter.addConnection(channel);
     if (credentials.isEnabled()) {
       AnonymousCallLimiter.installListener(
