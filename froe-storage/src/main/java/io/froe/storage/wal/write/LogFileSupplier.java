@@ -50,7 +50,6 @@ final class LogFileSupplier {
   private static final int CLOSE_THREAD_COUNT = 4;
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
-  private static final Duration MAX_HEADER_SYNC_TIMEOUT = Duration.ofMinutes(2);
 
   private final Environment environment;
   private final FileStore fileStore;
@@ -59,7 +58,7 @@ final class LogFileSupplier {
   private final SyncRecorder syncRecorder;
   private final OverloadDetector overloadDetector;
   private final long maxFileLength;
-  private final Duration headerSyncTimeout;
+  private final HeaderSyncTimeout headerSyncTimeout;
   private final Executor syncExecutor;
   private final Executor closeExecutor;
   private final PrefixCopier prefixCopier;
@@ -77,7 +76,7 @@ final class LogFileSupplier {
     syncRecorder = new SyncRecorder(environment);
     overloadDetector = new OverloadDetector(settings.get(LogSettings.SLOW_SYNC_TIMEOUT));
     maxFileLength = computeMaxFileLength(settings);
-    headerSyncTimeout = settings.get(LogSettings.SLOW_SYNC_TIMEOUT).multipliedBy(2);
+    headerSyncTimeout = new HeaderSyncTimeout(settings.get(LogSettings.SLOW_SYNC_TIMEOUT));
     syncExecutor = environment.createExecutor("log-header", MAX_ABANDONED_SYNC_COUNT + 1);
     closeExecutor = environment.createExecutor("log-close", CLOSE_THREAD_COUNT);
     prefixCopier = new PrefixCopier(environment, fileStore);
@@ -117,8 +116,6 @@ final class LogFileSupplier {
    */
   LogFile createFile(Set<String> avoidedNodes) throws FileNotFoundException {
     Queue<Set<String>> failedPipelines = EvictingQueue.create(MAX_FAILED_PIPELINE_COUNT);
-    Duration syncTimeout = headerSyncTimeout;
-    int abandonedCount = 0;
     for (int failureCount = 0; !isStopped; failureCount++) {
       String path = LogFileNames.getPath(directory, nextFileNumber);
       // Each abandoned file stays until the log is trimmed, so further attempts need a trial first.
@@ -136,17 +133,14 @@ final class LogFileSupplier {
                 syncRecorder.observeFile(
                     fileStore.createLogFile(path, maxFileLength, avoidedNodes)));
         nextFileNumber++;
-        if (syncHeader(file, syncTimeout)) {
+        if (syncHeader(file)) {
           confirmDirectory(file);
           return file;
         }
         confirmAbandonedFile(path);
         failedPipelines.add(file.getOutput().getPipelineNodes());
         avoidedNodes = findSuspects(failedPipelines);
-        // Each node of a pipeline must have been left out once before a stalled server is fenced.
-        if (++abandonedCount % 2 == 0) {
-          syncTimeout = Comparators.min(syncTimeout.multipliedBy(2), MAX_HEADER_SYNC_TIMEOUT);
-        }
+        headerSyncTimeout.recordAbandonedFile();
       } catch (FileNotFoundException e) {
         throw e;
       } catch (FileAlreadyExistsException e) {
@@ -207,7 +201,7 @@ final class LogFileSupplier {
 
   /** Returns whether an unused file still syncs on three replicas, or else retires it. Blocks. */
   boolean checkFile(LogFile file) {
-    return syncHeader(file, headerSyncTimeout);
+    return syncHeader(file);
   }
 
   /** Closes {@code file}, on which nothing is outstanding, in the background. */
@@ -237,7 +231,8 @@ final class LogFileSupplier {
   }
 
   /** Writes the header if it is missing, and syncs. A file that fails or is slow is retired. */
-  private boolean syncHeader(LogFile file, Duration timeout) {
+  private boolean syncHeader(LogFile file) {
+    long submitNanos = environment.getMonotonicNanos();
     CompletableFuture<@Nullable Void> sync =
         Environment.submitTask(
             syncExecutor,
@@ -254,9 +249,14 @@ final class LogFileSupplier {
               return null;
             });
     try {
-      awaitHeaderSync(file, sync, Comparators.max(timeout, overloadDetector.getMinTimeout()));
+      awaitHeaderSync(
+          file,
+          sync,
+          Comparators.max(headerSyncTimeout.getTimeout(), overloadDetector.getMinTimeout()));
       if (sync.isDone() || !canAbandonSync()) {
         environment.await(sync);
+        headerSyncTimeout.recordSuccess(
+            Duration.ofNanos(environment.getMonotonicNanos() - submitNanos));
         return true;
       }
       logger.warn(
@@ -279,7 +279,8 @@ final class LogFileSupplier {
       environment.await(
           CompletableFuture.anyOf(end, environment.createDelay(SyncTimeout.NODE_CHECK_INTERVAL)));
     } while (!end.isDone()
-        && !(timeout.equals(headerSyncTimeout) && file.getOutput().hasUnresponsiveNode()));
+        && !(timeout.equals(headerSyncTimeout.getBaseTimeout())
+            && file.getOutput().hasUnresponsiveNode()));
   }
 
   /**

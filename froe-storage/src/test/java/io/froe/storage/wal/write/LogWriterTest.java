@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -354,6 +355,36 @@ class LogWriterTest {
     log.assertRecovered(log.crashAndSeal());
   }
 
+  /** An overload delays the set-up of a pipeline longer than the syncs of an established one. */
+  @Test
+  void keepsTheHeaderSyncTimeoutUntilAHeaderSyncIsFast() throws IOException {
+    log.setValue(LogSettings.IDLE_SYNC_INTERVAL, "1h");
+    log.startWriter();
+    AtomicLong fileNumber = new AtomicLong(2);
+    var overload =
+        log.simulation.addProbeListener(
+            (process, probe) -> {
+              if (probe.equals("wal.create-file")) {
+                String path = LogFixture.getPath(fileNumber.incrementAndGet());
+                log.simulation.schedule(
+                    ofSeconds(2), log.hdfs.addBreakpoint(FileOperation.SYNC, path)::resume);
+              }
+            });
+
+    rollFiles(10);
+    assertThat(log.simulation.getProbeCount("wal.abandon-unused-file")).isEqualTo(4);
+
+    overload.cancel();
+    rollFiles(3);
+    log.hdfs.addBreakpoint(
+        FileOperation.SYNC, LogFixture.getPath(log.writer.getCurrentFileNumber() + 2));
+    long startNanos = log.simulation.getNowNanos();
+    rollFiles(2);
+    assertThat(Duration.ofNanos(log.simulation.getNowNanos() - startNanos))
+        .isBetween(ofMillis(600), ofSeconds(1));
+    log.assertRecovered(log.crashAndSeal());
+  }
+
   @Test
   void leavesAnIdleFileThatHasLostAReplica() throws IOException {
     log.startWriter();
@@ -500,5 +531,16 @@ class LogWriterTest {
                     "/missing",
                     log.fenceReports::add))
         .isInstanceOf(FileNotFoundException.class);
+  }
+
+  /** Writes all the time, so that the syncs of the current file stay fast. */
+  private void rollFiles(int count) throws IOException {
+    for (int index = 0; index < count; index++) {
+      CompletableFuture<Void> roll = log.writer.roll();
+      while (!roll.isDone()) {
+        log.writeRecords(1, 100);
+        log.simulation.runFor(ofMillis(50));
+      }
+    }
   }
 }
