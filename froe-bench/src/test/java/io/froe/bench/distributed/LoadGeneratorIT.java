@@ -14,6 +14,7 @@ import io.froe.runtime.process.Polling;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -66,10 +67,11 @@ final class LoadGeneratorIT {
 
     try (LocalCluster cluster = LocalCluster.startCluster(spec)) {
       List<Generator> generators = List.of(startGenerator(cluster, 0), startGenerator(cluster, 1));
-      double faultSeconds = System.currentTimeMillis() / 1e3 + 5;
+      Path markerFile = directory.resolve("fault-time");
 
-      FaultResult result = injectFault(cluster);
+      FaultResult result = injectFault(cluster, markerFile);
 
+      double faultSeconds = Files.getLastModifiedTime(markerFile).toMillis() / 1e3;
       assertThat(result.affectedRanges()).isEqualTo(4);
       assertThat(result.backlog().writeCount()).isGreaterThan(10_000);
       assertThat(result.healSeconds()).isBetween(result.phaseSeconds().get("declared_dead"), 60.0);
@@ -91,10 +93,15 @@ final class LoadGeneratorIT {
     }
   }
 
-  private static FaultResult injectFault(LocalCluster cluster) throws IOException {
+  /** Creates {@code markerFile} just before the kill. */
+  private static FaultResult injectFault(LocalCluster cluster, Path markerFile) throws IOException {
     FaultOptions options = new FaultOptions();
     options.generatorCount = 2;
-    options.command = "kill -9 " + cluster.findProcess("server-0").orElseThrow().pid();
+    options.command =
+        "touch '"
+            + markerFile
+            + "' && kill -9 "
+            + cluster.findProcess("server-0").orElseThrow().pid();
     options.backlog = "1MB";
     options.timeBefore = "5s";
     options.timeout = TIMEOUT.toSeconds() + "s";
