@@ -60,7 +60,7 @@ public final class WarmFiles {
     for (SsTable table = takeUnloadedTable(); table != null; table = takeUnloadedTable()) {
       try {
         table.loadOverview();
-      } catch (IOException e) {
+      } catch (IOException | RuntimeException e) {
         logger.debug("Cannot open a file ahead of a recovery; the first read tries again", e);
       }
     }

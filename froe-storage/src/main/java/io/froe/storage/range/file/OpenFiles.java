@@ -98,7 +98,7 @@ public final class OpenFiles {
     for (SsTable table = takeUnopenedTable(); table != null; table = takeUnopenedTable()) {
       try {
         table.openFile();
-      } catch (IOException e) {
+      } catch (IOException | RuntimeException e) {
         logger.debug("Cannot open a file ahead of its reads; the first read tries again", e);
       }
     }

@@ -41,7 +41,7 @@ final class FilePreloader {
         if (loadsIndexes) {
           table.sampleRowKeys();
         }
-      } catch (IOException e) {
+      } catch (IOException | RuntimeException e) {
         logger.warn("{} cannot open its new file; the first read tries again", core, e);
       }
     }
