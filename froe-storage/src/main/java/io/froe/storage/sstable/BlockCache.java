@@ -22,12 +22,20 @@ public final class BlockCache {
   /** A block above this fraction of the capacity is not cached: it would evict too many others. */
   private static final int MAX_BLOCK_FRACTION_INVERSE = 32;
 
+  private static final int HEAP_BYTES_PER_RETAINED_BYTE = 32;
+  private static final long MIN_RETAINED_BYTES = 512 << 10;
+
   private final Environment environment;
   private final Cache<Key, CachedBlock> blocks;
   private final long maxBlockBytes;
   private final int readAheadBytes;
   private final Counter hits;
   private final Counter misses;
+  private final long maxRetainedBytes;
+
+  // Guarded by this.
+  private long capacityBytes;
+  private long retainedBytes;
 
   private record Key(String path, long offset) {
     @Override
@@ -44,7 +52,8 @@ public final class BlockCache {
   public BlockCache(Environment environment, Settings settings) {
     this.environment = environment;
     MemoryPlan plan = MemoryPlan.createFrom(settings);
-    long capacityBytes = plan.getMaxCacheBytes();
+    capacityBytes = plan.getMaxCacheBytes();
+    maxRetainedBytes = Math.max(MIN_RETAINED_BYTES, plan.getHeapBytes() / HEAP_BYTES_PER_RETAINED_BYTE);
     maxBlockBytes = Math.min(capacityBytes / MAX_BLOCK_FRACTION_INVERSE, plan.getRegionBytes() / 4);
     readAheadBytes =
         (int) Math.min(settings.get(SsTableSettings.READ_AHEAD), plan.getThreadBufferBytes());
@@ -66,8 +75,28 @@ public final class BlockCache {
   }
 
   /** Evicts the blocks above {@code capacityBytes}. */
-  public void setCapacityBytes(long capacityBytes) {
-    blocks.policy().eviction().orElseThrow().setMaximum(capacityBytes);
+  public synchronized void setCapacityBytes(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+    applyCapacity();
+  }
+
+  /** Takes capacity for a block that a table retains outside the cache, or returns false. */
+  synchronized boolean tryRetainBytes(long byteCount) {
+    if (retainedBytes + byteCount > maxRetainedBytes) {
+      return false;
+    }
+    retainedBytes += byteCount;
+    applyCapacity();
+    return true;
+  }
+
+  synchronized void releaseRetainedBytes(long byteCount) {
+    retainedBytes -= byteCount;
+    applyCapacity();
+  }
+
+  private void applyCapacity() {
+    blocks.policy().eviction().orElseThrow().setMaximum(Math.max(0, capacityBytes - retainedBytes));
   }
 
   Environment getEnvironment() {

@@ -1,5 +1,6 @@
 package io.froe.storage.sstable;
 
+import java.util.Objects;
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import io.froe.runtime.filestore.FileStore;
@@ -28,10 +29,24 @@ public final class SsTable implements CellSource, AutoCloseable {
   /** A larger root index, which very long keys can cause, is left to the block cache. */
   private static final int MAX_RETAINED_ROOT_BYTES = 256 << 10;
 
+  /** About the memory of any open file. */
+  private static final int MAX_UNCOUNTED_ROOT_BYTES = 2 << 10;
+
   private static final int MIN_SAMPLE_COUNT = 32;
+
+  /** Longer row keys are not sampled from every block, which would copy a quarter of the file. */
+  private static final int MAX_DENSE_SAMPLE_BYTES = 128;
 
   private final BlockReader reader;
   private final String path;
+
+  /** Counts the retained root index. Null if the caller of {@link #loadIndexes} does. */
+  private final @Nullable BlockCache rootCounter;
+
+  // Guarded by this.
+  private int countedRootBytes;
+  private boolean isClosed;
+
   private volatile @Nullable Overview overview;
   private volatile List<BloomFilter> retainedFilters = List.of();
 
@@ -56,7 +71,7 @@ public final class SsTable implements CellSource, AutoCloseable {
 
     final byte[] lastRow;
 
-    Overview(Footer footer, EntryBlock summary, EntryBlock root) {
+    Overview(Footer footer, EntryBlock summary, EntryBlock root, boolean retainsRoot) {
       ImmutableList.Builder<RangeEdit> edits = ImmutableList.builder();
       byte[] lowestRow = {};
       Entry entry = new Entry();
@@ -70,7 +85,7 @@ public final class SsTable implements CellSource, AutoCloseable {
       this.footer = footer;
       rangeEdits = RangeEdits.copyOf(edits.build());
       rootBytes = root.getMemoryBytes();
-      rootIndex = rootBytes <= MAX_RETAINED_ROOT_BYTES ? root : null;
+      rootIndex = retainsRoot ? root : null;
       firstRow = lowestRow;
       int partitionCount = root.getEntryCount();
       lastRow =
@@ -80,13 +95,16 @@ public final class SsTable implements CellSource, AutoCloseable {
 
   /** Creates a reader of the file at {@code path}, which the catalog says has {@code length}. */
   public SsTable(BlockCache blockCache, FileStore fileStore, String path, long length) {
-    this(blockCache, () -> fileStore.openSelfCheckedFile(path), path, length);
+    reader = new BlockReader(blockCache, () -> fileStore.openSelfCheckedFile(path), path, length);
+    this.path = path;
+    rootCounter = blockCache;
   }
 
   /** Creates a reader of any file. No other file may ever have the same {@code path}. */
   public SsTable(BlockCache blockCache, FileOpener opener, String path, long length) {
     reader = new BlockReader(blockCache, opener, path, length);
     this.path = path;
+    rootCounter = null;
   }
 
   @Override
@@ -141,7 +159,7 @@ public final class SsTable implements CellSource, AutoCloseable {
    * Reads all index partitions into the block cache, and keeps the filters outside it: a read of
    * dozens of small tables would spend most of its time on cache lookups. Blocks.
    *
-   * @return the size of the filters
+   * @return the size of the filters and of a large root index
    */
   public long loadIndexes() throws IOException {
     EntryBlock root = getRootIndex(ReadMode.BLOCKING);
@@ -153,7 +171,7 @@ public final class SsTable implements CellSource, AutoCloseable {
       reader.getEntries(root.getChildHandle(i), ReadMode.BLOCKING);
     }
     retainedFilters = filters;
-    return filterBytes;
+    return filterBytes + Math.max(0, root.getMemoryBytes() - MAX_UNCOUNTED_ROOT_BYTES);
   }
 
   /** Reads the bytes that were given to {@link SsTableWriter#finish}. Blocks. */
@@ -166,21 +184,27 @@ public final class SsTable implements CellSource, AutoCloseable {
     EntryBlock root = getRootIndex(ReadMode.BLOCKING);
     List<RowSample> samples = new ArrayList<>();
     if (root.getEntryCount() >= MIN_SAMPLE_COUNT) {
-      addSamples(root, samples);
+      addSamples(root, /* longKeyStride= */ 1, samples);
     } else {
+      int longKeyStride = 1;
       for (int i = 0; i < root.getEntryCount(); i++) {
-        addSamples(reader.getEntries(root.getChildHandle(i), ReadMode.BLOCKING), samples);
+        EntryBlock partition = reader.getEntries(root.getChildHandle(i), ReadMode.BLOCKING);
+        int minBlockCount = (root.getEntryCount() - 1) * partition.getEntryCount();
+        longKeyStride = Math.max(longKeyStride, minBlockCount / MIN_SAMPLE_COUNT);
+        addSamples(partition, longKeyStride, samples);
       }
     }
     return samples;
   }
 
-  private static void addSamples(EntryBlock index, List<RowSample> samples) {
+  private static void addSamples(EntryBlock index, int longKeyStride, List<RowSample> samples) {
     Entry entry = new Entry();
     for (int i = 0; i < index.getEntryCount(); i++) {
-      if (!index.wrapEntry(i, entry).isRangeEdit()) {
+      byte[] row = index.wrapEntry(i, entry).copyRow();
+      if (!entry.isRangeEdit()
+          && (row.length <= MAX_DENSE_SAMPLE_BYTES || (index.getEntryCount() - 1 - i) % longKeyStride == 0)) {
         samples.add(
-            new RowSample(ByteString.copyFrom(entry.copyRow()), index.getChildHandle(i).getEnd()));
+            new RowSample(ByteString.copyFrom(row), index.getChildHandle(i).getEnd()));
       }
     }
   }
@@ -200,6 +224,13 @@ public final class SsTable implements CellSource, AutoCloseable {
   @Override
   public void close() {
     reader.close();
+    synchronized (this) {
+      isClosed = true;
+      if (countedRootBytes > 0) {
+        Objects.requireNonNull(rootCounter).releaseRetainedBytes(countedRootBytes);
+        countedRootBytes = 0;
+      }
+    }
   }
 
   EntryBlock getRootIndex(ReadMode readMode) throws IOException {
@@ -237,12 +268,31 @@ public final class SsTable implements CellSource, AutoCloseable {
       Footer footer =
           reader.readBlock(new BlockHandle(footerOffset, Footer.STORED_LENGTH), Footer::decode);
       loaded =
-          new Overview(
+          publishOverview(
               footer,
               reader.readBlock(footer.summary(), EntryBlock::new),
               reader.readBlock(footer.rootIndex(), EntryBlock::new));
+    }
+    return loaded;
+  }
+
+  /** Returns the overview of the first among concurrent reads. */
+  private synchronized Overview publishOverview(Footer footer, EntryBlock summary, EntryBlock root) {
+    Overview loaded = overview;
+    if (loaded == null) {
+      loaded = new Overview(footer, summary, root, tryRetainRoot(root.getMemoryBytes()));
       overview = loaded;
     }
     return loaded;
+  }
+
+  private boolean tryRetainRoot(int rootBytes) {
+    if (rootCounter == null || rootBytes <= MAX_UNCOUNTED_ROOT_BYTES) {
+      return rootBytes <= MAX_RETAINED_ROOT_BYTES;
+    }
+    if (rootBytes <= MAX_RETAINED_ROOT_BYTES && !isClosed && rootCounter.tryRetainBytes(rootBytes)) {
+      countedRootBytes = rootBytes;
+    }
+    return countedRootBytes > 0;
   }
 }

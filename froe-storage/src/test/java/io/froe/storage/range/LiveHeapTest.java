@@ -1,0 +1,122 @@
+package io.froe.storage.range;
+
+import static io.froe.storage.range.RangeFixture.setCell;
+import static io.froe.storage.range.RangeFixture.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.bigtable.v2.Mutation;
+import io.froe.runtime.RuntimeSettings;
+import io.froe.runtime.memory.MemoryUse;
+import io.froe.storage.range.context.RangeContext;
+import io.froe.storage.range.state.WriteOutcome;
+import io.froe.storage.sstable.SsTableSettings;
+import io.froe.storage.token.WriteToken;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Compares the heap that a range retains after a full collection with what its server counts. */
+class LiveHeapTest extends RangeTestBase {
+  private static final long TOLERANCE_BYTES = 4 << 20;
+
+  @Test
+  void countsMaximalKeys() throws Exception {
+    Range range = fixture.createRange();
+    for (int index = 0; index < 1500; index++) {
+      fixture.mutateRow(range, index + "k".repeat(4090), createCell("q".repeat(16 << 10)));
+    }
+
+    assertHeapIsCounted(range);
+  }
+
+  @Test
+  void countsMinimalCells() throws Exception {
+    Range range = fixture.createRange();
+    writeRows(range, 200, List.of(createCell("")), /* hasTokens= */ false);
+    writeRows(range, 30, IntStream.range(0, 20).mapToObj(index -> createCell("" + index)).toList(), /* hasTokens= */ false);
+
+    assertHeapIsCounted(range);
+  }
+
+  @Test
+  void countsManyTokens() throws Exception {
+    fixture.setSetting(RuntimeSettings.SERVER_MEMORY, "2GB");
+    Range range = fixture.createRange();
+    writeRows(range, 400, List.of(createCell("")), /* hasTokens= */ true);
+    range.flush();
+
+    assertHeapIsCounted(range);
+  }
+
+  @Test
+  void boundsTheRootIndexesOfFilesWithMaximalKeys() throws Exception {
+    long heapBytes = 16 << 20;
+    fixture.setSetting(RuntimeSettings.SERVER_MEMORY, heapBytes + "B");
+    // Gives each file the root index of one that is 128 times as large.
+    fixture.setSetting(SsTableSettings.BLOCKS_PER_PARTITION, "1");
+    Range range = fixture.createRange();
+    for (int fileIndex = 0; fileIndex < 80; fileIndex++) {
+      for (int index = 0; index < 15; index++) {
+        fixture.mutateRow(range, "row" + fileIndex, createCell(index + "q".repeat(16_380)));
+      }
+      range.flush();
+      assertThat(RangeFixture.readCells(range, "row" + fileIndex)).hasSize(15);
+    }
+
+    assertThat(measureRetainedBytes(range)).isLessThan(heapBytes / 16 + TOLERANCE_BYTES);
+  }
+
+  private void writeRows(Range range, int batchCount, List<Mutation> cells, boolean hasTokens) throws Exception {
+    for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
+      MultiRangeWriter batch = new MultiRangeWriter(fixture.getOwner(range).context);
+      for (int index = 0; index < 1000; index++) {
+        var key = toBytes("" + (1000 * batchIndex + index));
+        WriteToken token = hasTokens ? WriteToken.fromExternal(key, key, simulation.getWallMicros()) : null;
+        assertThat(batch.add(range, key, cells, token)).isEqualTo(WriteOutcome.ACCEPTED);
+      }
+      simulation.await(batch.commit());
+    }
+  }
+
+  private void assertHeapIsCounted(Range range) {
+    RangeContext context = fixture.getOwner(range).context;
+    long countedBytes = sumBudgets(context);
+
+    long retainedBytes = measureRetainedBytes(range);
+
+    assertThat(retainedBytes).isBetween(countedBytes / 4, countedBytes + TOLERANCE_BYTES);
+    assertThat(sumBudgets(context)).isZero();
+  }
+
+  /** Drops {@code range}, and returns the heap that this frees. */
+  private long measureRetainedBytes(Range range) {
+    simulation.runFor(Duration.ofSeconds(1));
+    long liveBytes = measureLiveBytes();
+    range.drop();
+    return liveBytes - measureLiveBytes();
+  }
+
+  private static long measureLiveBytes() {
+    ManagementFactory.getMemoryMXBean().gc();
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getType() == MemoryType.HEAP)
+        .mapToLong(pool -> pool.getCollectionUsage().getUsed())
+        .sum();
+  }
+
+  private static long sumBudgets(RangeContext context) {
+    return Stream.of(MemoryUse.values())
+        .mapToLong(use -> context.getMemoryPool().getBudget(use).getUsedBytes())
+        .sum();
+  }
+
+  private static Mutation createCell(String qualifier) {
+    Mutation.Builder cell = setCell(1000, "").toBuilder();
+    cell.getSetCellBuilder().setColumnQualifier(toBytes(qualifier));
+    return cell.build();
+  }
+}
