@@ -10,6 +10,9 @@ import static com.google.common.base.Preconditions.checkArgument;
  * sequences of different ranges are unrelated, and the entry outlives splits and merges.
  */
 public final class RangeEdit {
+  /** Its objects and those of its index, besides two copies of its keys. */
+  private static final int OVERHEAD_BYTES = 280;
+
   private final Entry entry;
   private final byte[] startKey;
   private final byte[] endKey;
@@ -22,6 +25,15 @@ public final class RangeEdit {
     startKey = entry.getQualifier().toByteArray();
     endKey = entry.getValue().toByteArray();
     sequence = entry.getSequence();
+  }
+
+  /** Returns the heap of an edit whose start and end keys have {@code keyBytes} together. */
+  public static long estimateMemoryBytes(long keyBytes) {
+    return OVERHEAD_BYTES + 2 * keyBytes;
+  }
+
+  public long getMemoryBytes() {
+    return estimateMemoryBytes((long) startKey.length + endKey.length);
   }
 
   public Entry getEntry() {

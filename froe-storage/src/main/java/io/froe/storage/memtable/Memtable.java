@@ -25,9 +25,6 @@ public final class Memtable implements CellSource {
   /** Leaf slots, unused tail slots and branches, on average. */
   private static final int INDEX_BYTES_PER_ENTRY = 12;
 
-  /** The objects of a {@link RangeEdit} and of its index, besides two copies of its keys. */
-  private static final int BYTES_PER_RANGE_EDIT = 200;
-
   private static final long[] NO_ADDRESSES = {};
 
   private final Arena arena = new Arena();
@@ -43,8 +40,9 @@ public final class Memtable implements CellSource {
   /** Copies the entry at {@code offset}. No entry that compares equal may have been added. */
   public void add(byte[] source, int offset) {
     if (Entries.getRowLength(source, offset) == 0) {
-      rangeEdits = rangeEdits.withEdit(new RangeEdit(Entry.of(source, offset)));
-      rangeEditBytes += BYTES_PER_RANGE_EDIT + 2L * Entries.getLength(source, offset);
+      RangeEdit edit = new RangeEdit(Entry.of(source, offset));
+      rangeEdits = rangeEdits.withEdit(edit);
+      rangeEditBytes += edit.getMemoryBytes();
     }
     long address = arena.append(source, offset);
     long[] current = buffer;

@@ -432,6 +432,13 @@ public final class Range {
     return SplitKeyFinder.sumBytesWithin(core, unflushedBytes, new KeyBounds(startKey, endKey));
   }
 
+  /** Returns the heap of the drops and rule changes that no compaction has removed. Blocks. */
+  public long sumRangeEditBytes() throws IOException {
+    try (RangeView view = core.tryAcquireView()) {
+      return view == null ? 0 : view.sumRangeEditBytes();
+    }
+  }
+
   /** Returns the key that halves the recent requests; null if they are for a single row. */
   public @Nullable ByteString findLoadSplitKey() {
     return SplitKeyFinder.findKeyByLoad(core);

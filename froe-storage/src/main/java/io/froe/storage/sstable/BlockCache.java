@@ -53,7 +53,8 @@ public final class BlockCache {
     this.environment = environment;
     MemoryPlan plan = MemoryPlan.createFrom(settings);
     capacityBytes = plan.getMaxCacheBytes();
-    maxRetainedBytes = Math.max(MIN_RETAINED_BYTES, plan.getHeapBytes() / HEAP_BYTES_PER_RETAINED_BYTE);
+    maxRetainedBytes =
+        Math.max(MIN_RETAINED_BYTES, plan.getHeapBytes() / HEAP_BYTES_PER_RETAINED_BYTE);
     maxBlockBytes = Math.min(capacityBytes / MAX_BLOCK_FRACTION_INVERSE, plan.getRegionBytes() / 4);
     readAheadBytes =
         (int) Math.min(settings.get(SsTableSettings.READ_AHEAD), plan.getThreadBufferBytes());

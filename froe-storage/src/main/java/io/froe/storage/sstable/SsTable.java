@@ -1,6 +1,5 @@
 package io.froe.storage.sstable;
 
-import java.util.Objects;
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import io.froe.runtime.filestore.FileStore;
@@ -17,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -202,9 +202,9 @@ public final class SsTable implements CellSource, AutoCloseable {
     for (int i = 0; i < index.getEntryCount(); i++) {
       byte[] row = index.wrapEntry(i, entry).copyRow();
       if (!entry.isRangeEdit()
-          && (row.length <= MAX_DENSE_SAMPLE_BYTES || (index.getEntryCount() - 1 - i) % longKeyStride == 0)) {
-        samples.add(
-            new RowSample(ByteString.copyFrom(row), index.getChildHandle(i).getEnd()));
+          && (row.length <= MAX_DENSE_SAMPLE_BYTES
+              || (index.getEntryCount() - 1 - i) % longKeyStride == 0)) {
+        samples.add(new RowSample(ByteString.copyFrom(row), index.getChildHandle(i).getEnd()));
       }
     }
   }
@@ -277,7 +277,8 @@ public final class SsTable implements CellSource, AutoCloseable {
   }
 
   /** Returns the overview of the first among concurrent reads. */
-  private synchronized Overview publishOverview(Footer footer, EntryBlock summary, EntryBlock root) {
+  private synchronized Overview publishOverview(
+      Footer footer, EntryBlock summary, EntryBlock root) {
     Overview loaded = overview;
     if (loaded == null) {
       loaded = new Overview(footer, summary, root, tryRetainRoot(root.getMemoryBytes()));
@@ -290,7 +291,9 @@ public final class SsTable implements CellSource, AutoCloseable {
     if (rootCounter == null || rootBytes <= MAX_UNCOUNTED_ROOT_BYTES) {
       return rootBytes <= MAX_RETAINED_ROOT_BYTES;
     }
-    if (rootBytes <= MAX_RETAINED_ROOT_BYTES && !isClosed && rootCounter.tryRetainBytes(rootBytes)) {
+    if (rootBytes <= MAX_RETAINED_ROOT_BYTES
+        && !isClosed
+        && rootCounter.tryRetainBytes(rootBytes)) {
       countedRootBytes = rootBytes;
     }
     return countedRootBytes > 0;

@@ -37,7 +37,11 @@ class LiveHeapTest extends RangeTestBase {
   void countsMinimalCells() throws Exception {
     Range range = fixture.createRange();
     writeRows(range, 200, List.of(createCell("")), /* hasTokens= */ false);
-    writeRows(range, 30, IntStream.range(0, 20).mapToObj(index -> createCell("" + index)).toList(), /* hasTokens= */ false);
+    writeRows(
+        range,
+        30,
+        IntStream.range(0, 20).mapToObj(index -> createCell("" + index)).toList(),
+        /* hasTokens= */ false);
 
     assertHeapIsCounted(range);
   }
@@ -70,12 +74,14 @@ class LiveHeapTest extends RangeTestBase {
     assertThat(measureRetainedBytes(range)).isLessThan(heapBytes / 16 + TOLERANCE_BYTES);
   }
 
-  private void writeRows(Range range, int batchCount, List<Mutation> cells, boolean hasTokens) throws Exception {
+  private void writeRows(Range range, int batchCount, List<Mutation> cells, boolean hasTokens)
+      throws Exception {
     for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
       MultiRangeWriter batch = new MultiRangeWriter(fixture.getOwner(range).context);
       for (int index = 0; index < 1000; index++) {
         var key = toBytes("" + (1000 * batchIndex + index));
-        WriteToken token = hasTokens ? WriteToken.fromExternal(key, key, simulation.getWallMicros()) : null;
+        WriteToken token =
+            hasTokens ? WriteToken.fromExternal(key, key, simulation.getWallMicros()) : null;
         assertThat(batch.add(range, key, cells, token)).isEqualTo(WriteOutcome.ACCEPTED);
       }
       simulation.await(batch.commit());

@@ -17,7 +17,10 @@ class RowSampleTest {
           tables
               .writeTable(
                   IntStream.range(1000, 5000)
-                      .mapToObj(index -> TestEntries.createPut(index + "k".repeat(4000), "", 0, index, new byte[0]))
+                      .mapToObj(
+                          index ->
+                              TestEntries.createPut(
+                                  index + "k".repeat(4000), "", 0, index, new byte[0]))
                       .toList())
               .sampleRowKeys();
 

@@ -2,13 +2,13 @@ package io.froe.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.froe.protocol.AdminServiceGrpc;
 import com.google.bigtable.admin.v2.DeleteTableRequest;
+import io.froe.protocol.AdminServiceGrpc;
 import io.froe.runtime.memory.MemoryPlan;
 import io.froe.runtime.memory.MemoryUse;
+import io.froe.testing.history.CheckReport;
 import io.froe.testing.history.Workload;
 import io.froe.testing.history.WorkloadOptions;
-import io.froe.testing.history.CheckReport;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -33,7 +33,9 @@ class IdleBudgetTest {
     SimulatedCluster.Builder builder = SimulatedCluster.createBuilder(seed).setServerCount(4);
     RandomSettings.drawSettings(new SplittableRandom(seed)).forEach(builder::putSetting);
     // Lower fractions would make these shares fixed ones.
-    builder.putSetting("split.replay-memory-fraction", "0.04").putSetting("split.worker-memory-fraction", "0.02");
+    builder
+        .putSetting("split.replay-memory-fraction", "0.04")
+        .putSetting("split.worker-memory-fraction", "0.02");
     try (SimulatedCluster cluster = builder.startCluster()) {
       WorkloadOptions options =
           new WorkloadOptions(
@@ -53,13 +55,17 @@ class IdleBudgetTest {
       workload.start();
       new OverlappingFaults(cluster, new FaultActions(cluster, options))
           .injectFaults(Duration.ofSeconds(12), /* endsWithDiskLoss= */ false);
-      cluster.getClientProcess().scheduleRepeatedly(Duration.ofSeconds(1), cluster::startStoppedNodes);
+      cluster
+          .getClientProcess()
+          .scheduleRepeatedly(Duration.ofSeconds(1), cluster::startStoppedNodes);
       workload.stop(CheckReport.HEAL_LIMIT);
       cluster.getAdmin().awaitServing();
       workload.readAllRows(CheckReport.HEAL_LIMIT);
       cluster
           .getAdmin()
-          .call(AdminServiceGrpc.getDeleteTableMethod(), DeleteTableRequest.newBuilder().setName(TABLE).build());
+          .call(
+              AdminServiceGrpc.getDeleteTableMethod(),
+              DeleteTableRequest.newBuilder().setName(TABLE).build());
       cluster.getSimulation().runFor(CheckReport.HEAL_LIMIT);
 
       for (String server : cluster.getServerNames()) {

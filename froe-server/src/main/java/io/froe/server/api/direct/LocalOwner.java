@@ -69,6 +69,7 @@ public final class LocalOwner implements OwnerConnection {
   private final PageReader.Limits pageLimits;
   private final RequestScheduler scheduler;
   private final BackPressure backPressure;
+  private final DropLimiter dropLimiter;
   private final MemoryBudget leaseWaitBudget;
   private final Counter entryCounter;
   private final Counter pageCounter;
@@ -94,6 +95,7 @@ public final class LocalOwner implements OwnerConnection {
     leaseWaitBudget = host.getRangeContext().getMemoryPool().getBudget(MemoryUse.WAITING_READS);
     backPressure =
         new BackPressure(environment, host, settings.get(ApiSettings.BACK_PRESSURE_TIMEOUT));
+    dropLimiter = new DropLimiter(host.getRangeContext().getMemoryPool().getPlan());
     entryCounter = createCounter(environment, "write");
     pageCounter = createCounter(environment, "read");
     conditionalWriteCounter = createCounter(environment, "conditional-write");
@@ -277,11 +279,16 @@ public final class LocalOwner implements OwnerConnection {
         request,
         isCancelled,
         /* allowsLargeRows= */ true,
-        budget ->
-            range
-                .dropRows(interval.getStartKey(), KeyIntervals.getEndKey(interval), condition)
-                .thenApply(unused -> response)
-                .exceptionally(Rejections::createLateResponse));
+        budget -> {
+          Rejection rejection = dropLimiter.checkDrop(range, interval, budget.getMode());
+          if (rejection != null) {
+            return reject(rejection);
+          }
+          return range
+              .dropRows(interval.getStartKey(), KeyIntervals.getEndKey(interval), condition)
+              .thenApply(unused -> response)
+              .exceptionally(Rejections::createLateResponse);
+        });
   }
 
   private CompletableFuture<RangeResponse> writeConditionally(

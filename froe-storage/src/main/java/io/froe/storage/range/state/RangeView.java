@@ -2,10 +2,13 @@ package io.froe.storage.range.state;
 
 import com.google.common.collect.ImmutableList;
 import io.froe.storage.cell.CellSource;
+import io.froe.storage.cell.RangeEdit;
+import io.froe.storage.cell.ReadMode;
 import io.froe.storage.range.file.FileReference;
 import io.froe.storage.range.file.TimeRangePruner;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.TableSchema;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -88,6 +91,17 @@ public final class RangeView implements AutoCloseable {
   /** Returns the files that the catalog names, oldest first. */
   public ImmutableList<FileReference> getCommittedFiles() {
     return committedFiles;
+  }
+
+  /** Returns the heap of the range edits of all sources, which it loads. Blocks. */
+  public long sumRangeEditBytes() throws IOException {
+    long byteCount = 0;
+    for (CellSource source : sources) {
+      for (RangeEdit edit : source.getRangeEdits(ReadMode.BLOCKING).toList()) {
+        byteCount += edit.getMemoryBytes();
+      }
+    }
+    return byteCount;
   }
 
   /** Returns the sources that can affect a read with {@code hints}. */
