@@ -9,7 +9,6 @@ import io.froe.cli.command.SettingsOptions;
 import io.froe.cli.command.StandardOutput;
 import io.froe.client.status.FroeException;
 import io.froe.protocol.LogExtent;
-import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.StorePaths;
@@ -17,7 +16,7 @@ import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.EntryEncoder;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.filestore.HdfsFileStore;
-import io.froe.storage.wal.LogFileNames;
+import io.froe.storage.wal.copy.PrefixCopy;
 import io.froe.storage.wal.read.LogReader;
 import java.io.IOException;
 import java.io.Writer;
@@ -90,11 +89,7 @@ public final class LogCommand {
             StorePaths.getLogDirectory(incarnation),
             StorePaths.getSealedLogDirectory(incarnation))) {
       if (fileStore.exists(directory)) {
-        return fileStore.listDirectory(directory).stream()
-            .map(FileEntry::name)
-            .filter(name -> LogFileNames.parseFileNumber(name).isPresent())
-            .map(name -> directory + "/" + name)
-            .toList();
+        return PrefixCopy.listReadPaths(fileStore, directory);
       }
     }
     throw new FroeException(Code.NOT_FOUND, "incarnation " + log + " has no log in the file store");

@@ -12,7 +12,7 @@ import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.storage.edit.EditReader;
-import io.froe.storage.wal.LogFileNames;
+import io.froe.storage.wal.copy.PrefixCopy;
 import io.froe.storage.wal.read.LogReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -82,12 +82,8 @@ public final class LostEdits {
         continue;
       }
       String directory = StorePaths.LOG_ROOT + "/" + log.name();
-      for (FileEntry file : fileStore.listDirectory(directory)) {
-        if (LogFileNames.parseFileNumber(file.name()).isPresent()) {
-          scans.add(
-              CompletableFuture.runAsync(
-                  () -> scanFile(incarnation, directory + "/" + file.name()), executor));
-        }
+      for (String path : PrefixCopy.listReadPaths(fileStore, directory)) {
+        scans.add(CompletableFuture.runAsync(() -> scanFile(incarnation, path), executor));
       }
     }
     environment.await(CompletableFuture.allOf(scans.toArray(CompletableFuture<?>[]::new)));

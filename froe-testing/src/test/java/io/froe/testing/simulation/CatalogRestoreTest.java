@@ -19,6 +19,7 @@ import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.Simulation;
+import io.froe.simulation.StorageNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,6 +95,21 @@ final class CatalogRestoreTest {
 
     assertThat(plan.lastKnownIndex()).isGreaterThan(plan.mirror().header().getVersion().getIndex());
     assertThat(plan.keepsAllEdits()).isTrue();
+    table.verifyRows();
+  }
+
+  @Test
+  void readsThePrefixCopiesOfLogFilesWhoseDisksWereReplaced() throws IOException {
+    for (StorageNode node : cluster.getHdfs().getNodes()) {
+      node.destroyDisk();
+      node.restart();
+      simulation.runFor(Duration.ofSeconds(40));
+    }
+    stopNodes();
+    assertThat(cluster.getHdfs().listFiles(StorePaths.LOG_ROOT))
+        .anyMatch(path -> path.contains(".prefix-"));
+
+    assertThat(restoreCatalog().problems()).isEmpty();
     table.verifyRows();
   }
 

@@ -1,10 +1,18 @@
 package io.froe.storage.wal.copy;
 
+import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReadableFile;
+import io.froe.storage.wal.LogFileNames;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -24,6 +32,31 @@ public record PrefixCopy(String sourcePath, long length) {
     return matcher.matches()
         ? Optional.of(new PrefixCopy(matcher.group(1), Long.parseLong(matcher.group(2))))
         : Optional.empty();
+  }
+
+  /** Lists the files of a log in order, each replaced by its longest copy if it has one. */
+  public static List<String> listReadPaths(FileStore fileStore, String directory)
+      throws IOException {
+    List<String> sourcePaths = new ArrayList<>();
+    Map<String, PrefixCopy> copiesBySource = new HashMap<>();
+    for (FileEntry entry : fileStore.listDirectory(directory)) {
+      String path = directory + "/" + entry.name();
+      if (LogFileNames.parseFileNumber(entry.name()).isPresent()) {
+        sourcePaths.add(path);
+      }
+      parsePath(path)
+          .ifPresent(
+              copy ->
+                  copiesBySource.merge(
+                      copy.sourcePath,
+                      copy,
+                      BinaryOperator.maxBy(Comparator.comparingLong(PrefixCopy::length))));
+    }
+    return sourcePaths.stream()
+        .map(
+            path ->
+                Optional.ofNullable(copiesBySource.get(path)).map(PrefixCopy::getPath).orElse(path))
+        .toList();
   }
 
   /** Opens the file of a log extent, or its source if it is a copy that is yet to be written. */
