@@ -52,7 +52,7 @@ final class ColumnResolver {
   }
 
   /** Starts the column of {@code first}, which is the walker's current entry. */
-  void startColumn(Entry first, Family columnFamily, Sequence familyMask) {
+  void startColumn(Entry first, Family columnFamily, Sequence familyMask) throws IOException {
     column.moveTo(first);
     family = columnFamily;
     mask = familyMask;
@@ -70,7 +70,8 @@ final class ColumnResolver {
     }
   }
 
-  private void addPolicyChanges(Family columnFamily) {
+  private void addPolicyChanges(Family columnFamily) throws IOException {
+    countPolicyChanges();
     for (Family.PolicyChange change : columnFamily.policyChanges()) {
       Sequence sequence = rangeEdits.getChangeSequence(change);
       if (sequence.compareTo(readPoint) > 0) {
@@ -123,7 +124,13 @@ final class ColumnResolver {
     return null;
   }
 
-  private GcPolicy findPolicyAt(Entry entry) {
+  /** Many rule changes keep a read off the network threads, but make no row a large one. */
+  private void countPolicyChanges() throws IOException {
+    walker.getBudget().consumeEstimatedSteps(requireNonNull(family).policyChanges().size());
+  }
+
+  private GcPolicy findPolicyAt(Entry entry) throws IOException {
+    countPolicyChanges();
     for (Family.PolicyChange change : requireNonNull(family).policyChanges()) {
       if (!entry.isAfter(rangeEdits.getChangeSequence(change))) {
         return change.previousPolicy();
