@@ -5,7 +5,7 @@ import io.froe.protocol.AllocateIncarnationRequest;
 /** The version of the protocol among servers and coordinators, which includes the log fence. */
 public final class ProtocolVersion {
   /** Release 0.1.0 sends none, which reads as 0. Commit 6caa28a3 sends 2. */
-  public static final int CURRENT = 3;
+  public static final int CURRENT = 4;
 
   public static final AllocateIncarnationRequest INCARNATION_REQUEST =
       AllocateIncarnationRequest.newBuilder().setProtocolVersion(CURRENT).build();
