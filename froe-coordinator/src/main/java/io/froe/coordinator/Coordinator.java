@@ -11,6 +11,7 @@ import io.froe.coordinator.store.CatalogLog;
 import io.froe.coordinator.store.CatalogSettings;
 import io.froe.coordinator.store.CatalogStore;
 import io.froe.coordinator.store.EventLoop;
+import io.froe.coordinator.store.MirrorStallCheck;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
@@ -52,6 +53,9 @@ public final class Coordinator {
   /** Longer than a NameNode failover. */
   private static final Duration STORE_SILENCE_TIMEOUT = Duration.ofSeconds(15);
 
+  private static final Duration MIRROR_CHECK_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration MIRROR_STALL_TIMEOUT = Duration.ofSeconds(18);
+
   private final ProcessResources process;
   private final Environment environment;
   private final LockService lockService;
@@ -62,6 +66,10 @@ public final class Coordinator {
   // The only thread that uses `store`.
   private final Executor storeThread;
   private final Executor storeCheckThread;
+  // The only thread that uses `mirrorCheck`.
+  private final Executor mirrorCheckThread;
+  private final MirrorStallCheck mirrorCheck;
+  private volatile boolean canStandbyWriteMirror;
   private volatile LockView lockView = LockView.UNREACHABLE;
   private final AtomicInteger unansweredEventCount = new AtomicInteger();
   private int failedCheckCount;
@@ -88,6 +96,8 @@ public final class Coordinator {
     eventThread = environment.createExecutor("coordinator", 1);
     storeCheckThread = environment.createExecutor("store-check", 1);
     storeThread = environment.createExecutor("catalog-load", 1);
+    mirrorCheckThread = environment.createExecutor("mirror-check", 1);
+    mirrorCheck = new MirrorStallCheck(process.fileStore());
   }
 
   /**
@@ -166,6 +176,7 @@ public final class Coordinator {
                   isElected = hasLeadership;
                   startTakeoverIfElected();
                 }));
+    scheduleMirrorCheck();
     scheduleFollow();
     environment
         .withOwnTimer("event-thread-check")
@@ -191,7 +202,14 @@ public final class Coordinator {
    * The lock service cannot tell that the elected coordinator reaches neither files nor servers.
    */
   private void yieldIfUnable() {
-    boolean isUnable = isElected && activeTerm.map(term -> term.health().isCutOff()).orElse(true);
+    boolean isUnable =
+        isElected
+            && activeTerm
+                .map(
+                    term ->
+                        term.health().isCutOff()
+                            || (canStandbyWriteMirror && isMirrorOverdue(term)))
+                .orElse(true);
     failedCheckCount = isUnable ? failedCheckCount + 1 : 0;
     if (isUnable && !isActive()) {
       checkFileStore();
@@ -236,6 +254,35 @@ public final class Coordinator {
           Environment.submitTask(storeCheckThread, () -> process.fileStore().exists("/"))
               .thenRunAsync(() -> unansweredCheckCount = 0, eventThread);
     }
+  }
+
+  private static boolean isMirrorOverdue(ActiveTerm term) {
+    return term.admin().log().getMirrorStallDuration().compareTo(MIRROR_STALL_TIMEOUT) >= 0;
+  }
+
+  private void scheduleMirrorCheck() {
+    environment.schedule(
+        MIRROR_CHECK_INTERVAL,
+        () ->
+            eventThread.execute(
+                () -> {
+                  boolean isStalled =
+                      activeTerm.map(term -> term.admin().log().isMirrorStalled()).orElse(false);
+                  long index = followedIndex;
+                  mirrorCheckThread.execute(() -> checkMirror(isStalled, index));
+                }));
+  }
+
+  private void checkMirror(boolean isOwnWriteStalled, long catalogIndex) {
+    try {
+      canStandbyWriteMirror = isOwnWriteStalled && mirrorCheck.hasMarker();
+      if (!hasTerm) {
+        mirrorCheck.writeMarkerIfStalled(catalogIndex);
+      }
+    } catch (IOException e) {
+      logger.debug("Cannot check the catalog's mirror: {}", e.toString());
+    }
+    scheduleMirrorCheck();
   }
 
   private void updateLocks(Optional<Set<Long>> holders) {

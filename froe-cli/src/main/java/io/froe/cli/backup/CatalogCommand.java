@@ -91,7 +91,9 @@ public final class CatalogCommand {
             .addField("evidence_directory", evidenceDirectory));
     if (!output.isJson()) {
       System.out.println();
-      output.printList("lost_edits", lostEdits);
+      if (plan.keepsAllEdits() || !lostEdits.isEmpty()) {
+        output.printList("lost_edits", lostEdits);
+      }
       plan.problems().forEach(System.out::println);
       System.out.println(
           "Uncertain: any change of a table, a family or a backup after mirror_index is undone, with the writes to a family that it created.");

@@ -52,6 +52,14 @@ public final class MirrorDirectory {
     return listNames().stream().mapToLong(MirrorDirectory::parseIndex).reduce(0, Math::max);
   }
 
+  /** Returns the highest index of a finished file, or 0. */
+  long findLastCompleteIndex() throws IOException {
+    return listNames().stream()
+        .filter(MirrorDirectory::isComplete)
+        .mapToLong(MirrorDirectory::parseIndex)
+        .reduce(0, Math::max);
+  }
+
   /** Returns whether a finished file has the record {@code index} or a later one. */
   boolean hasRecord(long index) throws IOException {
     return listNames().stream().anyMatch(name -> isComplete(name) && parseIndex(name) >= index);

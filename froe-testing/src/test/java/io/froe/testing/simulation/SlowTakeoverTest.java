@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowTakeoverTest {
   @Test
@@ -117,6 +119,32 @@ class SlowTakeoverTest {
 
       assertThat(hasHung).isTrue();
       assertThat(cluster.awaitActiveCoordinator()).isNotSameAs(first);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void yieldsUnderAMirrorStallOnlyIfAStandbyCanWrite(boolean canStandbyWrite) throws IOException {
+    try (SimulatedCluster cluster = SimulatedCluster.createBuilder(27).startCluster()) {
+      SimulatedTable table = cluster.createTable();
+      SimulatedProcess first = cluster.awaitActiveCoordinator();
+      cluster
+          .getHdfs()
+          .addFaultInjector(
+              (process, operation, path) ->
+                  operation == FileOperation.CLOSE
+                          && path.startsWith("/mirror/")
+                          && (first.equals(process) || !canStandbyWrite)
+                      ? FileFault.FAIL_BEFORE
+                      : null);
+
+      cluster.getProcess(table.findOwner("row")).crash();
+      CompletableFuture<Void> put = table.startPut("row", "value");
+      cluster.getSimulation().runFor(Duration.ofSeconds(40));
+
+      assertThat(put.isDone() && !put.isCompletedExceptionally()).isEqualTo(canStandbyWrite);
+      assertThat(cluster.getSimulation().getProbeCount("coordinator.yielded"))
+          .isEqualTo(canStandbyWrite ? 1 : 0);
     }
   }
 }
