@@ -107,16 +107,17 @@ final class GuardedDataset {
         : proxies.adaptForSender(new ExtendedBlockId(blockId, blockPoolId), replica);
   }
 
-  /** HDFS returns -1 for every restarted replica. Only one that may be incomplete needs that. */
+  /** HDFS returns -1 for every restarted replica. Here it marks one that may be incomplete, also if it is finalized. */
   public long getReplicaVisibleLength(ExtendedBlock block) throws IOException {
     long visibleLength = dataset.getReplicaVisibleLength(block);
-    if (visibleLength >= 0) {
+    if (dataset.getReplica(block.getBlockPoolId(), block.getBlockId()) instanceof ReplicaInPipeline) {
       return visibleLength;
     }
     ReplicaLengths lengths = fence.inspectReplica(block);
-    return lengths.hasNotedLength() && lengths.getReadableLength() >= lengths.getNotedLength()
-        ? lengths.getNotedLength()
-        : visibleLength;
+    if (!lengths.hasNotedLength()) {
+      return visibleLength;
+    }
+    return lengths.getReadableLength() >= lengths.getNotedLength() ? lengths.getNotedLength() : -1;
   }
 
   public void finalizeBlock(ExtendedBlock block, boolean syncsDirectory) throws IOException {

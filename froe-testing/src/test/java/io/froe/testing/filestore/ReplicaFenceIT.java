@@ -1,5 +1,9 @@
 package io.froe.testing.filestore;
 
+import org.apache.hadoop.hdfs.server.datanode.DatanodeUtil;
+import org.apache.hadoop.hdfs.protocol.Block;
+import java.nio.file.DirectoryStream;
+import java.io.File;
 import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -230,6 +234,28 @@ class ReplicaFenceIT {
     hdfs.startNodes(getDataNodes());
 
     assertThat(fenceReplica(path, 1).notedLength()).hasValue(SYNCED_LENGTH);
+  }
+
+  @Test
+  void takesNoLengthOfAnOpenFileFromATruncatedFinalizedReplica() throws IOException {
+    String path = "/visible";
+    WritableFile file = writeLogFile(path);
+    Path blockFile = findBlockFiles(path).get(0);
+    hdfs.killNodes(getDataNodes());
+    file.abort();
+    Files.write(blockFile, Arrays.copyOf(CONTENT, 1024));
+    String blockName = blockFile.getFileName().toString();
+    File finalizedDirectory =
+        DatanodeUtil.idToBlockDir(blockFile.resolveSibling("../finalized").normalize().toFile(), Block.getBlockId(blockName));
+    try (DirectoryStream<Path> parts = Files.newDirectoryStream(blockFile.getParent(), blockName + "*")) {
+      for (Path part : parts) {
+        FileUtils.moveFileToDirectory(part.toFile(), finalizedDirectory, /* createDestDir= */ true);
+      }
+    }
+    hdfs.startNodes(getDataNodes().subList(0, 1));
+    assertThat(fenceReplica(path, 0).readableLength()).isEqualTo(1024);
+
+    assertThatThrownBy(() -> hdfs.store.openFile(path)).hasMessageContaining("no replica reports");
   }
 
   @Test
