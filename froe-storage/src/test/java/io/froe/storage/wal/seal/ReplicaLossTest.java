@@ -193,6 +193,32 @@ class ReplicaLossTest {
   }
 
   @Test
+  void namesTheSettingThatEndsTheWaitForALostNode() throws IOException {
+    List<StorageNode> nodes = rebootTwoOfThreeNodes();
+    List<String> messages = new ArrayList<>();
+    SealListener listener =
+        new SealListener() {
+          @Override
+          public void acceptExtent(LogExtent extent) {}
+
+          @Override
+          public void reportUnreadableFile(IOException failure) {
+            messages.add(failure.toString());
+          }
+        };
+    SimulatedProcess process = log.simulation.createProcess("sealer");
+    LogSealer sealer = new LogSealer(process, log.hdfs.connect(process), log.settings);
+    CompletableFuture<SealedLog> seal =
+        process.startTask(() -> sealer.seal(LogFixture.DIRECTORY, LogFixture.SEALED_DIRECTORY, 1, listener));
+    log.simulation.runFor(ofSeconds(10));
+    assertThat(messages).last().asString().contains("datanode.trust-unverified-replicas=true");
+
+    nodes.forEach(node -> node.setTrustsUnverifiedReplicas(true));
+
+    log.assertRecovered(log.simulation.await(seal));
+  }
+
+  @Test
   void prefersAnIntactReplicaToATruncatedOneOnATrustedNode() throws IOException {
     List<StorageNode> nodes = writeRecords();
     log.writerProcess.crash();
@@ -450,6 +476,29 @@ class ReplicaLossTest {
     log.simulation.runFor(ofSeconds(60));
 
     assertThat(seal).isDone();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-upgrade-needs-every-datanode.md",
+      withExceptions = AssertionError.class)
+  void sealsFromTwoUnverifiedReplicasWhileTheThirdHostStaysDown() throws IOException {
+    rebootTwoOfThreeNodes();
+
+    CompletableFuture<SealedLog> seal = log.startSeal(1);
+    log.simulation.runFor(ofSeconds(60));
+
+    assertThat(seal).isDone();
+  }
+
+  /** Returns the two nodes that run again after a power loss. */
+  private List<StorageNode> rebootTwoOfThreeNodes() throws IOException {
+    List<StorageNode> nodes = writeRecords();
+    log.writerProcess.crash();
+    nodes.forEach(StorageNode::cutPower);
+    nodes.remove(2);
+    nodes.forEach(StorageNode::restart);
+    return nodes;
   }
 
   private static ReplicaReport createRebootedReport(long length) {
