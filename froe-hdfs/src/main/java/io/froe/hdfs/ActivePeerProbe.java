@@ -10,10 +10,12 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.hdfs.journalnode.JournalNodeClient;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.process.DaemonThreads;
+import io.froe.storage.filestore.DataNodeClient;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +23,7 @@ import java.util.function.Consumer;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.ha.HAServiceProtocol.HAServiceState;
 import org.apache.hadoop.hdfs.NameNodeProxies;
+import org.apache.hadoop.hdfs.client.impl.DfsClientConf;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
@@ -41,6 +44,8 @@ final class ActivePeerProbe implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ActivePeerProbe.class);
   private static final String MISSING_PATH = "/froe-missing-path";
   private static final long MIN_INTERVAL_MILLIS = 1000;
+  private static final int MAX_WITNESS_COUNT = 16;
+  private static final Duration MAX_COUNTER_STALL = Duration.ofSeconds(10);
   private static final int REQUIRED_SAMPLE_COUNT = 6;
 
   /** A transition to active may lock the namespace for this long. */
@@ -117,6 +122,9 @@ final class ActivePeerProbe implements AutoCloseable {
             : Optional.of("it gets no heartbeats from the DataNodes that reach this one");
       }
     } catch (IOException | RuntimeException e) {
+      if (e instanceof ConnectTimeoutException && !wasPeerActive && lacksActiveNameNode()) {
+        return Optional.of("neither this NameNode nor the DataNodes can connect to it");
+      }
       if (indicatesHang(e, wasPeerActive)) {
         return wasPeerActive || sinceAnswer.elapsed().compareTo(TRANSITION_TIMEOUT) >= 0
             ? Optional.of("it hangs: " + e.getMessage())
@@ -153,6 +161,31 @@ final class ActivePeerProbe implements AutoCloseable {
           && (peerCount < FileStore.REPLICA_COUNT || ownCount > 2 * peerCount);
     } finally {
       RPC.stopProxy(peer);
+    }
+  }
+
+  /** Returns whether most of a sample of this NameNode's DataNodes reach no active NameNode. */
+  private boolean lacksActiveNameNode() {
+    try (DataNodeClient client =
+        new DataNodeClient(new DfsClientConf(configuration), configuration)) {
+      List<DatanodeInfo> nodes =
+          Arrays.asList(nameNode.getRpcServer().getDatanodeReport(DatanodeReportType.LIVE));
+      Collections.shuffle(nodes);
+      List<DatanodeInfo> sample = nodes.subList(0, Math.min(nodes.size(), MAX_WITNESS_COUNT));
+      long stalledCount = sample.stream().filter(node -> hasStalledCounter(client, node)).count();
+      // Across a partition of two racks, about half of them reach the peer.
+      return stalledCount >= FileStore.REPLICA_COUNT && 4 * stalledCount >= 3L * sample.size();
+    } catch (IOException e) {
+      logger.debug("Cannot list the DataNodes", e);
+      return false;
+    }
+  }
+
+  private static boolean hasStalledCounter(DataNodeClient client, DatanodeInfo node) {
+    try {
+      return client.requestDiskStatus(node).getCounterStallNanos() >= MAX_COUNTER_STALL.toNanos();
+    } catch (IOException e) {
+      return false;
     }
   }
 

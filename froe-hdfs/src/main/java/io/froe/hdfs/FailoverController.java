@@ -103,6 +103,8 @@ final class FailoverController {
         .put("ha.failover-controller.graceful-fence.connection.retries", "0")
         .put("ha.health-monitor.check-interval.ms", "500")
         .put("ha.health-monitor.connect-retry-interval.ms", "200")
+        // A reader of a segment then tries the next JournalNode.
+        .put("dfs.qjournal.http.open.timeout.ms", "2000")
         .put("dfs.ha.zkfc.nn.http.timeout.ms", "0")
         // The standby follows the open segment, so that a failover has few edits to load.
         .put("dfs.ha.tail-edits.in-progress", "true")

@@ -185,7 +185,7 @@ public final class HdfsDaemons {
     // Every edit would wait for the local disk, for a second copy on a JournalNode's host.
     if (journalNodes.stream()
         .anyMatch(node -> node.getHost().equals(nameNodes.get(ownIndex).getHost()))) {
-      setDefault("dfs.namenode.edits.dir", journalUri);
+      setDefault("dfs.namenode.edits.dir", configuration.get("dfs.namenode.shared.edits.dir"));
     }
     FailoverController.getDefaults(settings).forEach(this::setDefault);
   }
@@ -244,11 +244,12 @@ public final class HdfsDaemons {
     awaitPeers("NameNodes", nameNodes, Ports::isListening, 1);
     configureAccess("datanode", configuration.get("dfs.datanode.hostname"));
     DataDirectories blockDirectories = DataDirectories.openDirectories(configuration);
-    DiskRollbackGuard.protectDirectories(settings, blockDirectories.paths());
+    List<DiskRollbackGuard> guards =
+        DiskRollbackGuard.protectDirectories(settings, blockDirectories.paths());
     new MetadataSyncer(blockDirectories.paths()).startSyncing();
     DataNode dataNode = DataNode.instantiateDataNode(new String[0], configuration);
     if (FsDatasetSpi.Factory.getFactory(configuration) instanceof GuardedDatasetFactory) {
-      DataNodeExtensionService.registerService(dataNode, blockDirectories, getNodeUsers());
+      DataNodeExtensionService.registerService(dataNode, blockDirectories, guards, getNodeUsers());
     }
     dataNode.runDatanodeDaemon();
     while (dataNode.isDatanodeUp()) {

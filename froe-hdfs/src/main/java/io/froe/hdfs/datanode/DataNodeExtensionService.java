@@ -10,7 +10,9 @@ import io.froe.protocol.ReplicaId;
 import io.froe.protocol.ReplicaLengths;
 import io.froe.protocol.VerifyPartRequest;
 import io.froe.storage.filestore.DataNodeExtensionProtocol;
+import io.froe.storage.filestore.DiskRollbackGuard;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
@@ -22,8 +24,11 @@ import org.apache.hadoop.ipc.RetriableException;
 public final class DataNodeExtensionService {
   private final DataNode dataNode;
   private final DataDirectories directories;
+  private final List<DiskRollbackGuard> guards;
 
-  private DataNodeExtensionService(DataNode dataNode, DataDirectories directories) {
+  private DataNodeExtensionService(
+      DataNode dataNode, DataDirectories directories, List<DiskRollbackGuard> guards) {
+    this.guards = guards;
     this.dataNode = dataNode;
     this.directories = directories;
   }
@@ -34,9 +39,14 @@ public final class DataNodeExtensionService {
    * @param allowedUsers the short names of the Kerberos principals that may call it
    */
   public static void registerService(
-      DataNode dataNode, DataDirectories directories, Set<String> allowedUsers) throws IOException {
+      DataNode dataNode,
+      DataDirectories directories,
+      List<DiskRollbackGuard> guards,
+      Set<String> allowedUsers)
+      throws IOException {
     new ExtensionService(
-            allowedUsers, new DataNodeExtensionService(dataNode, directories).createHandlers())
+            allowedUsers,
+            new DataNodeExtensionService(dataNode, directories, guards).createHandlers())
         .registerProtocol(
             dataNode.getConf(),
             dataNode.ipcServer,
@@ -58,6 +68,8 @@ public final class DataNodeExtensionService {
         request ->
             DiskStatus.newBuilder()
                 .setSyncDelayNanos(getDataset().getDelayMonitor().getDelayNanos())
+                .setCounterStallNanos(
+                    guards.stream().mapToLong(DiskRollbackGuard::getStallNanos).min().orElse(0))
                 .build());
   }
 

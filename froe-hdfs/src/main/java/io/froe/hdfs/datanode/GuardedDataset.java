@@ -107,10 +107,14 @@ final class GuardedDataset {
         : proxies.adaptForSender(new ExtendedBlockId(blockId, blockPoolId), replica);
   }
 
-  /** HDFS returns -1 for every restarted replica. Here it marks one that may be incomplete, also if it is finalized. */
+  /**
+   * HDFS returns -1 for every restarted replica. Here it marks one that may be incomplete, also if
+   * it is finalized.
+   */
   public long getReplicaVisibleLength(ExtendedBlock block) throws IOException {
     long visibleLength = dataset.getReplicaVisibleLength(block);
-    if (dataset.getReplica(block.getBlockPoolId(), block.getBlockId()) instanceof ReplicaInPipeline) {
+    if (dataset.getReplica(block.getBlockPoolId(), block.getBlockId())
+        instanceof ReplicaInPipeline) {
       return visibleLength;
     }
     ReplicaLengths lengths = fence.inspectReplica(block);

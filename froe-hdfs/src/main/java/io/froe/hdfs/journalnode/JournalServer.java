@@ -19,9 +19,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.qjournal.server.GatedJournalNode;
 import org.apache.hadoop.hdfs.qjournal.server.Journal;
+import org.apache.hadoop.hdfs.server.namenode.TransferFsImage;
 import org.apache.hadoop.ipc.RetriableException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class JournalServer {
   private static final Logger logger = LoggerFactory.getLogger(JournalServer.class);
   private static final long RETRY_DELAY_MILLIS = 250;
+  private static final int DOWNLOAD_TIMEOUT_MILLIS = 6000;
   private static final double WARNINGS_PER_SECOND = 0.1;
 
   private final GatedJournalNode node = new GatedJournalNode();
@@ -55,6 +58,7 @@ public final class JournalServer {
       throws IOException {
     this.journalId = journalId;
     node.setConf(configuration);
+    setDownloadTimeout(DOWNLOAD_TIMEOUT_MILLIS);
     directory = new JournalDirectory(parentDirectory.resolve(journalId));
     note = new JournalNote(noteDirectory, directory);
     repairer =
@@ -100,6 +104,15 @@ public final class JournalServer {
 
   public boolean isStopped() {
     return node.isStopped();
+  }
+
+  /** A recovery downloads a segment under the journal's monitor, and no property bounds that. */
+  static void setDownloadTimeout(int timeoutMillis) {
+    try {
+      FieldUtils.writeStaticField(TransferFsImage.class, "timeout", timeoutMillis, true);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("this version of Hadoop is not supported", e);
+    }
   }
 
   private synchronized void openJournal() throws IOException {

@@ -107,9 +107,12 @@ public final class DataNodeClient implements Closeable {
 
   /** Returns the duration of the node's slowest recent fsync. */
   Duration requestSyncDelay(DatanodeInfo node) throws IOException {
-    byte[] response =
-        callExtension(node, proxy -> proxy.getDiskStatus(null, BytesValue.getDefaultInstance()));
-    return Duration.ofNanos(DiskStatus.parseFrom(response).getSyncDelayNanos());
+    return Duration.ofNanos(requestDiskStatus(node).getSyncDelayNanos());
+  }
+
+  public DiskStatus requestDiskStatus(DatanodeInfo node) throws IOException {
+    return DiskStatus.parseFrom(
+        callExtension(node, proxy -> proxy.getDiskStatus(null, BytesValue.getDefaultInstance())));
   }
 
   /** Returns whether the node served the last extension call that it answered. Never blocks. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import com.sun.net.httpserver.HttpServer;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.ConfigFiles;
@@ -48,6 +49,7 @@ import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryUntilElapsed;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants.SafeModeAction;
 import org.apache.hadoop.hdfs.qjournal.protocolPB.QJournalProtocolPB;
 import org.apache.hadoop.hdfs.qjournal.protocolPB.QJournalProtocolTranslatorPB;
 import org.apache.hadoop.hdfs.server.namenode.ha.proto.HAZKInfoProtos.ActiveNodeInfo;
@@ -398,6 +400,39 @@ class HdfsMetadataFaultsIT {
     } finally {
       hdfs.killNodes(List.of(active));
       Files.delete(pipe);
+    }
+  }
+
+  @Test
+  void replacesAnUnreachableNameNodeThatServesNoDataNode() throws Exception {
+    List<Node> nameNodes = hdfs.cluster.getNodes(Role.NAMENODE);
+    Node active = nameNodes.get(0);
+    Node standby = nameNodes.get(1);
+    hdfs.killNodes(nameNodes);
+    try (SilentListener peer =
+            new SilentListener(InetAddresses.forString(OTHER_HOST), active.port());
+        DFSClient admin =
+            new DFSClient(
+                URI.create("hdfs://" + active.getEndpoint()),
+                HdfsDefaults.createConfiguration(hdfs.settings))) {
+      hdfs.cluster.startNode(active.name());
+      awaitActiveNameNode(active);
+      hdfs.cluster.startNode(
+          standby.name(),
+          Map.of("store.namenodes", peer.getEndpoint() + "," + standby.getEndpoint()));
+      awaitStandbyController(standby);
+
+      // In safe mode, it refuses the DataNodes' disk counters.
+      Polling.waitUntil(
+          "the active NameNode is in safe mode",
+          TIMEOUT,
+          () -> catchThrowable(() -> admin.setSafeMode(SafeModeAction.SAFEMODE_ENTER)) == null);
+
+      Polling.waitUntil(
+          "the active NameNode exits", TIMEOUT, () -> !hdfs.cluster.isRunning(active.name()));
+      assertThat(hdfs.store.confirmDurable("/")).isTrue();
+    } finally {
+      hdfs.killNodes(nameNodes);
     }
   }
 

@@ -1,9 +1,5 @@
 package io.froe.testing.filestore;
 
-import org.apache.hadoop.hdfs.server.datanode.DatanodeUtil;
-import org.apache.hadoop.hdfs.protocol.Block;
-import java.nio.file.DirectoryStream;
-import java.io.File;
 import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,9 +20,11 @@ import io.froe.runtime.process.Polling;
 import io.froe.storage.filestore.HdfsFileStore;
 import io.froe.storage.filestore.HdfsSettings;
 import io.froe.testing.cluster.StalledDiskPlugin;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,6 +37,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.io.FileUtils;
+import org.apache.hadoop.hdfs.protocol.Block;
+import org.apache.hadoop.hdfs.server.datanode.DatanodeUtil;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -246,8 +246,11 @@ class ReplicaFenceIT {
     Files.write(blockFile, Arrays.copyOf(CONTENT, 1024));
     String blockName = blockFile.getFileName().toString();
     File finalizedDirectory =
-        DatanodeUtil.idToBlockDir(blockFile.resolveSibling("../finalized").normalize().toFile(), Block.getBlockId(blockName));
-    try (DirectoryStream<Path> parts = Files.newDirectoryStream(blockFile.getParent(), blockName + "*")) {
+        DatanodeUtil.idToBlockDir(
+            blockFile.resolveSibling("../finalized").normalize().toFile(),
+            Block.getBlockId(blockName));
+    try (DirectoryStream<Path> parts =
+        Files.newDirectoryStream(blockFile.getParent(), blockName + "*")) {
       for (Path part : parts) {
         FileUtils.moveFileToDirectory(part.toFile(), finalizedDirectory, /* createDestDir= */ true);
       }

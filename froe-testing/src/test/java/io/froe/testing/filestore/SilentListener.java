@@ -15,7 +15,11 @@ final class SilentListener implements AutoCloseable {
   private final ServerSocket listener;
 
   SilentListener() throws IOException {
-    listener = closer.register(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+    this(InetAddress.getLoopbackAddress(), 0);
+  }
+
+  SilentListener(InetAddress address, int port) throws IOException {
+    listener = closer.register(new ServerSocket(port, 1, address));
     while (true) {
       try {
         Socket socket = closer.register(new Socket());

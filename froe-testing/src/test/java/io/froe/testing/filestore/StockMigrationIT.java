@@ -17,10 +17,12 @@ import io.froe.storage.filestore.HdfsSettings;
 import io.froe.testing.filestore.HdfsFixture.CountingLog;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.junit.jupiter.api.AfterEach;
@@ -83,6 +85,32 @@ class StockMigrationIT {
         file.readFully(0, actual, 0, actual.length);
         assertThat(actual).isEqualTo(CONTENT);
       }
+    }
+  }
+
+  @Test
+  void keepsAJournalWithAnotherId(@TempDir Path directory) throws IOException {
+    try (HdfsFixture hdfs = new HdfsFixture(directory, 3, /* isHighlyAvailable= */ true)) {
+      hdfs.store.createDirectories("/stored");
+      List<Node> journalNodes = hdfs.cluster.getNodes(Role.JOURNALNODE);
+      List<Node> nodes = new ArrayList<>(hdfs.cluster.getNodes(Role.NAMENODE));
+      nodes.addAll(journalNodes);
+      hdfs.killNodes(nodes);
+      for (Node node : journalNodes) {
+        Path journal = node.dataDirectory().resolve("journal/froe");
+        Files.move(journal, journal.resolveSibling("mycluster"));
+      }
+      String uri =
+          journalNodes.stream()
+              .map(Node::getEndpoint)
+              .collect(Collectors.joining(";", "qjournal://", "/mycluster"));
+
+      for (Node node : nodes) {
+        hdfs.cluster.startNode(node.name(), Map.of("hdfs.dfs.namenode.shared.edits.dir", uri));
+      }
+      hdfs.cluster.awaitServing(TIMEOUT);
+
+      assertThat(hdfs.store.confirmDurable("/stored")).isTrue();
     }
   }
 

@@ -107,7 +107,7 @@ final class FileFence {
         reportDelay(
             "no replica is known to be complete. That takes one noted length or responses from all three DataNodes, and a replica that is not truncated: "
                 + current.describeOutcomes()
- + ". Start the missing DataNodes. If their disks are gone for good, and no remaining one is an old image, restart the remaining ones once with datanode.trust-unverified-replicas=true");
+                + ". Start the missing DataNodes. If their disks are gone for good, and no remaining one is an old image, restart the remaining ones once with datanode.trust-unverified-replicas=true");
       } catch (IOException e) {
         round = startRound();
         throw e;

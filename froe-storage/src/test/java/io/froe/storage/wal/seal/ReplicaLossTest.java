@@ -209,7 +209,8 @@ class ReplicaLossTest {
     SimulatedProcess process = log.simulation.createProcess("sealer");
     LogSealer sealer = new LogSealer(process, log.hdfs.connect(process), log.settings);
     CompletableFuture<SealedLog> seal =
-        process.startTask(() -> sealer.seal(LogFixture.DIRECTORY, LogFixture.SEALED_DIRECTORY, 1, listener));
+        process.startTask(
+            () -> sealer.seal(LogFixture.DIRECTORY, LogFixture.SEALED_DIRECTORY, 1, listener));
     log.simulation.runFor(ofSeconds(10));
     assertThat(messages).last().asString().contains("datanode.trust-unverified-replicas=true");
 
