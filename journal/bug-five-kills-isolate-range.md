@@ -11,3 +11,5 @@
 **Test.** `ExitNoticesTest`; `WorkIsolationTest.healsWithinTheLimitAfterFiveUnrelatedKills`, whose kills now send the notice, and `isolatesARangeWhoseOwnersAreAlwaysKilled`.
 
 **Cost.** Reasoned: work that provokes such a monitor ends 25 servers instead of 5. A kill whose notice is lost, or that also kills the watcher, as the kill of a whole container does, counts as before.
+
+**Open.** Five such deaths without a notice still close the range for 5 minutes, because they look like those that the range causes. `WorkIsolationTest.healsWithinTheLimitAfterFiveUnrelatedKillsWithoutExitNotices` shows it.

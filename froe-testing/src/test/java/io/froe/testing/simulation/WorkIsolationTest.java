@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Work that kills its server at a probe. A supervisor restarts the servers. */
 class WorkIsolationTest {
@@ -249,7 +250,19 @@ class WorkIsolationTest {
 
   @Test
   void healsWithinTheLimitAfterFiveUnrelatedKills() {
-    injectDefect("range.replay-step", Death.KILL, 5);
+    assertHealAfterFiveDeaths(Death.KILL);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-five-kills-isolate-range.md",
+      withExceptions = AssertionError.class)
+  void healsWithinTheLimitAfterFiveUnrelatedKillsWithoutExitNotices() {
+    assertHealAfterFiveDeaths(Death.CRASH);
+  }
+
+  private void assertHealAfterFiveDeaths(Death death) {
+    injectDefect("range.replay-step", death, 5);
     cluster.getProcess(table.findOwner("row")).crash();
     for (int second = 0; second < 300 && deathCount < 5; second++) {
       runWithSupervisor(Duration.ofSeconds(1));
