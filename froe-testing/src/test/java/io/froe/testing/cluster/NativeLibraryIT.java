@@ -2,15 +2,12 @@ package io.froe.testing.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.froe.daemon.JavaCommand;
 import io.froe.daemon.config.ConfigFiles;
-import io.froe.daemon.config.DaemonSettings;
 import io.froe.daemon.config.Role;
-import io.froe.runtime.Settings;
 import io.froe.runtime.process.PortRange;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,27 +17,26 @@ class NativeLibraryIT {
   @Test
   void serverExitsBeforeItJoinsIfItCannotLoadZstandard(@TempDir Path directory) throws Exception {
     try (PortRange ports = PortRange.reservePorts(Role.SERVER.getPortCount() + 1)) {
-      Path configuration =
-          Files.writeString(
-              directory.resolve("server.properties"),
-              "server.memory=256MB\nnode.directory=%s\nnode.port=%d\nstore.namenodes=127.0.0.1:%d\nzookeeper.endpoints=127.0.0.1:%<d\n"
-                  .formatted(directory, ports.getFirstPort() + 1, ports.getFirstPort()));
-      Settings settings =
-          ConfigFiles.readSettings(configuration)
-              .withValue(
-                  DaemonSettings.JVM_OPTIONS, "-DZstdTempFolder=" + directory.resolve("missing"));
-      Path log = directory.resolve("server.log");
-      ProcessBuilder builder = new ProcessBuilder(JavaCommand.buildCommand(Role.SERVER, settings));
-      builder.command().add(configuration.toString());
-      builder.environment().put("CLASSPATH", JavaCommand.getClassPath());
+      Path configFile = directory.resolve("server.properties");
+      String unusedEndpoint = "127.0.0.1:" + ports.getFirstPort();
+      ConfigFiles.writeProperties(
+          configFile,
+          Map.of(
+              "server.memory",
+              "256MB",
+              "node.directory",
+              directory.toString(),
+              "node.port",
+              Integer.toString(ports.getFirstPort() + 1),
+              "store.namenodes",
+              unusedEndpoint,
+              "zookeeper.endpoints",
+              unusedEndpoint,
+              "jvm.options",
+              "-DZstdTempFolder=" + directory.resolve("missing")));
 
-      Process server = builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();
-      try {
-        assertThat(server.waitFor(60, TimeUnit.SECONDS)).isTrue();
-        assertThat(log).content().contains("The server failed", "zstd-jni");
-      } finally {
-        server.destroyForcibly();
-      }
+      assertThat(FailingDaemon.runDaemon(Role.SERVER, configFile, Duration.ofMinutes(1)))
+          .contains("The server failed", "zstd-jni");
     }
   }
 }

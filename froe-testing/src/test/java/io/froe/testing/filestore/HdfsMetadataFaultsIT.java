@@ -18,6 +18,7 @@ import io.froe.runtime.process.Ports;
 import io.froe.storage.filestore.DiskRollbackGuard;
 import io.froe.storage.filestore.HdfsDefaults;
 import io.froe.storage.filestore.HdfsSettings;
+import io.froe.testing.cluster.FailingDaemon;
 import io.froe.testing.cluster.StalledEditLogPlugin;
 import java.io.File;
 import java.io.FileNotFoundException;
@@ -234,19 +235,9 @@ class HdfsMetadataFaultsIT {
     }
     Path configFile = directory.resolve("second.properties");
     ConfigFiles.writeProperties(configFile, values);
-    Path outputFile = directory.resolve("output");
-    Process process =
-        new ProcessBuilder("../bin/froe", node.role().toString(), "--config", configFile.toString())
-            .redirectErrorStream(true)
-            .redirectOutput(outputFile.toFile())
-            .start();
-    try {
-      assertThat(process.onExit()).succeedsWithin(TIMEOUT);
-    } finally {
-      process.destroyForcibly();
-    }
 
-    assertThat(outputFile).content().contains("is in use by another " + node.role() + " process");
+    assertThat(FailingDaemon.runDaemon(node.role(), configFile, TIMEOUT))
+        .contains("is in use by another " + node.role() + " process");
   }
 
   @Test
