@@ -1,13 +1,13 @@
-# A column of lists was taken for the columns of a CSV file
+# A column of lists or composite keys was taken for the columns of a CSV file
 
-**Found by.** The independent check of the delimiter fix, by reading.
+**Found by.** Two independent checks of the delimiter fixes.
 
-**Symptom.** With the header `device,x;y;z`, `import` used `;`, and stored rows under keys such as `d0,1`.
+**Symptom.** With the header `device,x;y;z`, `import` used `;`, and stored rows under keys such as `d0,1`. With `device|day|sequence,temperature` it used `|`.
 
 **Cause.** Among readings of one header line, more fields decided for any delimiter except the comma.
 
-**Fix.** More fields decide for `;` and `|` only if that delimiter comes first in the header. Otherwise the error names `--delimiter`.
+**Fix.** More fields decide only for a tab, or against punctuation as in `id;temperature, C;humidity`. Otherwise the error names `--delimiter`. A first fix let them decide for the delimiter that comes first, which missed composite keys.
 
-**Test.** A case of `CsvLayoutTest`.
+**Test.** Three cases of `CsvLayoutTest.refusesAFileWithTwoReadings`.
 
-**Cost.** A file with semicolons needs the option if its first name contains a comma, and its rows have as many commas.
+**Cost.** A file with semicolons needs the option if its header and each sampled row have the same number of commas, and no space follows one in the header.

@@ -94,13 +94,10 @@ final class DelimiterChoice {
             && (other.hasValueInHeader() || !other.hasTextAboveNumbers()));
   }
 
+  /** Keys and lists can contain any delimiter but a tab. One before a space is punctuation. */
   private static boolean isFieldCountDecisive(CsvTable table, CsvTable other) {
-    return switch (table.format().getDelimiterString()) {
-      // Names and decimal numbers contain commas.
-      case "," -> false;
-      case "\t" -> true;
-      // After the other delimiter, this one may separate the elements of one value.
-      default -> !table.header().getField(0).contains(other.format().getDelimiterString());
-    };
+    return table.format().getDelimiterString().equals("\t")
+        || (other.format().getIgnoreSurroundingSpaces()
+            && !table.header().getField(0).contains(other.format().getDelimiterString()));
   }
 }
