@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -82,6 +83,32 @@ final class OpenRequestMemoryTest {
 
     assertThat(statusCodes.count(Status.Code.OK)).isEqualTo(calls.size() - refusedCount);
     assertNoRequestIsReserved();
+  }
+
+  @Test
+  void readsWhileConditionalWritesWaitForFullMemtables() {
+    MemoryPool memory = cluster.servers.get(0).context.getMemoryPool();
+    memory.getBudget(MemoryUse.MEMTABLES).addUsedBytes(memory.getPlan().getPoolBytes());
+    cluster.servers.get(0).capacity = new CompletableFuture<>();
+    CheckAndMutateRowRequest.Builder write =
+        CheckAndMutateRowRequest.newBuilder()
+            .setTableName(TABLE)
+            .addFalseMutations(
+                ApiCluster.createSetCell("f", "q", 0, ByteString.copyFrom(new byte[12_000])));
+    for (String rowKey : ROW_KEYS.subList(0, 50)) {
+      sendRequest(
+              BigtableGrpc.getCheckAndMutateRowMethod(), write.setRowKey(toBytes(rowKey)).build())
+          .halfClose();
+      cluster.simulation.runFor(Duration.ofMillis(10));
+    }
+    statusCodes.clear();
+
+    ReadRowsRequest.Builder read = ReadRowsRequest.newBuilder().setTableName(TABLE);
+    ROW_KEYS.subList(100, 130).forEach(key -> read.getRowsBuilder().addRowKeys(toBytes(key)));
+    sendRequest(BigtableGrpc.getReadRowsMethod(), read.build()).halfClose();
+    cluster.simulation.runFor(Duration.ofMillis(100));
+
+    assertThat(statusCodes).containsExactly(Status.Code.OK);
   }
 
   @Test

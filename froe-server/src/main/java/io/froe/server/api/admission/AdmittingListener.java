@@ -8,6 +8,7 @@ import io.froe.runtime.memory.MemoryBudget;
 import io.froe.transport.CallerConfirmer;
 import io.froe.transport.CallerLease;
 import io.froe.transport.Refusals;
+import io.froe.transport.security.AccessPolicy;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor.PrototypeMarshaller;
@@ -181,7 +182,9 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
   private void deliverSmallRequest(SmallRequest request) {
     releaseMemory();
     try {
-      reservation = request.reserveMemory();
+      reservation =
+          request.reserveMemory(
+              AccessPolicy.isReadOnly(call.getMethodDescriptor().getFullMethodName()));
     } catch (StatusException e) {
       refuseRequest(e);
       return;

@@ -46,9 +46,12 @@ record SmallRequest(Object message, long heapBytes, MemoryBudget budget) {
         : new SmallRequest(message, heapBytes, budget);
   }
 
-  /** Reserves the memory. The reserve admits reads while memtables fill the pool. */
-  RequestReservation reserveMemory() throws StatusException {
-    long reserveBytes = budget.getMaxBytes() / RESERVE_DIVISOR;
+  /**
+   * Reserves the memory. The reserve admits reads while memtables fill the pool. Writes wait then,
+   * so they get only half of it.
+   */
+  RequestReservation reserveMemory(boolean isReadOnly) throws StatusException {
+    long reserveBytes = budget.getMaxBytes() / RESERVE_DIVISOR / (isReadOnly ? 1 : 2);
     if (budget.getUsedBytes() > budget.getLimitBytes() + reserveBytes) {
       throw Refusals.createOverloaded("open requests exceed " + budget).asException();
     }
