@@ -120,73 +120,88 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 ## Open bugs
 
-- [Corrupt replicas were not replaced on three or four DataNodes](bug-corrupt-replicas-stay.md)
+- [A coordinator's crash during a change holds that table or range until the takeover](bug-change-waits-for-takeover.md)
 - [A CSV export that has lost whole lines imports as complete](bug-csv-export-lacks-row-count.md)
-- [Five unrelated kills during one range's recovery close it for 5 minutes](bug-five-kills-isolate-range.md)
-- [A quoted 8-digit number in `cells` is stored in an aggregate as its bytes](bug-import-json-aggregate-text.md)
+- [Five unrelated kills during one range's recovery closed it for 5 minutes](bug-five-kills-isolate-range.md)
 - [After a power loss and two lost disks, a recovery waited for an operator](bug-k29-lone-rebooted-replica.md)
-- [A change at the start of a mirror stall closes its table or range until the stall ends](bug-mirror-stall-suspends-table.md)
-- [One stock DataNode makes every restarted coordinator exit](bug-one-stock-datanode.md)
+- [A change at the start of a mirror stall closed its table or range until the stall ended](bug-mirror-stall-suspends-table.md)
+- [One call of Google's Node client can store its value as two versions](bug-node-retry-adds-version.md)
+- [Retries of the Node client restore deleted rows if its calls share one options object](bug-node-shared-options-restore-deleted.md)
 - [After a power loss, the cluster waits for every JournalNode](bug-power-loss-needs-every-journalnode.md)
-- [After a delete of other rows, plain puts fail with UNKNOWN at a server's death](bug-puts-fail-after-unrelated-delete.md)
 - [One call of a Google Python client can be applied twice](bug-python-retry-applies-twice.md)
-- [A numbered retry can restore a value that was overwritten at the same timestamp](bug-retry-restores-overwritten-cell.md)
-- [A numbered retry restores a value that the drop of its family or table deleted](bug-retry-survives-family-drop.md)
-- [After clocks that were ahead are corrected, writes with tokens are refused](bug-token-horizon-in-future.md)
-- [Two disks that roll back by less than one counter interval can shorten a log](bug-two-recent-disk-images.md)
+- [A delayed write of the released `froe-client` can erase a later write](bug-released-client-writes-late.md)
+- [After a whole restart, requests that need the time wait for most servers](bug-restart-waits-for-clock-quorum.md)
 - [A corrupt replica that nothing has read counts as usable](bug-unread-corrupt-replica-counts.md)
-- [A write of one of Google's clients can follow its own retry by less than a second](bug-write-follows-closed-connection.md)
+- [After an upgrade with one DataNode lost, the cluster waited and named no remedy](bug-upgrade-needs-every-datanode.md)
 - [Wrong clocks on most servers deleted cells early](bug-wrong-clocks-on-most-servers.md)
 
 ## Fixed bugs
 
+- [`accept-loss` discarded edits after its call had ended](bug-accept-loss-after-its-call.md)
 - [`accept-loss` discarded a closed file that HDFS had copied to a stopped DataNode](bug-accept-loss-ignores-copied-replica.md)
+- [With `namenode.accept-old-disk`, safe mode never ended](bug-accept-old-disk-stays-in-safe-mode.md)
 - [The text `12345678` added 3544952156018063160 to a sum](bug-aggregate-text-read-as-binary.md)
 - [A client without any credential took all calls of a TLS server](bug-anonymous-watches-block-calls.md)
 - [A client without any credential ended a TLS server with health watches](bug-anonymous-watches-exhaust-heap.md)
 - [`deploy` moved the control roles when a host in a new rack was appended](bug-appended-host-moves-control-roles.md)
 - [Under a locale that is not installed, `set` merged different keys](bug-arguments-garbled-by-locale.md)
+- [`await-replicas` ignored the files of the catalog's mirror](bug-await-replicas-ignores-mirror.md)
 - [A family drop or a stricter rule removed earlier writes from a backup that was being created](bug-backup-follows-later-schema-change.md)
 - [Batches that waited for a missing table had no memory limit](bug-batches-await-missing-table.md)
 - [A finalized replica that lacked its last byte dropped an acknowledged batch](bug-block-file-lacks-last-byte.md)
 - [A cancelled DropRowRange deleted rows after a recovery](bug-cancelled-drop-row-range.md)
+- [A cancelled SampleRowKeys kept its requests to the ranges](bug-cancelled-sample-row-keys.md)
 - [Applied writes ended with CANCELLED, which means "not applied"](bug-cancelled-write-applied.md)
+- [A process kept a channel to every endpoint that it had ever called](bug-channels-of-replaced-peers.md)
 - [After a cluster was replaced, an open client reported an existing table as missing](bug-client-keeps-old-routes.md)
 - [The correction of clocks that were behind deleted backups at once](bug-clock-correction-deletes-backups.md)
 - [The clone of a DataNode's disk shared its rollback counter](bug-cloned-datanode-disk.md)
 - [A cluster in a directory with a space or a non-ASCII letter failed, and wrote outside it](bug-cluster-directory-not-ascii.md)
+- [An operator's compaction blocked backups, undeletes and log repairs](bug-compaction-blocks-backup.md)
 - [A conditional write lost its cell in a family that was re-created meanwhile](bug-conditional-write-spans-family-change.md)
+- [One control host that accepted no new connection stopped every range](bug-control-host-accepts-no-connections.md)
 - [A hung local disk under the active coordinator blocked all recoveries](bug-coordinator-blocks-on-logging.md)
 - [A silent DataNode could become the source of a copy while its peer was declared dead](bug-copy-from-silent-datanode.md)
+- [A local copy of the catalog did not know its cluster](bug-copy-of-another-cluster.md)
+- [Corrupt replicas were not replaced on three or four DataNodes](bug-corrupt-replicas-stay.md)
 - [Deleted tables exceeded `backup.max-entries`, and then blocked every backup](bug-deleted-tables-exceed-max-entries.md)
 - [A replaced NameNode had all three replicas of acknowledged log files deleted](bug-deposed-namenode-deletes.md)
 - [A ZooKeeper member that returned to a wiped ensemble served its old tree](bug-diverged-zookeeper-member.md)
 - [The documented restart of a drained server evicted it as partitioned](bug-drained-restart-evicts.md)
 - [A partly applied DropRowRange reported NOT_FOUND](bug-drop-rows-not-found-but-applied.md)
+- [An unchecked exception in the early open of a file halted the server](bug-early-file-open-halts-server.md)
 - [Early writes filled the memtables, and stopped the new owner's healthy ranges](bug-early-writes-fill-memtables.md)
 - [A replaced NameNode with a hung disk sometimes did not exit](bug-epoch-monitor-ends-at-activation.md)
+- [One cancelled Python call closed the connection of all its client's calls](bug-expired-call-closes-connection.md)
 - [Expired cells stayed on disk indefinitely in three plain schemas](bug-expired-cells-retained.md)
 - [A family drop was committed after its deadline, and removed the re-created family](bug-expired-table-change.md)
 - [After a long outage, a time-range delete brought an expired version back](bug-expired-version-returns.md)
 - [A finished export was empty after a power loss](bug-export-not-synced.md)
 - [Overlapping exports published a corrupt file](bug-export-overlap-corrupts-file.md)
+- [An export replaced a symbolic link whose target did not exist](bug-export-replaces-dangling-link.md)
 - [`export` erased a file that it should append to, and widened a file's mode](bug-export-replaces-destination.md)
 - [Stored text reached the terminal as control sequences](bug-export-text-not-inert.md)
 - [`backup export --verify` repaired nothing on HDFS](bug-export-verify-fails-on-hdfs.md)
 - [`backup export --verify` passed a copy that could not be imported](bug-export-verify-keeps-bad-manifest.md)
+- [One failed volume kept a DataNode with several from starting](bug-failed-volume-stops-datanode.md)
 - [One truncated, finalized replica overruled two intact ones](bug-finalized-replica-truncated.md)
 - [When HDFS was full, nothing could be deleted](bug-full-store-blocks-deletions.md)
 - [One call of Google's Java, HBase or Node client counted twice, or restored a deleted value](bug-google-retry-applies-twice.md)
 - [An HA cluster never served again after a NameNode's port had changed](bug-ha-cluster-changed-options.md)
 - [Safe mode ended a call after 2 s, and a changed session timeout went unreported](bug-hdfs-and-zookeeper-retries.md)
+- [Writes held for a dead server failed the writes to a healthy range that moved](bug-held-writes-fail-moving-range.md)
+- [A hung disk of one DataNode stopped the writes of the server on its host](bug-hung-local-read-stops-writes.md)
 - [The import summary miscounted the cells that a max-versions rule hides](bug-import-collected-count-wrong.md)
 - [`import` dropped a first row, as a header or as units](bug-import-drops-first-row.md)
+- [A quoted 8-digit number in `cells` was stored in an aggregate as its bytes](bug-import-json-aggregate-text.md)
 - [`import` refused a Windows file without a final newline](bug-import-refuses-notepad-csv.md)
 - [`import` wrote unchecked lines of a file that changed](bug-import-rereads-changed-file.md)
+- [A column of lists or composite keys was taken for the columns of a CSV file](bug-import-splits-list-column.md)
 - [`import` stored a line of unknown units as a sample](bug-import-stores-units-line.md)
 - [`import` read the time in `2025-03-01-0930` as an offset](bug-import-time-read-as-offset.md)
 - [`import` selected the wrong delimiter for a valid file](bug-import-wrong-delimiter.md)
 - [`import` stored timestamps with a zone name 1 to 10 hours wrong](bug-import-zone-abbreviation.md)
+- [An owner applied a direct batch with surplus cells or too few tokens](bug-inconsistent-direct-batch.md)
 - [After a disk error, a JournalNode closed its ports and never exited](bug-journalnode-hangs-after-disk-error.md)
 - [Two truncated, rebooted replicas overruled a late, intact third](bug-k1-late-third-replica.md)
 - [`accept-loss` discarded logs on DataNodes that were only stopped](bug-k11-accept-loss-stopped-datanodes.md)
@@ -194,18 +209,22 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A seal kept a tail that only one replica had intact](bug-k3-corrupt-tail-kept.md)
 - [The output of a killed CSV export could import as complete](bug-killed-csv-export-accepted.md)
 - [A large row could not be read while another scan ran on its server](bug-large-row-read-evicted.md)
+- [After drains, one server's wrong clock became the cluster's time](bug-last-server-sets-cluster-time.md)
 - [A dead forwarder's delayed delete erased a later write](bug-late-attempt-erases-write.md)
 - [The first attempt of a repeated DropRowRange deleted later writes](bug-late-drop-row-range.md)
+- [A full or hung temporary directory made a read end or block a server](bug-late-zstd-load.md)
 - [An abandoned warm-up leaked the replay budget, and a later cold recovery never ended](bug-leaked-replay-budget.md)
 - [ListBackups listed an older, imported backup first](bug-list-backups-order.md)
 - [Logs kept replacing their files while all DataNodes were slow](bug-logs-sustain-overload.md)
 - [A DropRowRange with a prefix of 64 KiB was logged, and could never be replayed](bug-long-drop-prefix.md)
 - [Concurrent reads of files with qualifiers of 16 KiB exhausted the heap](bug-long-key-index-heap.md)
 - [`--max-age 6M` meant six minutes](bug-max-age-uppercase-m.md)
+- [Under a stalled mirror, coordinators replaced each other every 20 s](bug-mirror-stall-replaces-coordinators.md)
 - [A range that moved during a rule change read with the old rule](bug-moved-range-uses-old-rule.md)
 - [An active NameNode that was cut off from the workers was never replaced](bug-namenode-cut-off-from-workers.md)
 - [A hung disk under the active NameNode stopped the cluster](bug-namenode-disk-hang-stops-cluster.md)
 - [One broken link between the NameNode hosts undid a failover](bug-namenode-failover-undone.md)
+- [One broken link made the NameNodes replace each other without end](bug-namenodes-replace-each-other.md)
 - [A GC rule with nested unknown fields kept every server from joining](bug-nested-gc-rule.md)
 - [One deeply nested entry failed other clients' writes](bug-nested-value-fails-batch.md)
 - [`delete --all | tee log` did not ask](bug-no-prompt-with-redirected-output.md)
@@ -214,8 +233,13 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A JournalNode with an old disk voted, and the file system went back in time](bug-old-journalnode-disk.md)
 - [A single NameNode started on an old disk](bug-old-namenode-disk.md)
 - [After ZooKeeper had restarted from older disks, a hung NameNode was not replaced](bug-old-zookeeper-disk.md)
+- [One stock DataNode made every restarted coordinator exit](bug-one-stock-datanode.md)
 - [An outdated catalog started, and deleted the files of a table that it lacked](bug-outdated-catalog-starts.md)
+- [A restore from an outdated copy could lose flushed writes, and report no loss](bug-outdated-copy-hides-loss.md)
 - [Partitions or unrelated kills closed a healthy range until an operator acted](bug-partitions-isolate-range.md)
+- [A paused server held threads of the piece port without limit](bug-paused-peer-holds-piece-thread.md)
+- [A backup lacked the cells that expired while it was being created](bug-pending-backup-loses-expiring-cells.md)
+- [After a delete of other rows, plain puts fail with UNKNOWN at a server's death](bug-puts-fail-after-unrelated-delete.md)
 - [The classic Python client's batch failed when its server was killed after a partial response](bug-python-batch-fails-on-kill.md)
 - [A partition between two racks caused no verdict](bug-rack-partition-without-verdict.md)
 - [Reads of unopened files failed in the first seconds of a NameNode outage](bug-read-during-namenode-outage.md)
@@ -227,6 +251,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A valid regular expression that repeats a literal brace was refused](bug-regex-literal-brace.md)
 - [The repair of corrupt replicas deleted the last intact one](bug-remover-deletes-last-intact-replica.md)
 - [The runbook's repair let an empty JournalNode vote](bug-repaired-journalnode-votes.md)
+- [Servers with the same `node.name` were taken for one](bug-repeated-node-names.md)
 - [A replay loaded every expired token of the backlog, and the new owner ran out of memory](bug-replayed-expired-tokens.md)
 - [The internal call ReportNode was open to the admin role](bug-report-node-role.md)
 - [`catalog restore` lost the writes of a range that had just been assigned](bug-restore-loses-assigned-range.md)
@@ -234,34 +259,54 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [`catalog restore` reported `keeps_all_edits: true` although files had no replica](bug-restore-report-omits-unreadable-files.md)
 - [Retired servers still counted in the clock quorum](bug-retired-servers-block-cluster-time.md)
 - [One write was applied to a table and to its successor](bug-retry-into-recreated-table.md)
+- [A numbered retry can restore a value that was overwritten at the same timestamp](bug-retry-restores-overwritten-cell.md)
+- [A numbered retry restores a value that the drop of its family or table deleted](bug-retry-survives-family-drop.md)
 - [The verdict was `healthy` while a ZooKeeper member was outside the quorum](bug-returning-zookeeper-member.md)
+- [A DataNode at the former address of another reported that node's replicas as lost](bug-reused-datanode-address.md)
 - [Reversed scans of a recovered range stalled reads of healthy ranges](bug-reversed-read-of-standby-run.md)
+- [The root indexes and key samples of files with long keys had no limit](bug-root-indexes-exceed-heap.md)
 - [Valid tables together exceeded the size of the routes message](bug-route-limit.md)
+- [Reads of a family with many changes of its max-age rule stayed on the network threads](bug-rule-history-steps-uncounted.md)
 - [Overlong keys of reads got INTERNAL, and were retained until the heap was exhausted](bug-sampled-read-keys-heap.md)
 - [A scanner reported an outage that had ended, and could not continue](bug-scanner-keeps-failed-prefetch.md)
+- [A scanner that was called again after a failure skipped rows](bug-scanner-retry-skips-rows.md)
 - [A sealer listed a log on a replaced NameNode, and sealed it short](bug-seal-lists-replaced-namenode.md)
 - [A second DataNode process in the same directory removed the running one's open replicas](bug-second-datanode-process.md)
 - [A slow server was never evicted while another served a long probation](bug-second-slow-server.md)
 - [A server with another `store.root` acknowledged writes that could not be recovered](bug-server-with-wrong-root.md)
 - [A delete on a slow link was applied after its timeout](bug-slow-link-late-delete.md)
+- [A slow link between the control hosts caused failovers without end](bug-slow-link-repeats-failovers.md)
 - [A row that took over 10 s to send was never written](bug-slow-write-never-applied.md)
+- [Thousands of small waiting requests could exceed the heap](bug-small-requests-exceed-heap.md)
 - [The files that a replay had spilled stopped all writes of the new owner](bug-spilled-files-stop-writes.md)
 - [An earlier, repaired outage made a coordinator block all recoveries for minutes](bug-stale-yield-count.md)
+- [A coordinator that could create no file kept the election](bug-stalled-coordinator-keeps-election.md)
+- [A stalled disk under a NameNode on a host of its own stopped HDFS](bug-stalled-local-edit-log.md)
 - [Stalled reads of many keys kept the whole request budget](bug-stalled-multi-gets.md)
 - [A stock HDFS was a documented deployment, and could lose writes and miss the heal limit](bug-stock-hdfs.md)
+- [The JournalNodes refused the journal of a stock HDFS](bug-stock-journal-id-refused.md)
 - [`froe stress` and the fault `extreme-requests` could not start their clients](bug-stress-lacks-class-path.md)
 - [`bench telemetry` reported correct answers as wrong](bug-telemetry-benchmark-false-errors.md)
 - [Concurrent reads of a column with many time-range deletes exhausted the heap](bug-time-range-delete-heap.md)
 - [A token without start_time was applied again, although it was repeated 2 s before](bug-token-expires-without-start-time.md)
+- [After clocks that were ahead are corrected, writes with tokens are refused](bug-token-horizon-in-future.md)
+- [After DataNodes were replaced, `log dump` failed and `catalog restore` reported a false loss](bug-tools-ignore-prefix-copy.md)
 - [A CSV export that was truncated after a space or a quote imported with an altered value](bug-truncated-csv-export-unrecognized.md)
+- [A truncated, finalized replica gave an open file its length](bug-truncated-replica-visible-length.md)
 - [A standby's sort dropped acknowledged cells, and one crash then lost them](bug-truncated-standby-run.md)
+- [Two disks that rolled back by less than one counter interval shortened a log](bug-two-recent-disk-images.md)
 - [An applied table change ended with UNAVAILABLE, and tools repeated it](bug-unavailable-change-applied.md)
 - [After a restart, an unchecked clock assigned timestamps](bug-unchecked-server-timestamp.md)
+- [Dropped row ranges stayed in the heap without a limit](bug-uncompacted-drops-exceed-heap.md)
 - [A deleted table with an isolated range could be neither released nor undeleted](bug-undelete-blocked-by-isolated-range.md)
 - [One compressed status query ended a server or a coordinator](bug-unguarded-parse.md)
 - [Responses to calls that were already reset had no memory limit](bug-unread-streams-direct-memory.md)
+- [A log that could not be sealed blocked every restore and change of a table](bug-unsealed-log-blocks-table-changes.md)
 - [Several steps of recovery and flush trusted their input, or had no bound](bug-unverified-recovery-steps.md)
 - [After one large append, a range refused new writes whose tokens were within the window](bug-valid-token-refused.md)
+- [Conditional writes that waited for a flush made a server refuse reads](bug-waiting-writes-refuse-reads.md)
 - [The recovery warm-up exhausted the heap after plain writes of rows with long keys](bug-warm-up-heap-exhaustion.md)
+- [A write that `FroeClient.close` had failed could erase a later write](bug-write-follows-client-close.md)
+- [A write of one of Google's clients can follow its own retry by less than a second](bug-write-follows-closed-connection.md)
 - [A server with a wrong clock failed every write that it forwarded](bug-wrong-clock-forwarder-stays-ready.md)
 - [Commands exited with 0 although they failed or changed nothing](bug-wrong-exit-codes.md)
