@@ -89,7 +89,9 @@ public final class RestoreDecisions {
                     .setSchemaVersion(table.getSchemaVersion())
                     .setFirstEpoch(catalog.nextEpoch)
                     // All clocks may have been ahead at the backup.
-                    .setTimeMicros(Math.min(backup.getStartMicros(), nowMicros)))
+                    .setTimeMicros(
+                        Math.min(
+                            backup.getStartMicros() - backup.getRetentionLagMicros(), nowMicros)))
             .clearGcRule();
       }
     }

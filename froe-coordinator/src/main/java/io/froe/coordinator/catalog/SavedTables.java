@@ -54,12 +54,18 @@ public final class SavedTables {
         .findFirst();
   }
 
-  /** Returns the start of the oldest pending backup of each table that has one. */
+  /**
+   * Returns the start of the oldest pending backup of each table that has one, less its retention
+   * lag.
+   */
   public Map<Long, Long> collectBackupStartMicros() {
     Map<Long, Long> microsByTableId = new TreeMap<>();
     for (SavedTable saved : getTables()) {
       if (saved.getPendingTableId() != 0 && !saved.getBackupName().isEmpty()) {
-        microsByTableId.merge(saved.getPendingTableId(), saved.getStartMicros(), Math::min);
+        microsByTableId.merge(
+            saved.getPendingTableId(),
+            saved.getStartMicros() - saved.getRetentionLagMicros(),
+            Math::min);
       }
     }
     return microsByTableId;

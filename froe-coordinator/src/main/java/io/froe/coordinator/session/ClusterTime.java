@@ -2,6 +2,7 @@ package io.froe.coordinator.session;
 
 import static io.froe.coordinator.catalog.RequestErrors.checkRequest;
 
+import com.google.common.primitives.Longs;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.protocol.AcceptTimeRequest;
 import io.froe.protocol.CatalogRecord;
@@ -175,9 +176,12 @@ public final class ClusterTime {
   /** Follows the servers' clocks, and returns whether the time must be published again. */
   boolean updateTimes() {
     OptionalLong offset = quorum.findOffsetMicros(offsetMicros);
+    offset = offset.isPresent() ? offset : offsetMicros;
     if (offset.isEmpty()) {
       return false;
     }
+    long unconfirmedMicros =
+        offsetMicros.isPresent() ? 0 : (environment.getMonotonicNanos() - startNanos) / 1000;
     boolean isStep =
         offsetMicros.isPresent()
             && Math.abs(offset.getAsLong() - offsetMicros.getAsLong()) > MAX_CLOCK_STEP_MICROS;
@@ -191,8 +195,12 @@ public final class ClusterTime {
       log.appendRecord(CatalogRecord.newBuilder().setRetentionTimeMicros(getClusterMicros()));
     }
     long recordedMicros = log.getCatalog().getRetentionTimeMicros();
+    // This term's wait for a quorum has passed, whatever the clocks show.
+    long passedMicros =
+        recordedMicros
+            + Longs.constrainToRange(getClusterMicros() - recordedMicros, 0, unconfirmedMicros);
     clock.setClusterTime(
-        getClusterMicros(), recordedMicros == 0 ? getClusterMicros() : recordedMicros);
+        getClusterMicros(), recordedMicros == 0 ? getClusterMicros() : passedMicros);
     long retentionMicros = getRetentionMicros();
     if (retentionMicros - recordedMicros >= RECORD_INTERVAL_MICROS) {
       log.appendRecord(CatalogRecord.newBuilder().setRetentionTimeMicros(retentionMicros));

@@ -98,8 +98,11 @@ final class ColumnHistory {
     return timestamp < bound || bound == Long.MAX_VALUE;
   }
 
-  /** Adds a time range tombstone, with the policy that was in force at its sequence. */
-  void addDelete(Entry tombstone, GcPolicy policy) throws IOException {
+  /**
+   * Adds a time range tombstone, with the policy that was in force at its sequence until {@code
+   * policyEndMicros}.
+   */
+  void addDelete(Entry tombstone, GcPolicy policy, long policyEndMicros) throws IOException {
     if (tombstone.getValue().size() != 2 * Long.BYTES) {
       throw new IOException("entry=(" + tombstone + ") lacks the start or the time of its delete");
     }
@@ -111,7 +114,7 @@ final class ColumnHistory {
         new Event(
             tombstone.getSequence(),
             policy,
-            tombstone.getAppliedAtMicros(),
+            Math.min(tombstone.getAppliedAtMicros(), policyEndMicros),
             tombstone.getDeletedStartMicros(),
             tombstone.getTimestamp()));
   }

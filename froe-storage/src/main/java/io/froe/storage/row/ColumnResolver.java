@@ -112,7 +112,7 @@ final class ColumnResolver {
       }
       case DELETE_TIME_RANGE -> {
         if (entry.isAfter(mask)) {
-          getHistory().addDelete(entry, findPolicyAt(entry));
+          addDelete(entry);
         }
         walker.advance();
       }
@@ -129,14 +129,16 @@ final class ColumnResolver {
     walker.getBudget().consumeEstimatedSteps(requireNonNull(family).policyChanges().size());
   }
 
-  private GcPolicy findPolicyAt(Entry entry) throws IOException {
+  private void addDelete(Entry entry) throws IOException {
     countPolicyChanges();
     for (Family.PolicyChange change : requireNonNull(family).policyChanges()) {
       if (!entry.isAfter(rangeEdits.getChangeSequence(change))) {
-        return change.previousPolicy();
+        // A restore ends the rule at its backup's start, which can precede the delete.
+        getHistory().addDelete(entry, change.previousPolicy(), change.timeMicros());
+        return;
       }
     }
-    return family.gcPolicy();
+    getHistory().addDelete(entry, family.gcPolicy(), Long.MAX_VALUE);
   }
 
   private @Nullable Entry resolveCell(Entry entry) throws IOException {

@@ -15,6 +15,7 @@ import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest.Modification;
 import com.google.bigtable.admin.v2.RestoreTableRequest;
 import com.google.bigtable.admin.v2.UpdateBackupRequest;
+import com.google.bigtable.v2.Mutation;
 import com.google.longrunning.GetOperationRequest;
 import com.google.longrunning.Operation;
 import com.google.protobuf.ByteString;
@@ -35,6 +36,7 @@ import io.froe.storage.wal.LogSettings;
 import io.froe.testing.history.RowCodec;
 import io.froe.transport.ApiTimes;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -355,10 +357,7 @@ final class BackupTest {
             .addEpochs(admin.listRanges(AgedTable.NAME).get(0).getRoute().getEpoch())
             .setShouldCompact(true)
             .build();
-    Breakpoint otherFlush =
-        cluster
-            .getHdfs()
-            .addBreakpoint(FileOperation.CLOSE, "/data/" + admin.findIncarnation("server-1") + "/");
+    Breakpoint otherFlush = suspendFlush("server-1");
     String coordinator = cluster.awaitActiveCoordinator().getHost();
     cluster.setLinkOpen(coordinator, "server-0", !isOwnerDisconnected);
     createBackup("b", AgedTable.NAME);
@@ -391,6 +390,49 @@ final class BackupTest {
     createBackup("b", table.getName());
 
     assertThat(getBackup("b").getPendingTableId()).isZero();
+  }
+
+  @Test
+  void keepsUnexpiredCellsIfAllClocksAreAheadAtItsStart() throws IOException {
+    AgedTable aged = new AgedTable(cluster);
+    aged.createWithRows(Duration.ofMinutes(1));
+    cluster.getNodeNames().forEach(name -> cluster.setClockOffset(name, Duration.ofMinutes(5)));
+    simulation.runFor(Duration.ofSeconds(2));
+
+    createBackup("b", AgedTable.NAME);
+    purgeTable(AgedTable.NAME);
+    restoreTable("b", "aged");
+
+    assertThat(aged.readPresence("server-1", "a")).contains(true);
+  }
+
+  @Test
+  void keepsCellsThatExpireBeforeATimeRangeDeleteWhileItIsPending() throws IOException {
+    AgedTable aged = new AgedTable(cluster);
+    aged.createWithRows(Duration.ofSeconds(2));
+    Breakpoint otherFlush = suspendFlush("server-1");
+    createBackup("b", AgedTable.NAME);
+    Mutation.Builder delete = Mutation.newBuilder();
+    delete
+        .getDeleteFromColumnBuilder()
+        .setFamilyName(AgedTable.FAMILY)
+        .getTimeRangeBuilder()
+        .setEndTimestampMicros(1000);
+
+    assertThat(aged.mutateRow("server-0", "a", delete)).isEqualTo(Status.Code.OK);
+    aged.moveRange("a", "server-2");
+    otherFlush.resume();
+    simulation.runFor(Duration.ofSeconds(2));
+    purgeTable(AgedTable.NAME);
+    restoreTable("b", "aged");
+
+    assertThat(aged.readPresence("server-1", "a")).contains(true);
+  }
+
+  private Breakpoint suspendFlush(String server) {
+    return cluster
+        .getHdfs()
+        .addBreakpoint(FileOperation.CLOSE, "/data/" + admin.findIncarnation(server) + "/");
   }
 
   private CreateBackupRequest.Builder createRequest(String id, String tableName) {

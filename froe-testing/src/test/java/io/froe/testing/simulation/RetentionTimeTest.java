@@ -104,6 +104,21 @@ final class RetentionTimeTest {
         .isLessThan(1_000_000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"70,0", "0,70"})
+  void changesARuleAfterATakeoverWithoutMostServers(int secondsBefore, int secondsAfter)
+      throws IOException {
+    cluster.getProcess("server-0").crash();
+    cluster.getProcess("server-2").crash();
+    simulation.runFor(Duration.ofSeconds(secondsBefore));
+    cluster.awaitActiveCoordinator().crash();
+    simulation.runFor(Duration.ofSeconds(secondsAfter));
+    cluster.startStoppedNodes();
+    simulation.runFor(Duration.ofSeconds(8));
+
+    assertThat(table.awaitCode(table.startRuleChange(Duration.ofDays(60)))).isEqualTo(Code.OK);
+  }
+
   private void injectEvent(Event event) throws IOException {
     switch (event) {
       case NONE -> {}
