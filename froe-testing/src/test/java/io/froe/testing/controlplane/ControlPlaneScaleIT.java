@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.gson.JsonParser;
@@ -27,6 +29,7 @@ import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.ServerSocket;
@@ -39,6 +42,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -62,6 +66,13 @@ final class ControlPlaneScaleIT {
   private static final String COORDINATOR_MEMORY = System.getProperty("froe.scale.memory", "1GB");
   private static final int RACK_SIZE = 20;
 
+  /**
+   * The stubs that first start, or create their logs, at once. With 64, as in the cold start, this
+   * JVM's thread starts can stall other stubs until their locks expire.
+   */
+  private static final int SETUP_CONCURRENCY =
+      Integer.getInteger("froe.scale.setup-concurrency", 4);
+
   /** The periodic checks of one ZooKeeper client: 4 of its lock, and 0.5 of the election. */
   private static final double MAX_IDLE_REQUESTS_PER_SECOND = 5;
 
@@ -83,10 +94,6 @@ final class ControlPlaneScaleIT {
     }
   }
 
-  private interface LogTask {
-    void writeLog(StubServer server) throws IOException;
-  }
-
   /** Totals since the start of the processes. */
   private record Counters(
       long nanos,
@@ -98,8 +105,10 @@ final class ControlPlaneScaleIT {
   private final StubServer.Behavior behavior = new StubServer.Behavior();
   private final SystemEnvironment environment = SystemEnvironment.createEmbedded();
   private final Executor executor = environment.createExecutor("scale", 64);
-  // For work that is not measured. All stubs share this JVM, so a burst delays their heartbeats.
-  private final Executor setupExecutor = environment.createExecutor("setup", 4);
+  private final Executor setupExecutor = environment.createExecutor("setup", SETUP_CONCURRENCY);
+  private final Executor logThreads =
+      Executors.newCachedThreadPool(
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("stub-log-%d").build());
   private List<StubProcess> stubs = List.of();
   private LocalCluster cluster;
   private FileStore fileStore;
@@ -126,11 +135,13 @@ final class ControlPlaneScaleIT {
                 .build());
     fileStore = limitLogFileLength(HdfsFileStore.connect(cluster.getSettings()));
     behavior.parsesRoutes = false;
+    long start = System.nanoTime();
     stubs =
         startStubs(IntStream.range(0, SERVER_COUNT).mapToObj(index -> 0).toList(), setupExecutor);
     awaitServers(SERVER_COUNT, 0);
+    printFigure("register: seconds=%.2f", measureSeconds(start));
 
-    long start = System.nanoTime();
+    start = System.nanoTime();
     cluster
         .getAdminClient()
         .callAdmin(TIMEOUT, stub -> stub.createTable(ControlPlane.createTableRequest(RANGE_COUNT)));
@@ -147,7 +158,7 @@ final class ControlPlaneScaleIT {
 
   private void loseRack() throws IOException {
     List<StubProcess> rack = stubs.subList(0, RACK_SIZE);
-    writeLogs(rack, server -> server.writeLog(30, 100));
+    writeLogs(rack, 30, 100);
     Counters first = readSettledCounters();
     Counters second = readSettledCounters();
     printCounters("idle", first, second);
@@ -200,15 +211,7 @@ final class ControlPlaneScaleIT {
    * verify each replica first, so hundreds of seals wait for them at once.
    */
   private void restartCluster() throws IOException {
-    writeLogs(
-        stubs.subList(RACK_SIZE, SERVER_COUNT),
-        server -> {
-          // The periodic calls of hundreds of running writers would saturate six DataNodes on one
-          // host.
-          try (SystemEnvironment writerEnvironment = SystemEnvironment.createEmbedded()) {
-            server.writeLog(writerEnvironment, 1, 2 << 20);
-          }
-        });
+    writeLogs(stubs.subList(RACK_SIZE, SERVER_COUNT), 1, 2 << 20);
     long term = awaitStatus(status -> true).getVersion().getTerm();
     List<String> names = cluster.getNodes().stream().map(Node::name).toList();
     cluster.killNodes(names);
@@ -233,7 +236,8 @@ final class ControlPlaneScaleIT {
         awaitStatus(status -> true).getVersion().getTerm() - term);
   }
 
-  private void writeLogs(List<StubProcess> writers, LogTask task) {
+  private void writeLogs(List<StubProcess> writers, int fileCount, int recordLength) {
+    long start = System.nanoTime();
     joinFutures(
         writers.stream()
             .map(
@@ -241,10 +245,11 @@ final class ControlPlaneScaleIT {
                     Environment.submitTask(
                         setupExecutor,
                         () -> {
-                          task.writeLog(stub.server);
+                          stub.server.writeLog(fileCount, recordLength);
                           return true;
                         }))
             .toList());
+    printFigure("write logs: count=%d seconds=%.2f", writers.size(), measureSeconds(start));
   }
 
   /** A port of 0 stands for any free one. */
@@ -274,7 +279,8 @@ final class ControlPlaneScaleIT {
     GrpcTransport transport = GrpcTransport.create(settings, /* networkThreadCount= */ 1);
     CuratorLockService locks = CuratorLockService.connect(settings);
     return new StubProcess(
-        StubServer.startServer(stubEnvironment, settings, fileStore, locks, transport, behavior),
+        StubServer.startServer(
+            shareLogThreads(stubEnvironment), settings, fileStore, locks, transport, behavior),
         stubEnvironment,
         transport,
         locks,
@@ -384,12 +390,35 @@ final class ControlPlaneScaleIT {
           if (method.getName().equals("createLogFile")) {
             arguments[1] = MAX_LOG_FILE_LENGTH;
           }
-          try {
-            return method.invoke(store, arguments);
-          } catch (InvocationTargetException e) {
-            throw e.getTargetException();
-          }
+          return invokeMethod(store, method, arguments);
         });
+  }
+
+  /**
+   * A JVM starts one thread at a time, and the pools of 380 logs would start 10,000. HDFS's
+   * streamers would wait behind them until their pipelines time out, which no real server does.
+   */
+  private Environment shareLogThreads(Environment stubEnvironment) {
+    return Reflection.newProxy(
+        Environment.class,
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("createExecutor")
+              && ((String) arguments[0]).startsWith("log-")) {
+            return arguments[1].equals(1)
+                ? MoreExecutors.newSequentialExecutor(logThreads)
+                : logThreads;
+          }
+          return invokeMethod(stubEnvironment, method, arguments);
+        });
+  }
+
+  private static Object invokeMethod(Object target, Method method, Object[] arguments)
+      throws Throwable {
+    try {
+      return method.invoke(target, arguments);
+    } catch (InvocationTargetException e) {
+      throw e.getTargetException();
+    }
   }
 
   private static void printCounters(String name, Counters before, Counters after) {

@@ -155,16 +155,11 @@ final class StubServer {
 
   /** Writes one record to each of {@code fileCount} log files, and leaves the last open. Blocks. */
   void writeLog(int fileCount, int recordLength) throws IOException {
-    writeLog(environment, fileCount, recordLength);
-  }
-
-  /** The writer's directory checks and idle syncs run until {@code writerEnvironment} is closed. */
-  void writeLog(Environment writerEnvironment, int fileCount, int recordLength) throws IOException {
     byte[] record = new byte[recordLength];
     new Random(getIncarnation()).nextBytes(record);
     LogWriter log =
         LogWriter.create(
-            writerEnvironment,
+            environment,
             fileStore,
             settings,
             StorePaths.getLogDirectory(getIncarnation()),
