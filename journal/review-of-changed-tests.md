@@ -45,6 +45,7 @@ The final version, with a concurrency of 4, passed its one run on four cores. It
 | `ZombieServerTest` | A writer that only its directory check stops | A new case, which fails without that check |
 | `AcceptLossTest` | The proof that each named DataNode is needed | Omitting any name is refused, and exactly the rows of the reported files are lost |
 | `RangeCompactionTest` | The compaction right after the delete, with default settings | Restored; the remaining file is empty, and later removed |
+| `RetentionTimeTest` | That a range which stays open discards its cells after `accept-time` | It reads the files before the ranges move |
 | `SlowTakeoverTest` | It never asserted the hang | It does |
 | `WorkIsolationTest`, five kills | Its kills were given the exit notice that the fix needs | The old fault is back, as [an open defect](bug-five-kills-isolate-range.md) |
 | `RandomRun` | Slow disks that no DataNode reports, which only the stock runs had | One in eight runs with overlapping faults has them again |
@@ -53,7 +54,7 @@ The final version, with a concurrency of 4, passed its one run on four cores. It
 
 **Coverage.** Over the same 1,500 seeds, 6caa28a3 reached 198 probes and the new code 199. The five that are no longer reached belong to removed code. `token.rejected` fell from 35 seeds to 7, probably because late attempts are now dropped earlier.
 
-**Accepted.** The other changed lines, up to `7f3225ea`, follow a new signature, status code or mechanism with equally exact assertions, or belong to a removed feature. `RunAssemblerTest` has the cases of `UnflushedSourceTest`. `RangeTokenTest` retries a value that was applied, as a client does. `RetentionTimeTest` reopens its ranges, since tokens alone would keep a file. `ReplicaLossTest` and `LoneReplicaIT` expect a wait for the third replica, which is [a recorded cost](bug-two-recent-disk-images.md).
+**Accepted.** The other changed lines, up to `7f3225ea`, follow a new signature, status code or mechanism with equally exact assertions, or belong to a removed feature. `RunAssemblerTest` has the cases of `UnflushedSourceTest`. `RangeTokenTest` retries a value that was applied, as a client does. `ReplicaLossTest` and `LoneReplicaIT` expect a wait for the third replica, which is [a recorded cost](bug-two-recent-disk-images.md).
 
 ## Build time
 

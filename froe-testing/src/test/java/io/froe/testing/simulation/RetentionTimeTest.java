@@ -6,7 +6,12 @@ import com.google.bigtable.v2.Mutation;
 import io.froe.protocol.AcceptTimeRequest;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.TimeReport;
+import io.froe.simulation.SimulatedHdfs;
 import io.froe.simulation.Simulation;
+import io.froe.storage.cell.ReadMode;
+import io.froe.storage.cell.SeekKeys;
+import io.froe.storage.sstable.BlockCache;
+import io.froe.storage.sstable.SsTable;
 import io.grpc.Status.Code;
 import java.io.IOException;
 import java.time.Duration;
@@ -76,7 +81,9 @@ final class RetentionTimeTest {
                 AdminServiceGrpc.getAcceptTimeMethod(),
                 AcceptTimeRequest.newBuilder().setIsConfirmed(true).build());
     simulation.runFor(Duration.ofSeconds(1));
-    // An open range ignores the jump for its tokens, and would keep a file for them alone.
+    table.compactRanges();
+    assertThat(countFilesWithCells()).isZero();
+    // An open range ignores the jump for its tokens, and keeps a file for them alone.
     table.moveRange("a", "server-1");
     table.moveRange("z", "server-0");
     table.compactRanges();
@@ -86,6 +93,14 @@ final class RetentionTimeTest {
     assertThat(cluster.getAdmin().listRanges(AgedTable.NAME))
         .allMatch(range -> range.getFileCount() == 0);
     assertThat(table.awaitCode(table.startRuleChange(Duration.ofDays(60)))).isEqualTo(Code.OK);
+  }
+
+  @Test
+  void keepsCellsInFilesUntilTheOperatorAcceptsTheTime() throws IOException {
+    setClocks(JUMP, Duration.ZERO);
+    table.compactRanges();
+
+    assertThat(countFilesWithCells()).isEqualTo(2);
   }
 
   @Test
@@ -151,5 +166,20 @@ final class RetentionTimeTest {
       simulation.runFor(stagger);
     }
     simulation.runFor(Duration.ofSeconds(15));
+  }
+
+  /** First waits until the inputs of compactions are deleted. */
+  private int countFilesWithCells() throws IOException {
+    simulation.runFor(Duration.ofSeconds(15));
+    BlockCache cache = new BlockCache(cluster.getClientProcess(), cluster.getSettings());
+    SimulatedHdfs hdfs = cluster.getHdfs();
+    int fileCount = 0;
+    for (String path : hdfs.listFiles("/data/")) {
+      try (SsTable file =
+          new SsTable(cache, hdfs.connectDirectly(), path, hdfs.getFileBytes(path).length)) {
+        fileCount += file.openCursor(ReadMode.BLOCKING).seek(SeekKeys.beforeAll()) == null ? 0 : 1;
+      }
+    }
+    return fileCount;
   }
 }
