@@ -6,7 +6,7 @@
 
 **Cause.** The files were identified by their index alone.
 
-**Fix.** A copy has the cluster's ID in a file. The restore compares it before it changes anything, and a coordinator moves the files of another cluster to a subdirectory. A copy that an earlier release wrote has no ID until its next update, and is accepted.
+**Fix.** A copy has the cluster's ID in a file. The restore compares it before it changes anything, and a coordinator moves the files of another cluster to a subdirectory. A copy that an earlier release wrote has no ID until its next update, and is accepted. If it is then ahead of the mirror, it moves to `unknown-cluster`.
 
 **Test.** `CatalogRestoreTest.refusesTheCopyOfAnotherCluster` and `keepsTheCopyOfThePreviousClusterInASubdirectory`.
 

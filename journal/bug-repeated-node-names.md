@@ -6,7 +6,7 @@
 
 **Cause.** Nothing checked that a name is unique.
 
-**Fix.** The coordinator appends the endpoint to a name that a connected server has, and logs a warning. A refusal would have kept servers of such a cluster out after an upgrade.
+**Fix.** The coordinator appends the endpoint to a name that a connected, undrained server has, and logs a warning. A refusal would have kept servers of such a cluster out after an upgrade.
 
 **Test.** `StatusOutputTest.givesServersWithARepeatedNameDistinctAndStableNames`.
 

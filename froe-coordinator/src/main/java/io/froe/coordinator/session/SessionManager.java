@@ -166,6 +166,7 @@ public final class SessionManager implements CatalogListener {
       if (other.getName().equals(qualifiedName)
           || (other.getName().equals(address.getName())
               && !other.getEndpoint().equals(address.getEndpoint())
+              && !server.isDraining()
               && sessionsByIncarnation.containsKey(server.getIncarnation()))) {
         logger.warn(
             "Two servers have had node.name={}; this one is called {}",

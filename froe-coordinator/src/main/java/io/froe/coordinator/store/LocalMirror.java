@@ -70,7 +70,7 @@ public final class LocalMirror {
             .filter(MirrorDirectory::isComplete)
             .toList();
     if (!copiedNames.containsAll(names)) {
-      recordClusterId(fileStore);
+      recordClusterId(fileStore, findLastIndex(names, ""));
     }
     long lastIndex = findLastIndex(names, "");
     if (firstSeenIndex < 0) {
@@ -122,15 +122,18 @@ public final class LocalMirror {
   }
 
   /** Moves the files of another cluster to a subdirectory, because store.root may be mistyped. */
-  private void recordClusterId(FileStore fileStore) throws IOException {
+  private void recordClusterId(FileStore fileStore, long mirrorIndex) throws IOException {
     Optional<String> copyId = readClusterId();
     Optional<String> storeId = CatalogStore.findClusterId(fileStore);
     if (storeId.isEmpty() || storeId.equals(copyId)) {
       return;
     }
-    if (copyId.isPresent()) {
-      Path subdirectory = Files.createDirectories(directory.resolve(copyId.get()));
-      writeClusterId(subdirectory, copyId.get());
+    if (copyId.isPresent() || findLastIndex(listNames(), "") > mirrorIndex) {
+      Path subdirectory =
+          Files.createDirectories(directory.resolve(copyId.orElse("unknown-cluster")));
+      if (copyId.isPresent()) {
+        writeClusterId(subdirectory, copyId.get());
+      }
       for (String name : listNames()) {
         Files.move(
             directory.resolve(name), subdirectory.resolve(name), StandardCopyOption.ATOMIC_MOVE);

@@ -34,9 +34,7 @@ final class SlownessWindow {
     samples.add(new Sample(targetNanos, witnessNanos, cpuLoad));
     if (!hasBeenFast()) {
       consecutiveFastCount =
-          targetNanos > 0 && targetNanos * (1 - cpuLoad) <= MIN_SLOW_NANOS
-              ? consecutiveFastCount + 1
-              : 0;
+          targetNanos > 0 && targetNanos <= MIN_SLOW_NANOS ? consecutiveFastCount + 1 : 0;
     }
   }
 

@@ -48,6 +48,16 @@ final class SlownessWindowTest {
     }
   }
 
+  @Test
+  void countsNoSlowSampleOfABusyObserverAsFast() {
+    cpuLoad = 0.9;
+    addSamples(3, 200, 2, 2, 2);
+    assertThat(window.hasBeenFast()).isFalse();
+
+    addSamples(2, 2, 2, 2, 2);
+    assertThat(window.hasBeenFast()).isTrue();
+  }
+
   private void addSamples(int sampleCount, long targetMillis, long... witnessMillis) {
     for (int count = 0; count < sampleCount; count++) {
       window.addSample(

@@ -483,6 +483,16 @@ final class CatalogRestoreTest {
     assertThat(cluster.getHdfs().listFiles(EVIDENCE + "/data/4/")).isNotEmpty();
   }
 
+  @Test
+  void keepsACopyWithoutAClusterIdThatIsAheadOfTheMirror(@TempDir Path directory)
+      throws IOException {
+    Files.write(directory.resolve("state-999999"), new byte[1]);
+
+    new LocalMirror(directory).updateFrom(store);
+
+    assertThat(directory.resolve("unknown-cluster/state-999999")).exists();
+  }
+
   private void replaceClusterId() throws IOException {
     store.delete(StorePaths.CLUSTER_ID_ROOT);
     store.createDirectories(StorePaths.CLUSTER_ID_ROOT + "/v1-0");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.google.protobuf.ByteString;
 import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.DrainServerRequest;
 import io.froe.protocol.RangeQuery;
 import io.froe.protocol.RangeStatus;
 import io.froe.protocol.RecoveryStatus;
@@ -140,6 +141,23 @@ final class StatusOutputTest {
           .map(server -> server.getAddress().getName())
           .containsOnlyOnce("server-0", "server-0@" + SimulatedCluster.getEndpoint("server-1"));
     }
+  }
+
+  @Test
+  void givesTheNameOfADrainedServerToItsReplacement() {
+    cluster
+        .getAdmin()
+        .call(
+            AdminServiceGrpc.getDrainServerMethod(),
+            DrainServerRequest.newBuilder().setServer("server-0").build());
+    cluster.getProcess("server-1").crash();
+
+    cluster.startNode("server-1", /* configuredName= */ "server-0");
+    cluster.getSimulation().runFor(Duration.ofSeconds(3));
+
+    assertThat(cluster.getAdmin().listServers())
+        .filteredOn(server -> server.getAddress().getName().equals("server-0"))
+        .hasSize(2);
   }
 
   private List<Long> listRangeIds(RangeQuery.Builder query) {
