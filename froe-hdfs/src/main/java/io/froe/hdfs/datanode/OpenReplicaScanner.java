@@ -6,7 +6,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.io.ByteStreams;
 import java.io.DataInputStream;
-import java.io.EOFException;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -44,7 +44,10 @@ final class OpenReplicaScanner {
     try {
       verifyBytes(replica, offset, offset + length, /* includesPartialChunk= */ true);
       return true;
-    } catch (ChecksumException | CorruptMetaHeaderException | EOFException e) {
+    } catch (FileNotFoundException e) {
+      // An open also fails for causes outside the replica, such as too many open files.
+      throw e;
+    } catch (IOException e) {
       return false;
     }
   }
