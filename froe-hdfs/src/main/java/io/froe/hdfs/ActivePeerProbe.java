@@ -1,5 +1,6 @@
 package io.froe.hdfs;
 
+import com.google.common.base.Ticker;
 import static com.google.common.collect.ImmutableMap.toImmutableMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -63,7 +64,7 @@ final class ActivePeerProbe implements AutoCloseable {
   private final HeartbeatCounter peerCounter = new HeartbeatCounter();
   private int cutOffSampleCount;
   private boolean wasPeerActive;
-  private final Stopwatch sinceAnswer = Stopwatch.createStarted();
+  private final HangTimer hangTimer = new HangTimer(Ticker.systemTicker());
   private volatile boolean isClosed;
 
   ActivePeerProbe(
@@ -116,7 +117,7 @@ final class ActivePeerProbe implements AutoCloseable {
     try {
       if (nameNode.isStandbyState()) {
         cutOffSampleCount = isPeerCutOff() ? cutOffSampleCount + 1 : 0;
-        sinceAnswer.reset().start();
+        hangTimer.restartTimer();
         return cutOffSampleCount < REQUIRED_SAMPLE_COUNT
             ? Optional.empty()
             : Optional.of("it gets no heartbeats from the DataNodes that reach this one");
@@ -126,7 +127,7 @@ final class ActivePeerProbe implements AutoCloseable {
         return Optional.of("neither this NameNode nor the DataNodes can connect to it");
       }
       if (indicatesHang(e, wasPeerActive)) {
-        return wasPeerActive || sinceAnswer.elapsed().compareTo(TRANSITION_TIMEOUT) >= 0
+        return wasPeerActive || hangTimer.hasExpired(nameNode.getFSImage().getLastAppliedOrWrittenTxId())
             ? Optional.of("it hangs: " + e.getMessage())
             : Optional.empty();
       }
@@ -134,7 +135,7 @@ final class ActivePeerProbe implements AutoCloseable {
     }
     cutOffSampleCount = 0;
     wasPeerActive = false;
-    sinceAnswer.reset().start();
+    hangTimer.restartTimer();
     return Optional.empty();
   }
 
@@ -193,6 +194,29 @@ final class ActivePeerProbe implements AutoCloseable {
     int majority = journalNodes.size() / 2 + 1;
     return journalNodes.stream().filter(JournalNodeClient::isVoting).limit(majority).count()
         == majority;
+  }
+
+  /** The time without an answer or an edit of the peer. A link can lose only the answers. */
+  static final class HangTimer {
+    private final Stopwatch sinceProgress;
+    private long lastTransactionId;
+
+    HangTimer(Ticker ticker) {
+      sinceProgress = Stopwatch.createStarted(ticker);
+    }
+
+    void restartTimer() {
+      sinceProgress.reset().start();
+    }
+
+    /** {@code transactionId} is the last one that this NameNode has read from the journal. */
+    boolean hasExpired(long transactionId) {
+      if (transactionId != lastTransactionId) {
+        lastTransactionId = transactionId;
+        restartTimer();
+      }
+      return sinceProgress.elapsed().compareTo(TRANSITION_TIMEOUT) >= 0;
+    }
   }
 
   private static final class HeartbeatCounter {

@@ -1,5 +1,8 @@
 package io.froe.hdfs;
 
+import org.junit.jupiter.api.Test;
+import java.time.Duration;
+import com.google.common.base.Ticker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.SocketTimeoutException;
@@ -8,6 +11,25 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ActivePeerProbeTest {
+  private long nowNanos;
+
+  @Test
+  void takesNoPeerForHungWhileItsEditsArrive() {
+    ActivePeerProbe.HangTimer timer =
+        new ActivePeerProbe.HangTimer(
+            new Ticker() {
+              @Override
+              public long read() {
+                return nowNanos;
+              }
+            });
+    nowNanos += Duration.ofMinutes(1).toNanos();
+    assertThat(timer.hasExpired(100)).isFalse();
+
+    nowNanos += Duration.ofMinutes(1).toNanos();
+    assertThat(timer.hasExpired(100)).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void suspectsAnUnreachablePeerOnlyAfterItHasAnswered(boolean wasPeerActive) {
