@@ -1,11 +1,11 @@
 package io.froe.hdfs;
 
-import com.google.common.base.Ticker;
 import static com.google.common.collect.ImmutableMap.toImmutableMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.hdfs.journalnode.JournalNodeClient;
@@ -127,7 +127,8 @@ final class ActivePeerProbe implements AutoCloseable {
         return Optional.of("neither this NameNode nor the DataNodes can connect to it");
       }
       if (indicatesHang(e, wasPeerActive)) {
-        return wasPeerActive || hangTimer.hasExpired(nameNode.getFSImage().getLastAppliedOrWrittenTxId())
+        return wasPeerActive
+                || hangTimer.hasExpired(nameNode.getFSImage().getLastAppliedOrWrittenTxId())
             ? Optional.of("it hangs: " + e.getMessage())
             : Optional.empty();
       }

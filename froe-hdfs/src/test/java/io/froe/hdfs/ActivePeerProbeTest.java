@@ -1,12 +1,12 @@
 package io.froe.hdfs;
 
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import com.google.common.base.Ticker;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
 import org.apache.hadoop.net.ConnectTimeoutException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

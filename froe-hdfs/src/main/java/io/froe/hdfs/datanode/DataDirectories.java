@@ -6,6 +6,7 @@ import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_DATANODE_IPC_ADDRESS_KEY;
 
 import com.google.common.io.MoreFiles;
 import io.froe.runtime.process.DirectoryLocks;
+import io.froe.storage.filestore.DiskRollbackGuard;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -27,14 +28,9 @@ import org.slf4j.LoggerFactory;
  * The working data directories of a starting DataNode.
  *
  * @param hasFailedVolume whether a configured directory is not among {@code paths}
- * @param hasChangedAddress whether one of them has been served at another address
  */
-public record DataDirectories(
-    List<Path> paths, boolean hasFailedVolume, boolean hasChangedAddress) {
+public record DataDirectories(List<Path> paths, boolean hasFailedVolume) {
   private static final Logger logger = LoggerFactory.getLogger(DataDirectories.class);
-
-  /** Has one empty file for each address. The suffix is the version of the format. */
-  private static final String ADDRESS_DIRECTORY_NAME = "froe-addresses-1";
 
   /**
    * Locks the working directories. It removes the others from {@code configuration}, so that HDFS
@@ -71,21 +67,27 @@ public record DataDirectories(
     }
     configuration.set(DFS_DATANODE_DATA_DIR_KEY, String.join(",", pathsByLocation.keySet()));
     configuration.setInt(DFS_DATANODE_FAILED_VOLUMES_TOLERATED_KEY, maxFailedCount - failedCount);
+    for (Path path : pathsByLocation.values()) {
+      DirectoryLocks.lockDirectory(path, "datanode");
+    }
+    return new DataDirectories(List.copyOf(pathsByLocation.values()), failedCount > 0);
+  }
 
+  /** Returns whether this identity has had another address. Follows the check for a rollback. */
+  boolean recordAddress(Configuration configuration) throws IOException {
     InetSocketAddress address =
         NetUtils.createSocketAddr(configuration.get(DFS_DATANODE_IPC_ADDRESS_KEY));
     boolean hasChangedAddress = false;
-    for (Path path : pathsByLocation.values()) {
-      DirectoryLocks.lockDirectory(path, "datanode");
+    for (Path path : paths) {
       hasChangedAddress |= addAddress(path, address) > 1;
     }
-    return new DataDirectories(
-        List.copyOf(pathsByLocation.values()), failedCount > 0, hasChangedAddress);
+    return hasChangedAddress;
   }
 
   /** Returns the number of addresses at which {@code dataDirectory} has been served. */
   private static int addAddress(Path dataDirectory, InetSocketAddress address) throws IOException {
-    Path directory = Files.createDirectories(dataDirectory.resolve(ADDRESS_DIRECTORY_NAME));
+    Path directory =
+        Files.createDirectories(dataDirectory.resolve(DiskRollbackGuard.ADDRESS_DIRECTORY_NAME));
     String ipAddress = InetAddress.getByName(address.getHostString()).getHostAddress();
     MoreFiles.touch(directory.resolve(ipAddress + "_" + address.getPort()));
     IOUtils.fsync(directory.toFile());

@@ -24,13 +24,16 @@ import org.apache.hadoop.ipc.RetriableException;
 public final class DataNodeExtensionService {
   private final DataNode dataNode;
   private final DataDirectories directories;
+  private final boolean hasChangedAddress;
   private final List<DiskRollbackGuard> guards;
 
   private DataNodeExtensionService(
-      DataNode dataNode, DataDirectories directories, List<DiskRollbackGuard> guards) {
+      DataNode dataNode, DataDirectories directories, List<DiskRollbackGuard> guards)
+      throws IOException {
     this.guards = guards;
     this.dataNode = dataNode;
     this.directories = directories;
+    hasChangedAddress = directories.recordAddress(dataNode.getConf());
   }
 
   /**
@@ -78,8 +81,7 @@ public final class DataNodeExtensionService {
     try {
       return getDataset().getFence().fenceReplica(resolveBlock(id));
     } catch (ReplicaNotFoundException e) {
-      if (directories.hasChangedAddress()
-          && !id.getDatanodeUuid().equals(dataNode.getDatanodeUuid())) {
+      if (hasChangedAddress && !id.getDatanodeUuid().equals(dataNode.getDatanodeUuid())) {
         throw new RetriableException(
             "this DataNode has moved here from another address, and does not replace datanodeUuid="
                 + id.getDatanodeUuid());

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
 import java.util.UUID;
+import org.apache.commons.io.FileUtils;
 
 /** One data directory of a DataNode, and the counter that Froe keeps on it. Not thread-safe. */
 final class DataNodeDisk {
@@ -107,6 +108,7 @@ final class DataNodeDisk {
       values.setProperty("storageID", "DS-" + UUID.randomUUID());
       replaceProperties(file, values);
     }
+    FileUtils.deleteDirectory(directory.resolve(DiskRollbackGuard.ADDRESS_DIRECTORY_NAME).toFile());
   }
 
   private static Properties readProperties(Path file) throws IOException {

@@ -40,6 +40,12 @@ public final class DiskRollbackGuard {
   /** Outside {@link HdfsSettings#ROOT}, because several clusters may share one HDFS. */
   private static final String COUNTER_DIRECTORY = "/froe-disk-counters";
 
+  /**
+   * Has one empty file for each address of the disk's present identity. The suffix is the version
+   * of the format.
+   */
+  public static final String ADDRESS_DIRECTORY_NAME = "froe-addresses-1";
+
   private static final String COUNTER_ATTRIBUTE = "user.counter";
   private static final Duration READ_RETRY_DELAY = Duration.ofSeconds(1);
 

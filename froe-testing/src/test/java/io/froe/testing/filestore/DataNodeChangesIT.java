@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.froe.cli.cluster.Node;
+import io.froe.daemon.config.ConfigFiles;
 import io.froe.daemon.config.Role;
 import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.ReplicaLostException;
@@ -16,6 +17,7 @@ import io.froe.storage.filestore.HdfsSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +60,26 @@ class DataNodeChangesIT {
         others.get(0).name(), Map.of("node.port", Integer.toString(holders.get(0).port())));
 
     assertNoLossReported(replica, "has moved here");
+  }
+
+  @Test
+  void reportsTheLossInARollbackAfterAnEarlierMove() throws IOException {
+    Node node = hdfs.findReplicaNodes(PATH).get(0);
+    LogReplica replica = findReplica(node);
+    Path counterFile = node.dataDirectory().resolve("blocks/froe-disk-counter");
+    Polling.waitUntil(
+        "a counter is published",
+        TIMEOUT,
+        () ->
+            Long.parseLong(ConfigFiles.readProperties(counterFile).getOrDefault("counter", "0"))
+                > 4);
+    hdfs.killNodes(List.of(node));
+    Files.createFile(node.dataDirectory().resolve("blocks/froe-addresses-1/127.0.0.2_1"));
+    Files.writeString(counterFile, "counter=0\n", StandardOpenOption.APPEND);
+
+    hdfs.startNodes(List.of(node));
+
+    assertThatThrownBy(replica::fenceReplica).isInstanceOf(ReplicaLostException.class);
   }
 
   @Test
