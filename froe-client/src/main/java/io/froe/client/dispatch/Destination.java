@@ -118,7 +118,7 @@ final class Destination {
     long bytes = 0;
     for (WriteCall.Entry entry : entries) {
       bytes += entry.getMemoryBytes();
-      payloadBytes += entry.payloadBytes;
+      payloadBytes += entry.getRequestBytes();
     }
     if (!reserveMemory(entries, bytes)) {
       return;
@@ -194,7 +194,7 @@ final class Destination {
   }
 
   private boolean reserveMemory(List<? extends Operation> operations, long bytes) {
-    if (Iterables.all(operations, this::hasDeferred)) {
+    if (Iterables.all(operations, this::hasAdmitted)) {
       addMemory(bytes); // This buffer has admitted them before, and the hold queue bounds them.
       return true;
     }
@@ -224,6 +224,12 @@ final class Destination {
             + " exceed its share of bufferSize="
             + options.bufferBytes());
     return false;
+  }
+
+  private boolean hasAdmitted(Operation operation) {
+    return hasDeferred(operation)
+        || (operation instanceof WriteCall.Entry entry
+            && entry.admittingOwner == server.getIncarnation());
   }
 
   private boolean hasDeferred(Operation operation) {
@@ -289,11 +295,11 @@ final class Destination {
     long bytes = 0;
     long heapBytes = 0;
     do {
-      bytes += queue.element().payloadBytes;
+      bytes += queue.element().getRequestBytes();
       heapBytes += queue.element().getMemoryBytes();
       batch.add(queue.remove());
     } while (!queue.isEmpty()
-        && bytes + queue.element().payloadBytes <= options.batchBytes()
+        && bytes + queue.element().getRequestBytes() <= options.batchBytes()
         && heapBytes + queue.element().getMemoryBytes() <= MAX_BATCH_HEAP_BYTES);
     queuedPayloadBytes -= bytes;
     queuesByTable.remove(tableId);
@@ -308,8 +314,13 @@ final class Destination {
     List<WriteCall.Entry> entries = new ArrayList<>(candidates.size());
     for (WriteCall.Entry entry : candidates) {
       bytes += entry.getMemoryBytes();
-      if (entry.startAttempt()) {
-        entries.add(entry);
+      if (!entry.startAttempt()) {
+        entry.releaseOwnership();
+        continue;
+      }
+      entries.add(entry);
+      if (entry.sequence != null) {
+        entry.sequence.startFollowers(entry, entries);
       }
     }
     long batchMemoryBytes = bytes;
@@ -382,7 +393,16 @@ final class Destination {
   /** Separates the valid entries of a refused batch from the one that caused the refusal. */
   private void resendHalves(List<WriteCall.Entry> entries) {
     entries.forEach(entry -> entry.endAttempt(/* isOutcomeUnknown= */ false));
-    for (List<WriteCall.Entry> half : Lists.partition(entries, (entries.size() + 1) / 2)) {
+    List<WriteCall.Entry> leaders = new ArrayList<>();
+    for (WriteCall.Entry entry : entries) {
+      if (entry.sequence != null && entry.isFollower) {
+        entry.sequence.disallowFollowers();
+        entry.sequence.returnEntry(entry);
+      } else {
+        leaders.add(entry);
+      }
+    }
+    for (List<WriteCall.Entry> half : Lists.partition(leaders, (leaders.size() + 1) / 2)) {
       addMemory(half.stream().mapToLong(Operation::getMemoryBytes).sum());
       sendBatch(half, /* isCounted= */ false);
     }

@@ -125,7 +125,10 @@ public final class Dispatcher implements AutoCloseable {
             callerLease,
             /* isCoalesced= */ true,
             listener);
-    startCall(call, call.listPendingEntries());
+    List<WriteCall.Entry> operations = call.listPendingEntries();
+    if (registerCall(call, operations)) {
+      dispatchOperations(tableName, RowSequence.selectLeaders(operations, holdQueue::startLeader));
+    }
     return call.completion;
   }
 
@@ -226,12 +229,19 @@ public final class Dispatcher implements AutoCloseable {
   }
 
   private void startCall(Call call, List<? extends Operation> operations) {
-    if (deadlineTracker.addCall(call)) {
+    if (registerCall(call, operations)) {
       dispatchOperations(call.tableName, operations);
-    } else {
-      operations.forEach(operation -> operation.fail(Code.CANCELLED_VALUE, CLOSED_MESSAGE));
-      call.flushResults();
     }
+  }
+
+  /** Returns false after it has failed {@code operations}, because the dispatcher is closed. */
+  private boolean registerCall(Call call, List<? extends Operation> operations) {
+    if (deadlineTracker.addCall(call)) {
+      return true;
+    }
+    operations.forEach(operation -> operation.fail(Code.CANCELLED_VALUE, CLOSED_MESSAGE));
+    call.flushResults();
+    return false;
   }
 
   /** Routes {@code operations}, which belong to one table. */
@@ -273,6 +283,7 @@ public final class Dispatcher implements AutoCloseable {
     }
     if (operation.isCompleted()) {
       operation.releaseToken();
+      operation.releaseOwnership();
       return null;
     }
     if (operation.payloadBytes > MAX_PAYLOAD_BYTES) {
@@ -396,7 +407,9 @@ public final class Dispatcher implements AutoCloseable {
       } else if (operation.hasUnknownAttempt() && !operation.canResend()) {
         operation.fail(Code.UNKNOWN_VALUE, rejection.getMessage());
       } else {
-        holdQueue.holdOperation(operation, trigger, rejection.getMessage());
+        operation.setDelayCause(rejection.getMessage());
+        operation.scheduleHold(
+            () -> holdQueue.holdOperation(operation, trigger, rejection.getMessage()));
       }
     }
     flushResults(operations);

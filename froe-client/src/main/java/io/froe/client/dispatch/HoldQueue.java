@@ -129,6 +129,22 @@ final class HoldQueue {
     }
   }
 
+  /** Holds or dispatches the next leader of a {@link RowSequence}, without recursion. */
+  void startLeader(WriteCall.Entry leader) {
+    retryExecutor.execute(
+        () -> {
+          Runnable hold = leader.pendingHold;
+          if (hold == null) {
+            dispatcher.dispatchOperations(leader.getCall().tableName, List.of(leader));
+            return;
+          }
+          leader.pendingHold = null;
+          leader.admittingOwner = 0;
+          hold.run();
+          leader.getCall().flushResults();
+        });
+  }
+
   /** Takes over its operations off the caller's thread: a silent server's queue is long. */
   void closeDestination(Destination destination) {
     retryExecutor.execute(destination::close);

@@ -49,6 +49,9 @@ abstract class Operation {
   int tokenIndex;
   long tokenEpoch;
 
+  /** The heap size of the entries that wait behind this one in its {@link RowSequence}. */
+  long followerMemoryBytes;
+
   private final long memoryBytes;
   private volatile int state;
   private boolean hasUnknownAttempt;
@@ -83,8 +86,19 @@ abstract class Operation {
   /** Reports a failure to the caller. */
   abstract void deliverFailure(Status status);
 
+  /** Called once by the last owner of a completed operation. */
+  void releaseOwnership() {}
+
+  /** Like {@link #releaseOwnership}, after {@link #fail} with these arguments. */
+  void releaseAfterFailure(int code, String message) {}
+
+  /** Runs {@code hold}, which passes the operation to the hold queue, when its turn has come. */
+  void scheduleHold(Runnable hold) {
+    hold.run();
+  }
+
   final long getMemoryBytes() {
-    return memoryBytes;
+    return memoryBytes + followerMemoryBytes;
   }
 
   final boolean isCompleted() {
@@ -150,10 +164,12 @@ abstract class Operation {
               unknownAttemptsExpiryNanos,
               () -> {
                 completeWithFailure(code, message);
+                releaseAfterFailure(code, message);
                 getCall().flushResults();
               });
     } else {
       completeWithFailure(code, message);
+      releaseAfterFailure(code, message);
     }
   }
 

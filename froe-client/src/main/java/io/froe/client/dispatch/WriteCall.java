@@ -76,7 +76,19 @@ final class WriteCall extends Call {
   /** The mutations of one row. */
   final class Entry extends Operation {
     final MutateRowsRequest.Entry message;
-    private final int index;
+    final int index;
+
+    /** Null unless the call has another entry for this row. */
+    @Nullable RowSequence sequence;
+
+    boolean isFollower;
+    int followerPayloadBytes;
+
+    /** The server whose buffer has admitted this entry behind an earlier one of its row; or 0. */
+    long admittingOwner;
+
+    @Nullable Runnable pendingHold;
+    boolean hasSucceeded;
     private long digest;
 
     private Entry(int index, MutateRowsRequest.Entry message, int entryCount) {
@@ -129,6 +141,38 @@ final class WriteCall extends Call {
     void succeed() {
       if (markSucceeded()) {
         deliverStatus(Status.getDefaultInstance());
+      }
+      hasSucceeded = true;
+      releaseOwnership();
+    }
+
+    /** Returns the payload that this entry and its followers add to a request. */
+    long getRequestBytes() {
+      return (long) payloadBytes + followerPayloadBytes;
+    }
+
+    @Override
+    void releaseOwnership() {
+      if (sequence != null) {
+        sequence.releaseEntry(this);
+      }
+    }
+
+    @Override
+    void releaseAfterFailure(int code, String cause) {
+      if (sequence != null) {
+        sequence.addFailure(code, cause);
+      }
+      releaseOwnership();
+    }
+
+    @Override
+    void scheduleHold(Runnable hold) {
+      if (sequence == null) {
+        hold.run();
+      } else {
+        pendingHold = hold;
+        sequence.returnEntry(this);
       }
     }
 

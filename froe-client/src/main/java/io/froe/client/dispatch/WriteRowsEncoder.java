@@ -46,6 +46,9 @@ final class WriteRowsEncoder {
     boolean hasRemoteCaller = Iterables.any(entries, entry -> entry.getCall().callerLease != null);
     CompactCellWriter cells = new CompactCellWriter(entries.size());
     for (WriteCall.Entry entry : entries) {
+      if (entry.isFollower) {
+        request.addFollowerIndexes(request.getEntriesCount());
+      }
       // The owner may have to compare the mutations of a marked retry with its row.
       boolean keepsMutations =
           WriteDigests.hasRetryMark(entry.message) && entry.message.getMutationsCount() > 0;

@@ -186,7 +186,8 @@ public final class TableAdmin {
                   TableDecisions.resolveTable(catalog, request.getName()),
                   request.getModificationsList(),
                   publisher.getTime()::decideRuleEndMicros);
-          if (request.getModificationsList().stream().anyMatch(change -> change.getDrop())) {
+          if (request.getModificationsList().stream()
+              .anyMatch(change -> change.getDrop() || change.hasUpdate())) {
             table = table.toBuilder().setLastFamilyDropMicros(getClusterMicros()).build();
           }
           routingLimit.checkModification(table);

@@ -323,7 +323,7 @@ final class BigtableServiceTest {
     headers.put("bigtable-attempt", "1");
 
     assertThat(formatEntries(executeCall(BigtableGrpc.getMutateRowsMethod(), batch.build())))
-        .containsExactlyInAnyOrder("0:2", "1:2", "2:0", "3:0");
+        .containsExactlyInAnyOrder("0:2", "1:3", "2:0", "3:0");
     assertThat(countCells()).isEqualTo(2);
   }
 

@@ -166,6 +166,10 @@ public final class EditEncoder {
     return needsServerTimestamp() || earliestDeleteMicros != Long.MAX_VALUE;
   }
 
+  public boolean hasToken() {
+    return (flags & EditFormat.HAS_TOKEN) != 0;
+  }
+
   public int getMutationCount() {
     return mutationCount;
   }

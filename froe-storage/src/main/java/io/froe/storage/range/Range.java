@@ -57,6 +57,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -201,6 +202,14 @@ public final class Range {
 
   public FlushProgress getFlushProgress() {
     return stateMachine.getFlushProgress();
+  }
+
+  /**
+   * Returns null if a read may start now. Otherwise the supplied future completes once each write
+   * whose caller may have got a timeout is visible, and fails if the log is fenced or closed.
+   */
+  public @Nullable Supplier<CompletableFuture<Void>> findReadBarrier() {
+    return writer.findReadBarrier();
   }
 
   /** Returns the selected cells of a row, or null if there are none. */

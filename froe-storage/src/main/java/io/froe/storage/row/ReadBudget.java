@@ -118,6 +118,11 @@ public final class ReadBudget implements MemoryMeter {
   /** Starts the limits of the next row. The memory of the last one is free again. */
   public void startRow() {
     rowStartStepCount = stepCount;
+    releaseRowBytes();
+  }
+
+  /** Frees the memory of the cells that were read so far, but not their steps. */
+  public void releaseRowBytes() {
     heldBytes = filterBytes + cursorBytes;
   }
 

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.bigtable.v2.Mutation;
+import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import com.google.rpc.Code;
 import io.froe.runtime.RuntimeSettings;
@@ -28,6 +29,7 @@ import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.WriteToken;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -518,8 +520,15 @@ class RangeTokenTest extends RangeTestBase {
       return outcome;
     } catch (AmbiguousRetryException e) {
       ReadBudget budget = new ReadBudget(ReadMode.BLOCKING);
-      simulation.await(
-          range.resolveRetry(toBytes(key), mutations, token, digest, budget, CommitCondition.NONE));
+      try {
+        simulation.await(
+            range.resolveRetry(
+                toBytes(key), mutations, token, digest, budget, CommitCondition.NONE));
+      } catch (IOException failure) {
+        Throwables.throwIfInstanceOf(
+            Throwables.getRootCause(failure), InvalidRequestException.class);
+        throw failure;
+      }
       return WriteOutcome.ACCEPTED;
     }
   }

@@ -47,6 +47,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -214,6 +215,29 @@ final class LateRequestTest {
     writerIndexes.clear();
     simulation.runFor(Duration.ofMillis(500));
     assertThat(writerIndexes.entrySet()).hasSize(7).allMatch(writer -> writer.getCount() >= 20);
+  }
+
+  @Test
+  void completesDistantDropBesideDropsOfOtherPrefixes() throws IOException {
+    Transport transport = network.connect(simulation.createProcess("dropper"));
+    Channel channel = transport.getChannel(SimulatedCluster.getEndpoint("server-0"));
+    AtomicInteger dropCount = new AtomicInteger();
+    repeatCall(
+        () ->
+            UnaryCalls.startCall(
+                channel,
+                BigtableTableAdminGrpc.getDropRowRangeMethod(),
+                createDrop().toBuilder()
+                    .setRowKeyPrefix(
+                        ByteString.copyFromUtf8("b" + dropCount.incrementAndGet() + "/"))
+                    .build(),
+                transport.createDeadline(TIMEOUT)));
+    simulation.runFor(Duration.ofMillis(100));
+    assertThat(dropCount).hasValueGreaterThan(10);
+    network.setLinkQuality(CLIENT_HOST, LinkQuality.createDelayed(Duration.ofMillis(80)));
+
+    assertThat(table.awaitCode(startDeletion(Deletion.DROP_ROW_RANGE, "server-1", TIMEOUT)))
+        .isEqualTo(Code.OK);
   }
 
   private static void repeatCall(Supplier<CompletableFuture<?>> caller) {

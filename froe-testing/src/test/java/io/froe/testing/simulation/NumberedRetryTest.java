@@ -5,6 +5,7 @@ import static io.froe.testing.simulation.AgedTable.FAMILY;
 import static io.froe.testing.simulation.AgedTable.NAME;
 import static io.froe.testing.simulation.AgedTable.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.bigtable.admin.v2.ColumnFamily;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest.Modification;
@@ -12,7 +13,10 @@ import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.Mutation;
 import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import io.froe.simulation.Breakpoint;
+import io.froe.simulation.FileOperation;
 import io.froe.testing.history.ForwardedAccess;
 import io.froe.transport.Transport;
 import io.froe.transport.UnaryCalls;
@@ -24,6 +28,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,6 +133,90 @@ final class NumberedRetryTest {
   }
 
   @Test
+  void restoresNoCollectedVersionAfterItsRuleWasRelaxed() throws IOException {
+    startCluster();
+    for (int index = 0; index <= 10; index++) {
+      assertThat(write(0, createPut(index, "value-" + index))).isEqualTo(Code.OK);
+    }
+    setMaxVersions(20);
+
+    assertThat(write(1, createPut(0, "value-0"))).isEqualTo(Code.UNKNOWN);
+    assertThat(readValues()).hasSize(10).doesNotContain("value-0");
+  }
+
+  @Test
+  void appliesNoEarlierAttemptAfterTheRefusalOfItsRetry() throws IOException {
+    startCluster();
+    assertThat(table.mutateRow("server-1", "b", DELETE_ROW.toBuilder())).isEqualTo(Code.OK);
+    cluster.getSimulation().runFor(Duration.ofMillis(450));
+    cluster.getNetwork().blockLink("server-1", "server-0");
+    startWrite("server-1", 0, createServerTimePut());
+    cluster.getSimulation().runFor(Duration.ofMillis(50));
+    cluster.getNetwork().resetConnections(SimulatedCluster.CLIENT_HOST);
+
+    assertThat(write(1, createServerTimePut())).isEqualTo(Code.UNKNOWN);
+    assertThat(readValues()).isEmpty();
+    cluster.getNetwork().healAllLinks();
+    cluster.getSimulation().runFor(TIMEOUT);
+    assertThat(readValues()).isEmpty();
+  }
+
+  @Test
+  void refusesRetryOfAnAggregateInput() throws IOException {
+    startCluster();
+    Modification.Builder change = Modification.newBuilder().setId("sum");
+    var aggregate = change.getCreateBuilder().getValueTypeBuilder().getAggregateTypeBuilder();
+    aggregate.getSumBuilder();
+    aggregate
+        .getInputTypeBuilder()
+        .getInt64TypeBuilder()
+        .getEncodingBuilder()
+        .getBigEndianBytesBuilder();
+    cluster.getSimulation().await(table.startModification(change));
+    Mutation.Builder input = Mutation.newBuilder();
+    Mutation.AddToCell.Builder cell = input.getAddToCellBuilder().setFamilyName("sum");
+    cell.getColumnQualifierBuilder().setRawValue(ROW_KEY);
+    cell.getTimestampBuilder().setRawTimestampMicros(1000);
+    cell.getInputBuilder().setIntValue(1);
+
+    assertThat(write(0, input.build())).isEqualTo(Code.OK);
+    List<String> expectedValues = readValues();
+    assertThat(write(1, input.build())).isEqualTo(Code.UNKNOWN);
+    assertThat(readValues()).isEqualTo(expectedValues);
+  }
+
+  @Test
+  void refusesRetryOnlyOnceItsEarlierAttemptIsVisible() throws IOException {
+    startCluster();
+    delayLogSync();
+    startWrite("server-0", 0, createServerTimePut());
+    cluster.getSimulation().runFor(Duration.ofMillis(10));
+
+    assertThat(write(1, createServerTimePut())).isEqualTo(Code.UNKNOWN);
+    assertThat(readValues()).containsExactly("value");
+  }
+
+  @Test
+  void readsAppliedWriteWhoseCallTimedOutBeforeItsLogSync() throws IOException {
+    startCluster();
+    MutateRowRequest.Builder request =
+        MutateRowRequest.newBuilder()
+            .setTableName(NAME)
+            .setRowKey(ROW_KEY)
+            .addMutations(DELETE_ROW);
+    cluster.getSimulation().await(cluster.getClient().mutateRow(request.build()));
+    delayLogSync();
+    CompletableFuture<?> put =
+        cluster
+            .getClient()
+            .withTimeout(Duration.ofMillis(20))
+            .mutateRow(request.setMutations(0, createPut(0, "value")).build());
+
+    assertThatThrownBy(() -> cluster.getSimulation().await(put)).hasMessageStartingWith("UNKNOWN");
+    assertThat(readValues()).containsExactly("value");
+  }
+
+  @Test
   void hidesNoLaterVersionBehindTheNewTimestampOfANodeRetry() throws IOException {
     startCluster();
     clientHeader = NODE_CLIENT;
@@ -180,6 +269,30 @@ final class NumberedRetryTest {
     startMillis = cluster.getSimulation().getWallMicros() / 1000;
   }
 
+  private void setMaxVersions(int versionCount) throws IOException {
+    Modification.Builder change = Modification.newBuilder().setId(FAMILY);
+    change.getUpdateBuilder().getGcRuleBuilder().setMaxNumVersions(versionCount);
+    cluster.getSimulation().await(table.startModification(change));
+  }
+
+  /** Renews the owner's read lease, and delays its next log sync by less than that lease. */
+  private void delayLogSync() throws IOException {
+    assertThat(table.writeCell("server-0", "a", FAMILY)).isEqualTo(Code.OK);
+    Breakpoint sync =
+        cluster
+            .getHdfs()
+            .addBreakpoint(
+                FileOperation.SYNC,
+                "/logs/" + cluster.getAdmin().findIncarnation("server-0") + "/");
+    cluster.getProcess("server-2").schedule(Duration.ofMillis(150), sync::resume);
+  }
+
+  private Mutation createServerTimePut() {
+    Mutation.Builder put = createPut(0, "value").toBuilder();
+    put.getSetCellBuilder().setTimestampMicros(-1);
+    return put.build();
+  }
+
   private Mutation createPut(int offsetMillis, String value) {
     Mutation.Builder mutation = Mutation.newBuilder();
     mutation
@@ -191,24 +304,28 @@ final class NumberedRetryTest {
   }
 
   private Code write(int attempt, Mutation... mutations) throws IOException {
+    return table.awaitCode(startWrite("server-2", attempt, mutations));
+  }
+
+  @CanIgnoreReturnValue
+  private CompletableFuture<?> startWrite(String server, int attempt, Mutation... mutations) {
     Metadata headers = new Metadata();
     Map.of("bigtable-attempt", Integer.toString(attempt), "x-goog-api-client", clientHeader)
         .forEach(
             (name, value) ->
                 headers.put(Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER), value));
     Transport transport = cluster.getClientTransport();
-    return table.awaitCode(
-        UnaryCalls.startCall(
-            ClientInterceptors.intercept(
-                transport.getChannel(SimulatedCluster.getEndpoint("server-2")),
-                MetadataUtils.newAttachHeadersInterceptor(headers)),
-            BigtableGrpc.getMutateRowMethod(),
-            MutateRowRequest.newBuilder()
-                .setTableName(NAME)
-                .setRowKey(ROW_KEY)
-                .addAllMutations(List.of(mutations))
-                .build(),
-            transport.createDeadline(Duration.ofSeconds(20))));
+    return UnaryCalls.startCall(
+        ClientInterceptors.intercept(
+            transport.getChannel(SimulatedCluster.getEndpoint(server)),
+            MetadataUtils.newAttachHeadersInterceptor(headers)),
+        BigtableGrpc.getMutateRowMethod(),
+        MutateRowRequest.newBuilder()
+            .setTableName(NAME)
+            .setRowKey(ROW_KEY)
+            .addAllMutations(List.of(mutations))
+            .build(),
+        transport.createDeadline(Duration.ofSeconds(20)));
   }
 
   private List<String> readValues() throws IOException {

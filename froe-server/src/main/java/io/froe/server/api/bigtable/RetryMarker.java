@@ -4,7 +4,6 @@ import com.google.bigtable.v2.Idempotency;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.MutateRowsResponse;
-import com.google.bigtable.v2.Mutation;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import com.google.rpc.Code;
@@ -18,7 +17,6 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import java.util.BitSet;
-import java.util.List;
 
 /**
  * Marks the writes that a Google client repeats without a token, so that their owners refuse those
@@ -107,17 +105,14 @@ final class RetryMarker implements ServerInterceptor {
     Q markRequest(Q request) {
       if (request instanceof MutateRowRequest write) {
         isMarkedRow = write.getIdempotency().getToken().isEmpty();
-        return isMarkedRow
-            ? (Q) write.toBuilder().setIdempotency(createMark(write.getMutationsList())).build()
-            : request;
+        return isMarkedRow ? (Q) write.toBuilder().setIdempotency(createMark()).build() : request;
       }
       MutateRowsRequest.Builder batch = ((MutateRowsRequest) request).toBuilder();
       for (int index = 0; index < batch.getEntriesCount(); index++) {
         MutateRowsRequest.Entry entry = batch.getEntries(index);
         if (entry.getIdempotency().getToken().isEmpty()) {
           isMarkedByIndex.set(index);
-          batch.setEntries(
-              index, entry.toBuilder().setIdempotency(createMark(entry.getMutationsList())));
+          batch.setEntries(index, entry.toBuilder().setIdempotency(createMark()));
         }
       }
       return (Q) batch.build();
@@ -148,8 +143,8 @@ final class RetryMarker implements ServerInterceptor {
           trailers);
     }
 
-    private Idempotency createMark(List<Mutation> mutations) {
-      return WriteTokens.createRetryMark(environment, mutations, hasNewTimestamps);
+    private Idempotency createMark() {
+      return WriteTokens.createRetryMark(environment, hasNewTimestamps);
     }
   }
 }

@@ -76,6 +76,15 @@ final class AttemptCondition implements CommitCondition {
   }
 
   @Override
+  public OptionalLong findExpiryNanos() {
+    return isUnlimited || entryIndex >= validity.getTimeoutsMillisCount()
+        ? OptionalLong.empty()
+        : OptionalLong.of(
+            validity.getStartNanos()
+                + TimeUnit.MILLISECONDS.toNanos(validity.getTimeoutsMillis(entryIndex)));
+  }
+
+  @Override
   public boolean wasAwaitedAt(long nanos) {
     if (!hasRemoteCaller()) {
       return true;

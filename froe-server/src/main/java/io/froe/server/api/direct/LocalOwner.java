@@ -46,6 +46,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -229,7 +230,19 @@ public final class LocalOwner implements OwnerConnection {
           readsLargeRows,
           budget -> measureInterval(range, first, budget));
     }
-    PageReader reader = new PageReader(environment, pageLimits, range, scan);
+    Supplier<CompletableFuture<Void>> barrier = range.findReadBarrier();
+    if (barrier == null) {
+      return scheduleRead(range, request, isCancelled, readsLargeRows);
+    }
+    return awaitLog(
+        RequestScheduler.estimateHeapBytes(request),
+        barrier,
+        () -> scheduleRead(range, request, isCancelled, readsLargeRows));
+  }
+
+  private CompletableFuture<RangeResponse> scheduleRead(
+      Range range, RangeRequest request, BooleanSupplier isCancelled, boolean readsLargeRows) {
+    PageReader reader = new PageReader(environment, pageLimits, range, request.getScan());
     return scheduler.runRequest(
         range,
         request,
@@ -377,6 +390,18 @@ public final class LocalOwner implements OwnerConnection {
       return completedFuture(response);
     }
     environment.reachProbe("api.await-read-lease");
+    return awaitLog(
+        response.getSerializedSize(), log::awaitReadLease, () -> completedFuture(response));
+  }
+
+  /**
+   * Continues a read, which retains {@code heldBytes}, after the log sync of {@code syncStarter}.
+   */
+  private CompletableFuture<RangeResponse> awaitLog(
+      long heldBytes,
+      Supplier<CompletableFuture<Void>> syncStarter,
+      Supplier<CompletableFuture<RangeResponse>> continuation) {
+    LogWriter log = host.getRangeContext().getLog();
     if (leaseWaitBudget.isExceeded()) {
       return reject(
           Rejections.createUnavailable(
@@ -385,14 +410,14 @@ public final class LocalOwner implements OwnerConnection {
                   + ", and the reads that wait for one exceed "
                   + leaseWaitBudget));
     }
-    long bytes = (long) response.getSerializedSize() + RESPONSE_OVERHEAD_BYTES;
+    long bytes = heldBytes + RESPONSE_OVERHEAD_BYTES;
     leaseWaitBudget.addUsedBytes(bytes);
-    CompletableFuture<Void> lease = log.awaitReadLease();
+    CompletableFuture<Void> lease = syncStarter.get();
     // A stage of its own, because the caller can cancel the returned one, which then never runs.
     lease.whenComplete((unused, failure) -> leaseWaitBudget.releaseBytes(bytes));
-    return lease.handle(
-        (unused, failure) ->
-            failure == null ? response : Rejections.createResponse(Rejections.WRONG_OWNER));
+    return lease
+        .handle((unused, failure) -> failure == null)
+        .thenCompose(isSynced -> isSynced ? continuation.get() : reject(Rejections.WRONG_OWNER));
   }
 
   private AttemptCondition createCondition(AttemptValidity validity, BooleanSupplier isCancelled) {

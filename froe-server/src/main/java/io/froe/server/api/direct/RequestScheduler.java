@@ -184,7 +184,7 @@ final class RequestScheduler {
     return () -> pacer.awaitTurn(() -> false);
   }
 
-  private static long estimateHeapBytes(RangeRequest request) {
+  static long estimateHeapBytes(RangeRequest request) {
     RowFilter filter =
         request.hasScan()
             ? request.getScan().getFilter()

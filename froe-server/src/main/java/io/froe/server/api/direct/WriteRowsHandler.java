@@ -19,6 +19,7 @@ import io.froe.storage.range.MultiRangeWriter;
 import io.froe.storage.range.Range;
 import io.froe.storage.range.state.AmbiguousRetryException;
 import io.froe.storage.range.state.WriteOutcome;
+import io.froe.storage.range.write.RetriedWrite;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.WriteToken;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,9 @@ final class WriteRowsHandler {
   /** The marked retries that are being compared with their rows. */
   private final Map<Integer, CompletableFuture<RangeResponse>> retriesByIndex =
       new LinkedHashMap<>();
+
+  /** The rejection for a follower of the last entry; null if that entry is settled. */
+  private @Nullable Rejection followerRejection;
 
   WriteRowsHandler(
       RangeHost host,
@@ -79,6 +84,7 @@ final class WriteRowsHandler {
     Iterator<TokenRun> runs = request.getTokensList().iterator();
     TokenRun run = TokenRun.getDefaultInstance();
     int runStartIndex = 0;
+    int followerCount = 0;
     CompactCellReader cells = new CompactCellReader(request.getCompactCells());
     for (int index = 0; index < entryCount; index++) {
       if (index - runStartIndex == run.getEpochsCount() && runs.hasNext()) {
@@ -90,8 +96,17 @@ final class WriteRowsHandler {
           run.getIsFirstAttempt()
               && request.getEntries(index).getIdempotency().getToken().isEmpty());
       WriteToken token = WriteTokens.findToken(run, index - runStartIndex);
+      if (followerCount < request.getFollowerIndexesCount()
+          && request.getFollowerIndexes(followerCount) == index) {
+        followerCount++;
+      } else {
+        followerRejection = null;
+      }
       Rejection rejection = addEntry(batch, table, request, index, cells, token);
       if (rejection != null) {
+        if (rejection.getReason() != Rejection.Reason.PERMANENT) {
+          followerRejection = rejection;
+        }
         rejectEntry(index, rejection);
       }
     }
@@ -164,6 +179,9 @@ final class WriteRowsHandler {
       if (isCompact) {
         cells.readEntry(entry.getRowKey().size());
       }
+      if (followerRejection != null) {
+        return followerRejection;
+      }
       Range range = host.findRange(table.getTableId(), entry.getRowKey());
       if (range == null) {
         return Rejections.WRONG_OWNER;
@@ -173,6 +191,11 @@ final class WriteRowsHandler {
           entry.getIdempotency().getToken().isEmpty()
               ? clientToken
               : WriteTokens.convertExternalToken(entry, nowMicros);
+      if (token != null
+          && token.isRetryMark()
+          && !RetriedWrite.isRepeatable(entry.getMutationsList())) {
+        digest = 0; // The range then assumes that an earlier attempt was applied.
+      }
       try {
         WriteOutcome outcome =
             batch.add(
@@ -210,22 +233,36 @@ final class WriteRowsHandler {
         .setRowKey(entry.getRowKey())
         .addAllFalseMutations(entry.getMutationsList());
     AttemptCondition entryCondition = condition.copyCondition(() -> false);
-    return scheduler.runRequest(
-        range,
-        description.build(),
-        () -> false,
-        /* allowsLargeRows= */ true,
-        budget ->
-            range
-                .resolveRetry(
-                    entry.getRowKey(),
-                    entry.getMutationsList(),
-                    retryMark,
-                    digest,
-                    budget,
-                    entryCondition)
-                .thenApply(unused -> RangeResponse.getDefaultInstance())
-                .exceptionally(Rejections::createLateResponse));
+    AtomicBoolean isCommitted = new AtomicBoolean();
+    CompletableFuture<RangeResponse> response =
+        scheduler.runRequest(
+            range,
+            description.build(),
+            () -> false,
+            /* allowsLargeRows= */ true,
+            budget -> {
+              CompletableFuture<Boolean> result =
+                  range.resolveRetry(
+                      entry.getRowKey(),
+                      entry.getMutationsList(),
+                      retryMark,
+                      digest,
+                      budget,
+                      entryCondition);
+              isCommitted.set(true);
+              return result
+                  .thenApply(unused -> RangeResponse.getDefaultInstance())
+                  .exceptionally(Rejections::createLateResponse);
+            });
+    if (!isCommitted.get()) {
+      // Followers that share a deferral pass together in the next request.
+      Rejection rejection = response.getNow(RangeResponse.getDefaultInstance()).getRejection();
+      followerRejection =
+          rejection.hasDeferral()
+              ? rejection
+              : Rejections.createUnavailable("an earlier entry for the row is pending");
+    }
+    return response;
   }
 
   /** Returns a future with the result of {@code commit}, once the refused retries are recorded. */

@@ -2,7 +2,6 @@ package io.froe.server.api.direct;
 
 import com.google.bigtable.v2.Idempotency;
 import com.google.bigtable.v2.MutateRowsRequest;
-import com.google.bigtable.v2.Mutation;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -11,9 +10,7 @@ import io.froe.client.dispatch.WriteDigests;
 import io.froe.protocol.TokenRun;
 import io.froe.runtime.Environment;
 import io.froe.storage.edit.InvalidRequestException;
-import io.froe.storage.range.state.RangeTokens;
 import io.froe.storage.token.WriteToken;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the two forms of idempotency token in requests to the form that ranges log. */
@@ -21,7 +18,6 @@ public final class WriteTokens {
   private static final int MIN_EXTERNAL_TOKEN_BYTES = 8;
 
   private static final ByteString REPEATABLE_RETRY = createMarkPrefix(0);
-  private static final ByteString UNREPEATABLE_RETRY = createMarkPrefix(1);
   private static final ByteString NEW_TIMESTAMP_RETRY = createMarkPrefix(2);
 
   private WriteTokens() {}
@@ -35,22 +31,12 @@ public final class WriteTokens {
    *
    * @param hasNewTimestamps whether the client may give each attempt its own timestamps
    */
-  public static Idempotency createRetryMark(
-      Environment environment, List<Mutation> mutations, boolean hasNewTimestamps) {
+  public static Idempotency createRetryMark(Environment environment, boolean hasNewTimestamps) {
     ByteString prefix = hasNewTimestamps ? NEW_TIMESTAMP_RETRY : REPEATABLE_RETRY;
-    if (!mutations.stream().allMatch(WriteTokens::isRepeatable)) {
-      prefix = UNREPEATABLE_RETRY;
-    }
     return Idempotency.newBuilder()
         .setToken(
             prefix.concat(ByteString.copyFrom(Longs.toByteArray(environment.nextRandomLong()))))
         .build();
-  }
-
-  private static boolean isRepeatable(Mutation mutation) {
-    return !mutation.hasAddToCell()
-        && !mutation.hasMergeToCell()
-        && mutation.getSetCell().getTimestampMicros() != -1;
   }
 
   /** Returns the token at {@code index} in {@code run}, or null if it has none. */
@@ -80,9 +66,6 @@ public final class WriteTokens {
         LongMath.saturatedAdd(
             LongMath.saturatedMultiply(startTime.getSeconds(), 1_000_000),
             startTime.getNanos() / 1000);
-    if (bytes.startsWith(UNREPEATABLE_RETRY)) {
-      throw RangeTokens.createRetryRefusal("has an aggregate input or a server timestamp");
-    }
     WriteToken token =
         WriteToken.fromExternal(
             bytes, entry.getRowKey(), startMicros == 0 ? nowMicros : startMicros);

@@ -9,6 +9,11 @@ public interface CommitCondition {
   /** Returns false if the request may have ended, or is outdated. Never blocks. */
   boolean allowsCommit();
 
+  /** Returns the monotonic time before which the sender reports no unknown outcome, if any. */
+  default OptionalLong findExpiryNanos() {
+    return OptionalLong.empty();
+  }
+
   /** Returns whether the caller is known to have waited at or after the monotonic time. */
   default boolean wasAwaitedAt(long nanos) {
     return true;

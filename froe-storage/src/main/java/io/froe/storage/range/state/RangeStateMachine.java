@@ -17,13 +17,14 @@ import io.froe.storage.token.TokenTable;
 import io.froe.storage.token.WriteToken;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The only owner of a range's lock and of the state that it guards. Each method is one atomic
- * transition, which neither blocks nor reads a row. Reads and heartbeats take no lock: they use
- * what the transitions publish in {@link RangeCore}.
+ * transition, which neither blocks nor reads a row. Heartbeats and nearly all reads take no lock:
+ * they use what the transitions publish in {@link RangeCore}.
  *
  * <p>Invariant: every edit up to {@code lastCounter} is in the log's buffer, the layers and the
  * token table. The order in the log is therefore the order that reads see.
@@ -41,6 +42,7 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
   private final RangeCore core;
   private final RangeContext context;
   private final Object lock = new Object();
+  private final EditExpiries expiries = new EditExpiries();
 
   @GuardedBy("lock")
   private final RangeLayers layers;
@@ -127,7 +129,7 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
       if (workspace.schemaVersion != core.getSchema().getVersion()) {
         return WriteOutcome.NOT_OWNED;
       }
-      if (!workspace.condition.allowsCommit()) {
+      if (!prepareCommit(workspace.condition)) {
         return WriteOutcome.EXPIRED;
       }
       if (!writeOrder.admitWrite(row, workspace.condition)) {
@@ -149,7 +151,7 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
       if (interval.isEmpty()) {
         return false;
       }
-      if (!condition.allowsCommit()) {
+      if (!prepareCommit(condition)) {
         throw new RangeUnavailableException(core, WriteOutcome.EXPIRED);
       }
       checkAdmitted(WriteOrder.ALL_ROWS, condition);
@@ -229,7 +231,7 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
         return earlierResult;
       }
       core.checkSchemaVersion(workspace.schemaVersion);
-      if (!workspace.condition.allowsCommit()) {
+      if (!prepareCommit(workspace.condition)) {
         throw new RangeUnavailableException(core, WriteOutcome.EXPIRED);
       }
       if (edit.getMutationCount() > 0) {
@@ -241,7 +243,7 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
       writeOrder.addWrite(
           WriteOrder.hashRow(edit.getBuffer(), edit.getRowOffset(), transaction.rowKey.size()),
           workspace.condition);
-      if (edit.getMutationCount() == 0 && transaction.token == null) {
+      if (edit.getMutationCount() == 0 && !edit.hasToken()) {
         dependOnAppliedEdits(workspace);
         return result;
       }
@@ -257,6 +259,28 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
   public boolean mayHaveDeleted(ByteString rowKey) {
     synchronized (lock) {
       return tokens.mayHaveDeleted(rowKey);
+    }
+  }
+
+  /**
+   * Returns what a read must wait for, because the caller of an applied edit may have got a timeout
+   * before the edit became visible; otherwise null.
+   */
+  public @Nullable EditWorkspace findExpiredEdits() {
+    long nowNanos = context.getEnvironment().getMonotonicNanos();
+    if (!expiries.mayHaveExpired(nowNanos)) {
+      return null;
+    }
+    synchronized (lock) {
+      long visibleCounter = core.getVisibleCounter();
+      // A refused edit leaves its expiry at the next counter.
+      expiries.removeVisibleEdits(visibleCounter == lastCounter ? Long.MAX_VALUE : visibleCounter);
+      if (!expiries.mayHaveExpired(nowNanos)) {
+        return null;
+      }
+      EditWorkspace workspace = new EditWorkspace();
+      workspace.setLastEdit(lastCounter, lastLogPosition);
+      return workspace;
     }
   }
 
@@ -463,6 +487,16 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
       dependOnAppliedEdits(workspace);
     }
     return result;
+  }
+
+  /** Returns whether the edit may commit. Records its expiry first, for reads without the lock. */
+  @GuardedBy("lock")
+  private boolean prepareCommit(CommitCondition condition) {
+    OptionalLong expiryNanos = condition.findExpiryNanos();
+    if (expiryNanos.isPresent()) {
+      expiries.addEdit(lastCounter + 1, expiryNanos.getAsLong(), core.getVisibleCounter());
+    }
+    return condition.allowsCommit();
   }
 
   @GuardedBy("lock")

@@ -19,6 +19,7 @@ import io.froe.storage.token.WriteToken;
 import io.froe.storage.wal.write.LogWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,12 @@ public final class RangeWriter {
     }
     core.getContext().getEnvironment().reachProbe("range.gc-rule-change");
     return awaitVisible(workspace);
+  }
+
+  /** See {@link RangeStateMachine#findExpiredEdits}. */
+  public @Nullable Supplier<CompletableFuture<Void>> findReadBarrier() {
+    EditWorkspace workspace = stateMachine.findExpiredEdits();
+    return workspace == null ? null : () -> awaitVisible(workspace);
   }
 
   /** Returns a future that completes when the workspace's last write may be acknowledged. */

@@ -1,0 +1,166 @@
+package io.froe.testing.simulation;
+
+import static io.froe.testing.simulation.AgedTable.FAMILY;
+import static io.froe.testing.simulation.AgedTable.NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.bigtable.v2.Column;
+import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.Row;
+import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
+import io.froe.client.status.EntryListener;
+import io.froe.simulation.NetworkFault;
+import io.froe.testing.history.ForwardedAccess;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One batch has many entries for each of its rows, which server-0 owns. */
+final class BatchOrderTest {
+  private static final String DIRECT = "froe-client";
+  private static final int ROW_COUNT = 3;
+  private static final int UPDATE_COUNT = 3000;
+
+  enum Fault {
+    NONE,
+    LOST_REQUEST,
+    LOST_RESPONSE,
+    CRASH,
+    MOVE
+  }
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.createBuilder(1)
+          .putSetting("balancer.enabled", "false")
+          .putSetting("server.memory", "1GB")
+          .putSetting("client.batch-size", "64KB")
+          .startCluster();
+  private final AgedTable table = new AgedTable(cluster);
+  private final Map<Integer, Code> failuresByIndex = new TreeMap<>();
+
+  @BeforeEach
+  void createTable() throws IOException {
+    table.createWithRows(Duration.ofHours(1));
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "server-0, NONE",
+    "server-1, NONE",
+    "server-1, LOST_RESPONSE",
+    "server-1, CRASH",
+    "server-0, MOVE",
+    "froe-client, LOST_REQUEST",
+    "froe-client, CRASH"
+  })
+  void appliesEntriesOfEachRowInOrder(String endpoint, Fault fault) throws IOException {
+    if (fault == Fault.LOST_REQUEST || fault == Fault.LOST_RESPONSE) {
+      cluster
+          .getNetwork()
+          .injectFault(
+              "/WriteRows",
+              fault == Fault.LOST_REQUEST ? NetworkFault.DROP_REQUEST : NetworkFault.DROP_RESPONSE);
+    }
+    CompletableFuture<Void> call = startBatch(endpoint, createBatch());
+    cluster.getSimulation().runFor(Duration.ofMillis(2));
+    assertThat(call).isNotDone();
+    if (fault == Fault.CRASH) {
+      cluster.getProcess("server-0").crash();
+    } else if (fault == Fault.MOVE) {
+      table.moveRange("a", "server-2");
+    }
+    cluster.getSimulation().await(call);
+
+    assertThat(failuresByIndex).isEmpty();
+    assertOrderedRows();
+  }
+
+  @Test
+  void appliesEntriesBehindAnInvalidOne() throws IOException {
+    MutateRowsRequest.Builder batch = createBatch();
+    batch.addEntries(0, batch.getEntries(0));
+    batch.getEntriesBuilder(0).getMutationsBuilder(0).getSetCellBuilder().setFamilyName("missing");
+    cluster.getSimulation().await(startBatch("server-1", batch));
+
+    assertThat(failuresByIndex).isEqualTo(Map.of(0, Code.NOT_FOUND));
+    assertOrderedRows();
+  }
+
+  @Test
+  void failsEachEntryForAMissingTable() throws IOException {
+    cluster
+        .getSimulation()
+        .await(startBatch(DIRECT, createBatch().setTableName(NAME + "-missing")));
+
+    assertThat(failuresByIndex.values())
+        .hasSize(ROW_COUNT * UPDATE_COUNT)
+        .containsOnly(Code.NOT_FOUND);
+  }
+
+  /** Each entry writes "old" to one column, and "new" to the column of its predecessor. */
+  private MutateRowsRequest.Builder createBatch() {
+    MutateRowsRequest.Builder batch = MutateRowsRequest.newBuilder().setTableName(NAME);
+    for (int index = 0; index < ROW_COUNT * UPDATE_COUNT; index++) {
+      MutateRowsRequest.Entry.Builder entry =
+          batch.addEntriesBuilder().setRowKey(ByteString.copyFromUtf8("b" + index % ROW_COUNT));
+      for (int offset = 0; offset < 2; offset++) {
+        entry
+            .addMutationsBuilder()
+            .getSetCellBuilder()
+            .setFamilyName(FAMILY)
+            .setColumnQualifier(ByteString.copyFromUtf8("q" + (index / ROW_COUNT + offset)))
+            .setTimestampMicros(cluster.getSimulation().getWallMicros() / 1000 * 1000)
+            .setValue(ByteString.copyFromUtf8(offset == 0 ? "new" : "old"));
+      }
+    }
+    return batch;
+  }
+
+  private CompletableFuture<Void> startBatch(String endpoint, MutateRowsRequest.Builder batch) {
+    EntryListener listener =
+        (index, status) -> {
+          if (status.getCode() != Code.OK_VALUE) {
+            failuresByIndex.put(index, Code.forNumber(status.getCode()));
+          }
+        };
+    return endpoint.equals(DIRECT)
+        ? cluster.getClient().mutateRows(batch.build(), listener)
+        : new ForwardedAccess(
+                cluster.getClientTransport(),
+                SimulatedCluster.getEndpoint(endpoint),
+                Duration.ofSeconds(30))
+            .mutateRows(batch.build(), listener);
+  }
+
+  private void assertOrderedRows() throws IOException {
+    ReadRowsRequest.Builder request = ReadRowsRequest.newBuilder().setTableName(NAME);
+    for (int index = 0; index < ROW_COUNT; index++) {
+      request.getRowsBuilder().addRowKeys(ByteString.copyFromUtf8("b" + index));
+    }
+    List<Row> rows = cluster.getSimulation().await(cluster.getClient().readRows(request.build()));
+    assertThat(rows.size()).isEqualTo(ROW_COUNT);
+    for (Row row : rows) {
+      List<Column> columns = row.getFamilies(0).getColumnsList();
+      assertThat(
+              columns.stream()
+                  .filter(column -> column.getCells(0).getValue().toStringUtf8().equals("new"))
+                  .count())
+          .isEqualTo(UPDATE_COUNT);
+    }
+  }
+}
