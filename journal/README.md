@@ -102,6 +102,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Disk loss tests](disk-loss-tests.md) | Two disks are lost at any instant; earlier tests had missed five ways to lose writes |
 | [Fuzzing](parser-fuzzing.md) | Mutations under valid checksums, with a bound on allocation |
 | [Independent check](independent-check.md) | A separate recorder and checker; it found losses under wrong clocks and in a seal |
+| [Review of changed tests](review-of-changed-tests.md) | Which of the tests that were changed after a failure hid a defect |
 | [Separate machines](separate-machine-faults.md) | Real power losses found faults that killed processes do not |
 | [The verdict and the alerts](verdict-and-alerts.md) | The elected coordinator derives one verdict, without waiting for HDFS |
 | [Data of earlier releases](release-data-sets.md) | The archive has whole HDFS disks, so that open logs stay open |
