@@ -7,7 +7,9 @@ import com.google.bigtable.v2.Idempotency;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.MutateRowsResponse;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.MapMaker;
+import com.google.common.collect.Multiset;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.Timestamp;
@@ -24,13 +26,13 @@ import io.grpc.MethodDescriptor;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -118,21 +120,16 @@ public final class IdempotencyTokenInterceptor implements ClientInterceptor {
     }
 
     synchronized MutateRowsRequest addTokens(MutateRowsRequest request) {
-      Map<HashCode, Deque<Integer>> tokensByHash = new HashMap<>();
-      for (int token = 0; token < entryHashes.size(); token++) {
-        Deque<Integer> tokens =
-            tokensByHash.computeIfAbsent(entryHashes.get(token), hash -> new ArrayDeque<>(1));
-        if (isAcknowledgedByToken.get(token)) {
-          tokens.addLast(token);
-        } else {
-          tokens.addFirst(token);
-        }
-      }
+      List<HashCode> hashes =
+          request.getEntriesList().stream()
+              .map(entry -> Hashing.murmur3_128().hashBytes(entry.toByteArray()))
+              .toList();
+      Map<HashCode, Queue<Integer>> tokensByHash = selectEarlierTokens(hashes);
       attemptTokens.clear();
       MutateRowsRequest.Builder result = request.toBuilder().clearEntries();
       for (MutateRowsRequest.Entry entry : request.getEntriesList()) {
-        HashCode hash = Hashing.murmur3_128().hashBytes(entry.toByteArray());
-        Deque<Integer> earlierTokens = tokensByHash.get(hash);
+        HashCode hash = hashes.get(attemptTokens.size());
+        Queue<Integer> earlierTokens = tokensByHash.get(hash);
         int token = entryHashes.size();
         if (earlierTokens == null || earlierTokens.isEmpty()) {
           entryHashes.add(hash);
@@ -146,6 +143,21 @@ public final class IdempotencyTokenInterceptor implements ClientInterceptor {
                 : entry.toBuilder().setIdempotency(createIdempotency(token)).build());
       }
       return result.build();
+    }
+
+    /** Returns the tokens of the retried entries. Those of equal entries keep their order. */
+    private Map<HashCode, Queue<Integer>> selectEarlierTokens(List<HashCode> hashes) {
+      Multiset<HashCode> remainingHashes = HashMultiset.create(hashes);
+      Map<HashCode, Queue<Integer>> tokensByHash = new HashMap<>();
+      for (boolean isAcknowledged : List.of(false, true)) {
+        for (int token = 0; token < entryHashes.size(); token++) {
+          HashCode hash = entryHashes.get(token);
+          if (isAcknowledgedByToken.get(token) == isAcknowledged && remainingHashes.remove(hash)) {
+            tokensByHash.computeIfAbsent(hash, unused -> new PriorityQueue<>(1)).add(token);
+          }
+        }
+      }
+      return tokensByHash;
     }
 
     synchronized void recordResponse(MutateRowsResponse response) {

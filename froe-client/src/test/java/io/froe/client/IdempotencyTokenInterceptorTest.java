@@ -36,10 +36,10 @@ final class IdempotencyTokenInterceptorTest {
   @Test
   void retryOfWholeRequestKeepsAllTokens() {
     Object operation = new Object();
-    List<ByteString> first = sendAttempt(operation, List.of("a", "a"), List.of(0));
+    List<ByteString> first = sendAttempt(operation, List.of("a", "a", "a"), List.of(0));
 
-    assertThat(sendAttempt(operation, List.of("a", "a"), List.of()))
-        .containsExactlyInAnyOrderElementsOf(first);
+    assertThat(sendAttempt(operation, List.of("a", "a", "a"), List.of()))
+        .containsExactlyElementsOf(first);
   }
 
   /** Returns the tokens that reach the network. */
