@@ -12,6 +12,6 @@ One piece of evidence is sound, and now exists. When a pipeline ends, each DataN
 
 Other evidence was rejected. The writer, its standby and the coordinator know the length in memory only, and lose it in the same power loss. A counter published after the replica's last append proves nothing, because more appends can follow the image and precede the next counter. A synchronous record on a fourth machine would be sound, but every sync would wait for four disks.
 
-**Test.** `waitsForTheIntactReplicaBesideTwoRolledBackRebootedOnes` in `ReplicaLossTest` and `LoneReplicaIT`, and `ReplicaFenceIT.keepsTheNotedLengthOfAnEndedPipelineThroughAReboot`. In the model, `mutant/fence_two_rebooted_replicas` loses a write under the old rule, and `large/fence_two_old_replicas` passes under the new one.
+**Test.** `waitsForTheIntactReplicaBesideTwoRolledBackRebootedOnes` in `ReplicaLossTest` and `LoneReplicaIT`, `LoneReplicaIT.sealsFromOneRebootedReplicaWhosePipelineHadEnded`, and `ReplicaFenceIT.keepsTheNotedLengthOfAnEndedPipelineThroughAReboot`. In the model, `mutant/fence_two_rebooted_replicas` loses a write under the old rule, and `large/fence_two_old_replicas` passes under the new one.
 
 **Cost.** Availability: after a power loss from which one DataNode does not return, the logs that were open on it wait for it or for the operator. They were sealed after 6 s. If the catalog's log is among them, the whole cluster waits. Reasoned: one small fsync for each failed pipeline. No format changes.

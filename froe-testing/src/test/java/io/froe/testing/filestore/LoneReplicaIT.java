@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.cli.cluster.Node;
 import io.froe.hdfs.HdfsDaemonSettings;
+import io.froe.hdfs.datanode.LengthRecordFile;
 import io.froe.hdfs.datanode.LengthRecordFile.LengthRecord;
 import io.froe.protocol.SealedLog;
+import io.froe.runtime.process.Polling;
 import io.froe.testing.filestore.HdfsFixture.CountingLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -97,10 +99,25 @@ class LoneReplicaIT {
 
   @Test
   void sealsFromOneRestartedReplicaThatHasItsSyncedLength() throws IOException {
-    hdfs.killNodes(nodes);
+    hdfs.killNodesSimultaneously(nodes);
     hdfs.cluster.destroyNode(nodes.get(1).name());
     hdfs.cluster.destroyNode(nodes.get(2).name());
     hdfs.startNodes(nodes.subList(0, 2));
+
+    log.assertRecovered(log.startSeal());
+  }
+
+  @Test
+  void sealsFromOneRebootedReplicaWhosePipelineHadEnded() throws IOException {
+    hdfs.killNodesSimultaneously(nodes.subList(0, 2));
+    LengthRecordFile recordFile = hdfs.getRecordFile(nodes.get(2), path);
+    Polling.waitUntil(
+        "the record is final",
+        HdfsFixture.TIMEOUT,
+        () -> recordFile.findRecord().filter(LengthRecord::isFinal).isPresent());
+    rebootDataNodes();
+    hdfs.cluster.destroyNode(nodes.get(1).name());
+    hdfs.startNodes(nodes.subList(1, 3));
 
     log.assertRecovered(log.startSeal());
   }
