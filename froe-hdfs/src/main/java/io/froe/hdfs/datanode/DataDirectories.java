@@ -42,7 +42,7 @@ public record DataDirectories(List<Path> paths, boolean hasFailedVolume) {
     int maxFailedCount =
         toleratedCount == DataNode.MAX_VOLUME_FAILURE_TOLERATED_LIMIT
             ? locations.length - 1
-            : toleratedCount;
+            : Math.min(toleratedCount, locations.length - 1);
     int failedCount = 0;
     Map<String, Path> pathsByLocation = new LinkedHashMap<>();
     for (String location : locations) {
@@ -79,7 +79,13 @@ public record DataDirectories(List<Path> paths, boolean hasFailedVolume) {
         NetUtils.createSocketAddr(configuration.get(DFS_DATANODE_IPC_ADDRESS_KEY));
     boolean hasChangedAddress = false;
     for (Path path : paths) {
-      hasChangedAddress |= addAddress(path, address) > 1;
+      try {
+        hasChangedAddress |= addAddress(path, address) > 1;
+      } catch (IOException e) {
+        logger.warn(
+            "Cannot record the address in dataDirectory={}, so it counts as changed", path, e);
+        hasChangedAddress = true;
+      }
     }
     return hasChangedAddress;
   }
