@@ -6,8 +6,8 @@
 
 **Cause.** From the logs: in the failover, a healthy JournalNode tried for 60 s to download a segment from that host, and answered nothing meanwhile. The restarted NameNode on the faulty host then became active, and nobody could connect to it.
 
-**Fix.** That download times out after 6 s, and a NameNode's connection for a segment after 2 s. A standby that cannot connect to its peer asks up to 16 DataNodes for how long they have failed to publish their disk counters. It takes over if three quarters say 10 s. Its own timeouts are [no such evidence](bug-namenodes-replace-each-other.md).
+**Fix.** That download times out after 6 s, and a NameNode's connection for a segment after 2 s. A standby that cannot connect to its peer takes over if [clearly more DataNodes reach it](bug-rack-link-keeps-unusable-namenode.md). Its own timeouts are [no such evidence](bug-namenodes-replace-each-other.md).
 
 **Test.** `JournalServerTest` and `HdfsMetadataFaultsIT.replacesAnUnreachableNameNodeThatServesNoDataNode`.
 
-**Cost.** A JournalNode that sends nothing for 6 s fails the download, which can end the NameNode that is becoming active. A ping has one more field.
+**Cost.** A JournalNode that sends nothing for 6 s fails the download, which can end the NameNode that is becoming active.

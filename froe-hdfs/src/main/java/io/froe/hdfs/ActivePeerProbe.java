@@ -9,14 +9,11 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.hdfs.journalnode.JournalNodeClient;
-import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.process.DaemonThreads;
-import io.froe.storage.filestore.DataNodeClient;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,7 +21,6 @@ import java.util.function.Consumer;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.ha.HAServiceProtocol.HAServiceState;
 import org.apache.hadoop.hdfs.NameNodeProxies;
-import org.apache.hadoop.hdfs.client.impl.DfsClientConf;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
@@ -45,8 +41,6 @@ final class ActivePeerProbe implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ActivePeerProbe.class);
   private static final String MISSING_PATH = "/froe-missing-path";
   private static final long MIN_INTERVAL_MILLIS = 1000;
-  private static final int MAX_WITNESS_COUNT = 16;
-  private static final Duration MAX_COUNTER_STALL = Duration.ofSeconds(10);
   private static final int REQUIRED_SAMPLE_COUNT = 6;
 
   /** A transition to active may lock the namespace for this long. */
@@ -54,6 +48,7 @@ final class ActivePeerProbe implements AutoCloseable {
 
   private final Configuration configuration;
   private final NameNode nameNode;
+  private final HeartbeatComparison heartbeats;
   private final String peerAddress;
 
   /** Whether the peer's edits also wait for its own disk. */
@@ -70,6 +65,7 @@ final class ActivePeerProbe implements AutoCloseable {
   ActivePeerProbe(
       Configuration configuration,
       NameNode nameNode,
+      HeartbeatComparison heartbeats,
       String peerAddress,
       boolean hasLocalEdits,
       Duration callTimeout,
@@ -77,6 +73,7 @@ final class ActivePeerProbe implements AutoCloseable {
     this.configuration = new Configuration(configuration);
     this.configuration.setLong("ipc.client.rpc-timeout.ms", callTimeout.toMillis());
     this.nameNode = nameNode;
+    this.heartbeats = heartbeats;
     this.peerAddress = peerAddress;
     this.hasLocalEdits = hasLocalEdits;
     this.journalNodes = journalNodes;
@@ -123,10 +120,10 @@ final class ActivePeerProbe implements AutoCloseable {
             : Optional.of("it gets no heartbeats from the DataNodes that reach this one");
       }
     } catch (IOException | RuntimeException e) {
-      if (e instanceof ConnectTimeoutException && !wasPeerActive && lacksActiveNameNode()) {
-        return Optional.of("neither this NameNode nor the DataNodes can connect to it");
+      if (heartbeats.isPeerCutOff()) {
+        return Optional.of("it does not answer, and reports too few DataNodes to the JournalNodes");
       }
-      if (indicatesHang(e, wasPeerActive)) {
+      if (indicatesHang(e, wasPeerActive && heartbeats.canServeWrites())) {
         return wasPeerActive
                 || hangTimer.hasExpired(nameNode.getFSImage().getLastAppliedOrWrittenTxId())
             ? Optional.of("it hangs: " + e.getMessage())
@@ -158,36 +155,9 @@ final class ActivePeerProbe implements AutoCloseable {
         // A "not found" waits for a sync of the edit log, which holds no lock that the others need.
         peer.getFileInfo(MISSING_PATH);
       }
-      return isActive
-          && ownCount >= FileStore.REPLICA_COUNT
-          && (peerCount < FileStore.REPLICA_COUNT || ownCount > 2 * peerCount);
+      return isActive && HeartbeatComparison.isMoreReachable(ownCount, peerCount);
     } finally {
       RPC.stopProxy(peer);
-    }
-  }
-
-  /** Returns whether most of a sample of this NameNode's DataNodes reach no active NameNode. */
-  private boolean lacksActiveNameNode() {
-    try (DataNodeClient client =
-        new DataNodeClient(new DfsClientConf(configuration), configuration)) {
-      List<DatanodeInfo> nodes =
-          Arrays.asList(nameNode.getRpcServer().getDatanodeReport(DatanodeReportType.LIVE));
-      Collections.shuffle(nodes);
-      List<DatanodeInfo> sample = nodes.subList(0, Math.min(nodes.size(), MAX_WITNESS_COUNT));
-      long stalledCount = sample.stream().filter(node -> hasStalledCounter(client, node)).count();
-      // Across a partition of two racks, about half of them reach the peer.
-      return stalledCount >= FileStore.REPLICA_COUNT && 4 * stalledCount >= 3L * sample.size();
-    } catch (IOException e) {
-      logger.debug("Cannot list the DataNodes", e);
-      return false;
-    }
-  }
-
-  private static boolean hasStalledCounter(DataNodeClient client, DatanodeInfo node) {
-    try {
-      return client.requestDiskStatus(node).getCounterStallNanos() >= MAX_COUNTER_STALL.toNanos();
-    } catch (IOException e) {
-      return false;
     }
   }
 

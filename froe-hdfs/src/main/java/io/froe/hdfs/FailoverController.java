@@ -3,6 +3,7 @@ package io.froe.hdfs;
 import com.google.common.base.Joiner;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.hdfs.journalnode.JournalNodeClient;
 import io.froe.hdfs.namenode.GuardedNameNode;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
@@ -61,6 +62,7 @@ final class FailoverController {
   private final Settings settings;
   private final Configuration configuration;
   private final GuardedNameNode nameNode;
+  private final HeartbeatComparison heartbeats;
   private final int timeoutMillis;
   private final String electionPath;
   private final CuratorFramework client;
@@ -69,6 +71,7 @@ final class FailoverController {
     this.settings = settings;
     this.configuration = configuration;
     this.nameNode = nameNode;
+    heartbeats = new HeartbeatComparison(nameNode);
     electionPath =
         ZKPaths.makePath(
             configuration.get("ha.zookeeper.parent-znode"),
@@ -115,6 +118,9 @@ final class FailoverController {
   /** Starts the supervisor's thread, and returns at once. */
   void startSupervisor() {
     client.start();
+    JournalNodeClient.createClients(
+            settings.get(HdfsDaemonSettings.JOURNAL_ENDPOINTS), configuration)
+        .forEach(heartbeats::startExchanging);
     DaemonThreads.startThread("froe-failover-supervisor", this::superviseControllers);
   }
 
@@ -152,7 +158,7 @@ final class FailoverController {
     Thread controller =
         DaemonThreads.startThread("froe-failover-controller", () -> runController(election));
     PeerFailover failover =
-        new PeerFailover(settings, configuration, nameNode, controller::interrupt);
+        new PeerFailover(settings, configuration, nameNode, heartbeats, controller::interrupt);
     try (failover) {
       int disconnectedCount = 0;
       while (controller.isAlive()

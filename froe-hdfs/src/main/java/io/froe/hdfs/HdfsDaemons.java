@@ -244,12 +244,11 @@ public final class HdfsDaemons {
     awaitPeers("NameNodes", nameNodes, Ports::isListening, 1);
     configureAccess("datanode", configuration.get("dfs.datanode.hostname"));
     DataDirectories blockDirectories = DataDirectories.openDirectories(configuration);
-    List<DiskRollbackGuard> guards =
-        DiskRollbackGuard.protectDirectories(settings, blockDirectories.paths());
+    DiskRollbackGuard.protectDirectories(settings, blockDirectories.paths());
     new MetadataSyncer(blockDirectories.paths()).startSyncing();
     DataNode dataNode = DataNode.instantiateDataNode(new String[0], configuration);
     if (FsDatasetSpi.Factory.getFactory(configuration) instanceof GuardedDatasetFactory) {
-      DataNodeExtensionService.registerService(dataNode, blockDirectories, guards, getNodeUsers());
+      DataNodeExtensionService.registerService(dataNode, blockDirectories, getNodeUsers());
     }
     dataNode.runDatanodeDaemon();
     while (dataNode.isDatanodeUp()) {

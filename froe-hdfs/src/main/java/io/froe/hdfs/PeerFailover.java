@@ -25,6 +25,7 @@ final class PeerFailover implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(PeerFailover.class);
 
   private final GuardedNameNode nameNode;
+  private final HeartbeatComparison heartbeats;
   private final Runnable electionStopper;
   private final @Nullable LeaderMonitor monitor;
   private final @Nullable ActivePeerProbe probe;
@@ -35,7 +36,9 @@ final class PeerFailover implements AutoCloseable {
       Settings settings,
       Configuration configuration,
       GuardedNameNode nameNode,
+      HeartbeatComparison heartbeats,
       Runnable electionStopper) {
+    this.heartbeats = heartbeats;
     this.nameNode = nameNode;
     this.electionStopper = electionStopper;
     List<HostAndPort> peers =
@@ -57,6 +60,7 @@ final class PeerFailover implements AutoCloseable {
         new ActivePeerProbe(
             configuration,
             nameNode,
+            heartbeats,
             peer.toString(),
             settings.get(HdfsDaemonSettings.JOURNAL_ENDPOINTS).stream()
                 .noneMatch(node -> node.getHost().equals(peer.getHost())),
@@ -79,7 +83,10 @@ final class PeerFailover implements AutoCloseable {
   }
 
   private synchronized void checkPeer(LeaderMonitor peer) {
-    peer.findFault().ifPresent(this::replacePeer);
+    // The peer may serve on the other side of a partition. If it has failed, ZooKeeper replaces it.
+    if (!peer.isHostSilent() || heartbeats.canServeWrites()) {
+      peer.findFault().ifPresent(this::replacePeer);
+    }
   }
 
   private synchronized void replacePeer(String fault) {

@@ -30,6 +30,16 @@ class ActivePeerProbeTest {
     assertThat(timer.hasExpired(100)).isTrue();
   }
 
+  @Test
+  void prefersAtMostOneOfTwoNameNodes() {
+    assertThat(HeartbeatComparison.isMoreReachable(3, 2)).isTrue();
+    for (int ownCount = 0; ownCount < 20; ownCount++) {
+      for (int peerCount = ownCount; peerCount < 20; peerCount++) {
+        assertThat(HeartbeatComparison.isMoreReachable(ownCount, peerCount)).isFalse();
+      }
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void suspectsAnUnreachablePeerOnlyAfterItHasAnswered(boolean wasPeerActive) {

@@ -10,9 +10,7 @@ import io.froe.protocol.ReplicaId;
 import io.froe.protocol.ReplicaLengths;
 import io.froe.protocol.VerifyPartRequest;
 import io.froe.storage.filestore.DataNodeExtensionProtocol;
-import io.froe.storage.filestore.DiskRollbackGuard;
 import java.io.IOException;
-import java.util.List;
 import java.util.Set;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
@@ -25,12 +23,9 @@ public final class DataNodeExtensionService {
   private final DataNode dataNode;
   private final DataDirectories directories;
   private final boolean hasChangedAddress;
-  private final List<DiskRollbackGuard> guards;
 
-  private DataNodeExtensionService(
-      DataNode dataNode, DataDirectories directories, List<DiskRollbackGuard> guards)
+  private DataNodeExtensionService(DataNode dataNode, DataDirectories directories)
       throws IOException {
-    this.guards = guards;
     this.dataNode = dataNode;
     this.directories = directories;
     hasChangedAddress = directories.recordAddress(dataNode.getConf());
@@ -42,14 +37,9 @@ public final class DataNodeExtensionService {
    * @param allowedUsers the short names of the Kerberos principals that may call it
    */
   public static void registerService(
-      DataNode dataNode,
-      DataDirectories directories,
-      List<DiskRollbackGuard> guards,
-      Set<String> allowedUsers)
-      throws IOException {
+      DataNode dataNode, DataDirectories directories, Set<String> allowedUsers) throws IOException {
     new ExtensionService(
-            allowedUsers,
-            new DataNodeExtensionService(dataNode, directories, guards).createHandlers())
+            allowedUsers, new DataNodeExtensionService(dataNode, directories).createHandlers())
         .registerProtocol(
             dataNode.getConf(),
             dataNode.ipcServer,
@@ -71,8 +61,6 @@ public final class DataNodeExtensionService {
         request ->
             DiskStatus.newBuilder()
                 .setSyncDelayNanos(getDataset().getDelayMonitor().getDelayNanos())
-                .setCounterStallNanos(
-                    guards.stream().mapToLong(DiskRollbackGuard::getStallNanos).min().orElse(0))
                 .build());
   }
 

@@ -3,6 +3,7 @@ package io.froe.hdfs.journalnode;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
+import io.froe.protocol.HeartbeatCount;
 import io.froe.protocol.JournalChunkRequest;
 import io.froe.protocol.JournalSegment;
 import io.froe.protocol.JournalState;
@@ -74,6 +75,17 @@ public final class JournalNodeClient implements JournalSource {
   @Override
   public String toString() {
     return endpoint.toString();
+  }
+
+  /** Returns the default instance if the JournalNode does not answer, or knows no active peer. */
+  public HeartbeatCount exchangeCounts(HeartbeatCount ownCount) {
+    BytesValue bytes = BytesValue.of(UnsafeByteOperations.unsafeWrap(ownCount.toByteArray()));
+    try {
+      return HeartbeatCount.parseFrom(callNode(proxy -> proxy.exchangeCounts(null, bytes)));
+    } catch (IOException e) {
+      logger.debug("journalNode={} relays no count", endpoint, e);
+      return HeartbeatCount.getDefaultInstance();
+    }
   }
 
   void reportWriter(WriterReport report) throws IOException {

@@ -26,6 +26,10 @@ public interface JournalNodeExtensionProtocol {
   BytesValue reportWriter(@Nullable RpcController controller, BytesValue request)
       throws ServiceException;
 
+  /** Stores a NameNode's {@code HeartbeatCount}, and returns a recent one of an active peer. */
+  BytesValue exchangeCounts(@Nullable RpcController controller, BytesValue request)
+      throws ServiceException;
+
   /** Returns the {@code BytesValue} for a {@code JournalChunkRequest}. */
   BytesValue readChunk(@Nullable RpcController controller, BytesValue request)
       throws ServiceException;

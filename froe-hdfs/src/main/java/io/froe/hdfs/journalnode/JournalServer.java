@@ -5,11 +5,14 @@ import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_QJOURNAL_WRITE_TXNS_TIMEO
 import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_QJOURNAL_WRITE_TXNS_TIMEOUT_KEY;
 
 import com.google.common.base.Ticker;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import io.froe.hdfs.extension.ExtensionService;
+import io.froe.protocol.HeartbeatCount;
 import io.froe.protocol.JournalChunkRequest;
 import io.froe.protocol.JournalState;
 import io.froe.protocol.WriterReport;
@@ -41,6 +44,8 @@ public final class JournalServer {
 
   private final GatedJournalNode node = new GatedJournalNode();
   private final String processId = UUID.randomUUID().toString();
+  private final Cache<String, HeartbeatCount> countsByNameNodeId =
+      CacheBuilder.newBuilder().maximumSize(16).expireAfterWrite(Duration.ofSeconds(3)).build();
   private final String journalId;
   private final JournalDirectory directory;
   private final JournalNote note;
@@ -86,10 +91,16 @@ public final class JournalServer {
     new ExtensionService(
             allowedUsers,
             ImmutableMap.of(
-                "getStatus", request -> getStatus(),
-                "readState", request -> readState(),
-                "reportWriter", request -> acceptReport(WriterReport.parseFrom(request)),
-                "readChunk", request -> readChunk(JournalChunkRequest.parseFrom(request))))
+                "getStatus",
+                request -> getStatus(),
+                "readState",
+                request -> readState(),
+                "exchangeCounts",
+                request -> exchangeCounts(HeartbeatCount.parseFrom(request)),
+                "reportWriter",
+                request -> acceptReport(WriterReport.parseFrom(request)),
+                "readChunk",
+                request -> readChunk(JournalChunkRequest.parseFrom(request))))
         .registerProtocol(
             node.getConf(),
             node.getIpcServer(),
@@ -138,6 +149,15 @@ public final class JournalServer {
         Thread.sleep(RETRY_DELAY_MILLIS);
       }
     }
+  }
+
+  private HeartbeatCount exchangeCounts(HeartbeatCount count) {
+    countsByNameNodeId.put(count.getNamenodeId(), count);
+    return countsByNameNodeId.asMap().values().stream()
+        .filter(
+            other -> other.getIsActive() && !other.getNamenodeId().equals(count.getNamenodeId()))
+        .findAny()
+        .orElse(HeartbeatCount.getDefaultInstance());
   }
 
   private Empty acceptReport(WriterReport report) {

@@ -110,7 +110,7 @@ public final class DataNodeClient implements Closeable {
     return Duration.ofNanos(requestDiskStatus(node).getSyncDelayNanos());
   }
 
-  public DiskStatus requestDiskStatus(DatanodeInfo node) throws IOException {
+  private DiskStatus requestDiskStatus(DatanodeInfo node) throws IOException {
     return DiskStatus.parseFrom(
         callExtension(node, proxy -> proxy.getDiskStatus(null, BytesValue.getDefaultInstance())));
   }

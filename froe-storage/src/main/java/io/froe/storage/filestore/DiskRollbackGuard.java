@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.runtime.Settings;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -14,7 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -52,7 +50,6 @@ public final class DiskRollbackGuard {
   private final DFSClient client;
   private final DataNodeDisk disk;
   private boolean isFailing;
-  private volatile OptionalLong stallStartNanos = OptionalLong.empty();
 
   private DiskRollbackGuard(DFSClient client, DataNodeDisk disk) {
     this.client = client;
@@ -63,9 +60,8 @@ public final class DiskRollbackGuard {
    * Checks and repairs {@code dataDirectories}, then advances their counters for the life of the
    * process. Blocks until the active NameNode answers. The DataNode must start afterwards.
    */
-  @CanIgnoreReturnValue
-  public static List<DiskRollbackGuard> protectDirectories(
-      Settings settings, List<Path> dataDirectories) throws IOException {
+  public static void protectDirectories(Settings settings, List<Path> dataDirectories)
+      throws IOException {
     Configuration configuration = HdfsDefaults.createClientConfiguration(settings);
     DFSClient client = new DFSClient(FileSystem.getDefaultUri(configuration), configuration);
     List<DiskRollbackGuard> guards = new ArrayList<>();
@@ -83,13 +79,6 @@ public final class DiskRollbackGuard {
     for (DiskRollbackGuard guard : guards) {
       timer.scheduleWithFixedDelay(guard::advanceCounter, 0, intervalNanos, NANOSECONDS);
     }
-    return guards;
-  }
-
-  /** Returns the time since the oldest unpublished counter was stored, or 0. Thread-safe. */
-  public long getStallNanos() {
-    long nowNanos = System.nanoTime();
-    return nowNanos - stallStartNanos.orElse(nowNanos);
   }
 
   /** The counter is corrected last, so a crash in between repeats the repair. */
@@ -129,7 +118,6 @@ public final class DiskRollbackGuard {
   private void advanceCounter() {
     try {
       disk.storeCounter(disk.getCounter() + 1);
-      stallStartNanos = OptionalLong.of(stallStartNanos.orElse(System.nanoTime()));
       try {
         publishCounter();
       } catch (FileNotFoundException e) {
@@ -137,7 +125,6 @@ public final class DiskRollbackGuard {
         publishCounter();
       }
       isFailing = false;
-      stallStartNanos = OptionalLong.empty();
     } catch (IOException | RuntimeException e) {
       if (!isFailing) {
         logger.warn("Cannot advance the counter of {}: {}", disk.getDirectory(), e.toString());

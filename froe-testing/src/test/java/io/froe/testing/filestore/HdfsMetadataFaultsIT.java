@@ -50,7 +50,6 @@ import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryUntilElapsed;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;
-import org.apache.hadoop.hdfs.protocol.HdfsConstants.SafeModeAction;
 import org.apache.hadoop.hdfs.qjournal.protocolPB.QJournalProtocolPB;
 import org.apache.hadoop.hdfs.qjournal.protocolPB.QJournalProtocolTranslatorPB;
 import org.apache.hadoop.hdfs.server.namenode.ha.proto.HAZKInfoProtos.ActiveNodeInfo;
@@ -350,18 +349,8 @@ class HdfsMetadataFaultsIT {
     List<Node> dataNodes = hdfs.cluster.getNodes(Role.DATANODE);
     Node active = hdfs.cluster.findActiveNameNode().orElseThrow();
     Node standby = nameNodes.get(1 - nameNodes.indexOf(active));
-    String prefix = "hdfs.dfs.namenode.servicerpc-address.froe.nn";
-    hdfs.killNodes(dataNodes);
     try {
-      for (Node node : dataNodes) {
-        hdfs.cluster.startNode(
-            node.name(),
-            Map.of(
-                prefix + nameNodes.indexOf(active),
-                OTHER_HOST + ":" + active.port(),
-                prefix + nameNodes.indexOf(standby),
-                standby.getEndpoint()));
-      }
+      restartDataNodesWithout(active, standby);
 
       awaitActiveNameNode(standby);
     } finally {
@@ -401,28 +390,20 @@ class HdfsMetadataFaultsIT {
     Node standby = nameNodes.get(1);
     hdfs.killNodes(nameNodes);
     try (SilentListener peer =
-            new SilentListener(InetAddresses.forString(OTHER_HOST), active.port());
-        DFSClient admin =
-            new DFSClient(
-                URI.create("hdfs://" + active.getEndpoint()),
-                HdfsDefaults.createConfiguration(hdfs.settings))) {
+        new SilentListener(InetAddresses.forString(OTHER_HOST), active.port())) {
       hdfs.cluster.startNode(active.name());
       awaitActiveNameNode(active);
+      restartDataNodesWithout(active, standby);
+
       hdfs.cluster.startNode(
           standby.name(),
           Map.of("store.namenodes", peer.getEndpoint() + "," + standby.getEndpoint()));
-      awaitStandbyController(standby);
-
-      // In safe mode, it refuses the DataNodes' disk counters.
-      Polling.waitUntil(
-          "the active NameNode is in safe mode",
-          TIMEOUT,
-          () -> catchThrowable(() -> admin.setSafeMode(SafeModeAction.SAFEMODE_ENTER)) == null);
 
       Polling.waitUntil(
           "the active NameNode exits", TIMEOUT, () -> !hdfs.cluster.isRunning(active.name()));
-      assertThat(hdfs.store.confirmDurable("/")).isTrue();
+      awaitActiveNameNode(standby);
     } finally {
+      hdfs.killNodes(hdfs.cluster.getNodes(Role.DATANODE));
       hdfs.killNodes(nameNodes);
     }
   }
@@ -541,6 +522,23 @@ class HdfsMetadataFaultsIT {
       awaitActiveNameNode(standby);
     } finally {
       hdfs.killNodes(nameNodes);
+    }
+  }
+
+  /** Their heartbeats then reach only {@code standby}. */
+  private static void restartDataNodesWithout(Node active, Node standby) throws IOException {
+    List<Node> dataNodes = hdfs.cluster.getNodes(Role.DATANODE);
+    String prefix = "hdfs.dfs.namenode.servicerpc-address.froe.nn";
+    List<Node> nameNodes = hdfs.cluster.getNodes(Role.NAMENODE);
+    hdfs.killNodes(dataNodes);
+    for (Node node : dataNodes) {
+      hdfs.cluster.startNode(
+          node.name(),
+          Map.of(
+              prefix + nameNodes.indexOf(active),
+              OTHER_HOST + ":" + active.port(),
+              prefix + nameNodes.indexOf(standby),
+              standby.getEndpoint()));
     }
   }
 
