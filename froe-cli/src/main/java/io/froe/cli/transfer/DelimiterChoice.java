@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Selects among the readings of one sample, of which each has another delimiter. */
 final class DelimiterChoice {
@@ -94,10 +95,15 @@ final class DelimiterChoice {
             && (other.hasValueInHeader() || !other.hasTextAboveNumbers()));
   }
 
-  /** Keys and lists can contain any delimiter but a tab. One before a space is punctuation. */
+  /**
+   * Keys and lists can contain any delimiter but a tab. One before a space, in an inner field, is
+   * punctuation.
+   */
   private static boolean isFieldCountDecisive(CsvTable table, CsvTable other) {
     return table.format().getDelimiterString().equals("\t")
         || (other.format().getIgnoreSurroundingSpaces()
-            && !table.header().getField(0).contains(other.format().getDelimiterString()));
+            && IntStream.of(0, table.getFieldCount() - 1)
+                .mapToObj(table.header()::getField)
+                .noneMatch(name -> name.contains(other.format().getDelimiterString())));
   }
 }

@@ -160,6 +160,7 @@ key,flow,turbidity/id,cfs,NTU/a,6,7/                       ! --data-line
           name,grade/s,A/t,1/u,2/                                    ! --data-line
           Report, May/id,t,peers/d0,31,a;b/d1,5,c;d/d2,8,e;f/        ! --delimiter
           device,x;y;z/d0,1;2;3/d1,4;5;6/                            ! --delimiter
+          device|day|hour, t/d0|8|1, 20/d1|8|2, 21/                  ! --delimiter
           device|day|hour,t/d0|8|1,20/d1|8|2,21/                     ! --delimiter
           device;day;hour,t/d0;8;1,20/d1;8;2,21/                     ! --delimiter
 """)

@@ -88,6 +88,7 @@ public final class RestoreDecisions {
                     .setPreviousRule(family.getGcRule())
                     .setSchemaVersion(table.getSchemaVersion())
                     .setFirstEpoch(catalog.nextEpoch)
+                    .setMaxDeleteTimeMicros(backup.getStartMicros())
                     // All clocks may have been ahead at the backup.
                     .setTimeMicros(
                         Math.min(

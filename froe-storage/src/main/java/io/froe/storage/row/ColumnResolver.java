@@ -134,7 +134,7 @@ final class ColumnResolver {
     for (Family.PolicyChange change : requireNonNull(family).policyChanges()) {
       if (!entry.isAfter(rangeEdits.getChangeSequence(change))) {
         // A restore ends the rule at its backup's start, which can precede the delete.
-        getHistory().addDelete(entry, change.previousPolicy(), change.timeMicros());
+        getHistory().addDelete(entry, change.previousPolicy(), change.maxDeleteTimeMicros());
         return;
       }
     }

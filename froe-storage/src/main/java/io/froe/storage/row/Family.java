@@ -23,16 +23,22 @@ public record Family(
    * A change of the GC rule.
    *
    * @param latestSequence where it takes effect in a range that has logged no entry for it
+   * @param maxDeleteTimeMicros the latest time at which a delete applies {@code previousPolicy}
    */
   public record PolicyChange(
-      GcPolicy previousPolicy, long schemaVersion, Sequence latestSequence, long timeMicros) {
+      GcPolicy previousPolicy,
+      long schemaVersion,
+      Sequence latestSequence,
+      long timeMicros,
+      long maxDeleteTimeMicros) {
 
     static PolicyChange compile(GcRuleChange change) {
       return new PolicyChange(
           GcPolicy.compile(change.getPreviousRule()),
           change.getSchemaVersion(),
           new Sequence(change.getFirstEpoch(), 0, 0),
-          change.getTimeMicros());
+          change.getTimeMicros(),
+          change.getMaxDeleteTimeMicros() == 0 ? Long.MAX_VALUE : change.getMaxDeleteTimeMicros());
     }
   }
 

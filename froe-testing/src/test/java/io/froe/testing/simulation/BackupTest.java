@@ -1,5 +1,6 @@
 package io.froe.testing.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,6 +41,7 @@ import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -49,6 +51,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BackupTest {
   private static final String INSTANCE = "projects/p/instances/i";
@@ -407,7 +410,55 @@ final class BackupTest {
   }
 
   @Test
+  void restoresNoVersionThatWasCollectedBeforeADeleteDuringACoordinatorOutage() throws IOException {
+    AgedTable aged = new AgedTable(cluster);
+    aged.createWithRows(Duration.ofDays(1));
+    Modification.Builder change = Modification.newBuilder().setId(AgedTable.FAMILY);
+    var rule = change.getUpdateBuilder().getGcRuleBuilder().getIntersectionBuilder();
+    rule.addRulesBuilder().setMaxNumVersions(1);
+    rule.addRulesBuilder().getMaxAgeBuilder().setSeconds(2);
+    simulation.await(aged.startModification(change));
+    cluster.getNodeNames().stream()
+        .filter(name -> name.startsWith("coordinator"))
+        .forEach(name -> cluster.getProcess(name).crash());
+    simulation.runFor(Duration.ofSeconds(70));
+    assertThat(aged.writeCell("server-0", "b", AgedTable.FAMILY)).isEqualTo(Status.Code.OK);
+    simulation.runFor(Duration.ofSeconds(4));
+    Mutation.Builder delete = Mutation.newBuilder();
+    delete
+        .getDeleteFromColumnBuilder()
+        .setFamilyName(AgedTable.FAMILY)
+        .getTimeRangeBuilder()
+        .setStartTimestampMicros(simulation.getWallMicros() / 1000 * 1000 - 1_000_000);
+    assertThat(aged.writeCell("server-0", "b", AgedTable.FAMILY)).isEqualTo(Status.Code.OK);
+    assertThat(aged.mutateRow("server-0", "b", delete)).isEqualTo(Status.Code.OK);
+    assertThat(aged.readPresence("server-0", "b")).contains(false);
+    cluster.startStoppedNodes();
+    cluster.getAdmin().awaitServing();
+    simulation.runFor(Duration.ofSeconds(2));
+
+    createBackup("b", AgedTable.NAME);
+    purgeTable(AgedTable.NAME);
+    restoreTable("b", "aged");
+
+    assertThat(aged.readPresence("server-1", "b")).contains(false);
+  }
+
+  @Test
   void keepsCellsThatExpireBeforeATimeRangeDeleteWhileItIsPending() throws IOException {
+    assertThat(restoreAfterALaterDelete(/* compactsRange= */ false)).contains(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-compacted-delete-expires-backup-cells.md",
+      withExceptions = AssertionError.class)
+  void keepsThoseCellsIfACompactionFollowsTheDelete() throws IOException {
+    assertThat(restoreAfterALaterDelete(/* compactsRange= */ true).orElseThrow()).isTrue();
+  }
+
+  /** Returns whether the restored table has a cell that expired while the backup was pending. */
+  private Optional<Boolean> restoreAfterALaterDelete(boolean compactsRange) throws IOException {
     AgedTable aged = new AgedTable(cluster);
     aged.createWithRows(Duration.ofSeconds(2));
     Breakpoint otherFlush = suspendFlush("server-1");
@@ -419,14 +470,22 @@ final class BackupTest {
         .getTimeRangeBuilder()
         .setEndTimestampMicros(1000);
 
-    assertThat(aged.mutateRow("server-0", "a", delete)).isEqualTo(Status.Code.OK);
+    checkState(aged.mutateRow("server-0", "a", delete) == Status.Code.OK);
     aged.moveRange("a", "server-2");
+    if (compactsRange) {
+      admin.call(
+          AdminServiceGrpc.getCompactRangesMethod(),
+          RangeSelection.newBuilder()
+              .setTable(AgedTable.NAME)
+              .setRowKey(ByteString.copyFromUtf8("a"))
+              .build());
+    }
     otherFlush.resume();
     simulation.runFor(Duration.ofSeconds(2));
     purgeTable(AgedTable.NAME);
     restoreTable("b", "aged");
 
-    assertThat(aged.readPresence("server-1", "a")).contains(true);
+    return aged.readPresence("server-1", "a");
   }
 
   private Breakpoint suspendFlush(String server) {
