@@ -121,8 +121,12 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 ## Open bugs
 
+- [The numbered retry of a batch with thousands of entries for one row times out](bug-batch-retry-times-out.md)
+- [A cancelled write of `froe-client` can erase a later write](bug-cancelled-write-follows-later-write.md)
 - [A coordinator's crash during a change holds that table or range until the takeover](bug-change-waits-for-takeover.md)
+- [A time-range delete and a compaction remove other cells from a pending backup](bug-compacted-delete-expires-backup-cells.md)
 - [A CSV export that has lost whole lines imports as complete](bug-csv-export-lacks-row-count.md)
+- [A write of the Bigtable API can appear after a read that followed its call](bug-delayed-write-follows-read.md)
 - [Five unrelated kills during one range's recovery closed it for 5 minutes](bug-five-kills-isolate-range.md)
 - [After a power loss and two lost disks, a recovery waited for an operator](bug-k29-lone-rebooted-replica.md)
 - [A change at the start of a mirror stall closed its table or range until the stall ended](bug-mirror-stall-suspends-table.md)
@@ -148,6 +152,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Under a locale that is not installed, `set` merged different keys](bug-arguments-garbled-by-locale.md)
 - [`await-replicas` ignored the files of the catalog's mirror](bug-await-replicas-ignores-mirror.md)
 - [A family drop or a stricter rule removed earlier writes from a backup that was being created](bug-backup-follows-later-schema-change.md)
+- [A backup that began while all clocks were ahead restored without unexpired cells](bug-backup-records-unconfirmed-time.md)
+- [Entries of one MutateRows call for one row were applied out of order](bug-batch-entries-reordered.md)
 - [Batches that waited for a missing table had no memory limit](bug-batches-await-missing-table.md)
 - [A finalized replica that lacked its last byte dropped an acknowledged batch](bug-block-file-lacks-last-byte.md)
 - [A cancelled DropRowRange deleted rows after a recovery](bug-cancelled-drop-row-range.md)
@@ -165,8 +171,11 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A silent DataNode could become the source of a copy while its peer was declared dead](bug-copy-from-silent-datanode.md)
 - [A local copy of the catalog did not know its cluster](bug-copy-of-another-cluster.md)
 - [Corrupt replicas were not replaced on three or four DataNodes](bug-corrupt-replicas-stay.md)
+- [The retry of a write with many cells blocked its row, or failed with `FAILED_PRECONDITION`](bug-costly-retry-blocks-row.md)
+- [A time-range delete removed other cells from a pending backup](bug-delete-expires-backup-cells.md)
 - [Deleted tables exceeded `backup.max-entries`, and then blocked every backup](bug-deleted-tables-exceed-max-entries.md)
 - [A replaced NameNode had all three replicas of acknowledged log files deleted](bug-deposed-namenode-deletes.md)
+- [DropRowRange of a distant client failed while other clients dropped unrelated prefixes](bug-distant-drop-starves.md)
 - [A ZooKeeper member that returned to a wiped ensemble served its old tree](bug-diverged-zookeeper-member.md)
 - [The documented restart of a drained server evicted it as partitioned](bug-drained-restart-evicts.md)
 - [A partly applied DropRowRange reported NOT_FOUND](bug-drop-rows-not-found-but-applied.md)
@@ -203,6 +212,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [`import` selected the wrong delimiter for a valid file](bug-import-wrong-delimiter.md)
 - [`import` stored timestamps with a zone name 1 to 10 hours wrong](bug-import-zone-abbreviation.md)
 - [An owner applied a direct batch with surplus cells or too few tokens](bug-inconsistent-direct-batch.md)
+- [The token interceptor swapped the tokens of equal entries in a retry](bug-interceptor-swaps-tokens.md)
 - [After a disk error, a JournalNode closed its ports and never exited](bug-journalnode-hangs-after-disk-error.md)
 - [Two truncated, rebooted replicas overruled a late, intact third](bug-k1-late-third-replica.md)
 - [`accept-loss` discarded logs on DataNodes that were only stopped](bug-k11-accept-loss-stopped-datanodes.md)
@@ -221,7 +231,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Concurrent reads of files with qualifiers of 16 KiB exhausted the heap](bug-long-key-index-heap.md)
 - [`--max-age 6M` meant six minutes](bug-max-age-uppercase-m.md)
 - [Under a stalled mirror, coordinators replaced each other every 20 s](bug-mirror-stall-replaces-coordinators.md)
+- [A DataNode that had once changed its address blocked the seal after a rollback](bug-moved-datanode-blocks-seal.md)
 - [A range that moved during a rule change read with the old rule](bug-moved-range-uses-old-rule.md)
+- [A link that dropped only large packets made the NameNodes replace each other](bug-mtu-fault-repeats-failovers.md)
 - [An active NameNode that was cut off from the workers was never replaced](bug-namenode-cut-off-from-workers.md)
 - [A hung disk under the active NameNode stopped the cluster](bug-namenode-disk-hang-stops-cluster.md)
 - [One broken link between the NameNode hosts undid a failover](bug-namenode-failover-undone.md)
@@ -242,6 +254,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A backup lacked the cells that expired while it was being created](bug-pending-backup-loses-expiring-cells.md)
 - [After a delete of other rows, plain puts fail with UNKNOWN at a server's death](bug-puts-fail-after-unrelated-delete.md)
 - [The classic Python client's batch failed when its server was killed after a partial response](bug-python-batch-fails-on-kill.md)
+- [A broken rack link left a NameNode with two DataNodes active](bug-rack-link-keeps-unusable-namenode.md)
 - [A partition between two racks caused no verdict](bug-rack-partition-without-verdict.md)
 - [Reads of unopened files failed in the first seconds of a NameNode outage](bug-read-during-namenode-outage.md)
 - [The overlong start key of a read became a range bound, which scans, replays and compactions could not handle](bug-read-key-becomes-split-key.md)
@@ -258,8 +271,10 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [`catalog restore` lost the writes of a range that had just been assigned](bug-restore-loses-assigned-range.md)
 - [`catalog restore` lost a confirmed family and its writes, and reported no loss](bug-restore-loses-family-unlisted.md)
 - [`catalog restore` reported `keeps_all_edits: true` although files had no replica](bug-restore-report-omits-unreadable-files.md)
+- [After a coordinator outage, a restore returned overwritten values](bug-restore-returns-overwritten-value.md)
 - [Retired servers still counted in the clock quorum](bug-retired-servers-block-cluster-time.md)
 - [One write was applied to a table and to its successor](bug-retry-into-recreated-table.md)
+- [A numbered retry restored a collected version after its GC rule was relaxed](bug-retry-restores-collected-version.md)
 - [A numbered retry can restore a value that was overwritten at the same timestamp](bug-retry-restores-overwritten-cell.md)
 - [A numbered retry restores a value that the drop of its family or table deleted](bug-retry-survives-family-drop.md)
 - [The verdict was `healthy` while a ZooKeeper member was outside the quorum](bug-returning-zookeeper-member.md)
@@ -287,8 +302,10 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A stock HDFS was a documented deployment, and could lose writes and miss the heal limit](bug-stock-hdfs.md)
 - [The JournalNodes refused the journal of a stock HDFS](bug-stock-journal-id-refused.md)
 - [`froe stress` and the fault `extreme-requests` could not start their clients](bug-stress-lacks-class-path.md)
+- [A takeover without most servers made rule changes and some deletes wait for the operator](bug-takeover-refuses-deletes.md)
 - [`bench telemetry` reported correct answers as wrong](bug-telemetry-benchmark-false-errors.md)
 - [Concurrent reads of a column with many time-range deletes exhausted the heap](bug-time-range-delete-heap.md)
+- [A write that had timed out became visible after a later read had missed it](bug-timed-out-write-follows-read.md)
 - [A token without start_time was applied again, although it was repeated 2 s before](bug-token-expires-without-start-time.md)
 - [After clocks that were ahead are corrected, writes with tokens are refused](bug-token-horizon-in-future.md)
 - [After DataNodes were replaced, `log dump` failed and `catalog restore` reported a false loss](bug-tools-ignore-prefix-copy.md)
@@ -301,7 +318,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Dropped row ranges stayed in the heap without a limit](bug-uncompacted-drops-exceed-heap.md)
 - [A deleted table with an isolated range could be neither released nor undeleted](bug-undelete-blocked-by-isolated-range.md)
 - [One compressed status query ended a server or a coordinator](bug-unguarded-parse.md)
+- [A retry got `UNKNOWN` while its first attempt could still be applied](bug-unknown-retry-precedes-attempt.md)
 - [Responses to calls that were already reset had no memory limit](bug-unread-streams-direct-memory.md)
+- [A replica with an unreadable sector was not replaced on three DataNodes](bug-unreadable-replica-stays.md)
 - [A log that could not be sealed blocked every restore and change of a table](bug-unsealed-log-blocks-table-changes.md)
 - [Several steps of recovery and flush trusted their input, or had no bound](bug-unverified-recovery-steps.md)
 - [After one large append, a range refused new writes whose tokens were within the window](bug-valid-token-refused.md)

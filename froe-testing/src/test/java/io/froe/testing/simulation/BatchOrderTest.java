@@ -1,11 +1,14 @@
 package io.froe.testing.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.froe.testing.simulation.AgedTable.FAMILY;
 import static io.froe.testing.simulation.AgedTable.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.Column;
 import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.bigtable.v2.MutateRowsResponse;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.Row;
 import com.google.protobuf.ByteString;
@@ -13,10 +16,16 @@ import com.google.rpc.Code;
 import io.froe.client.status.EntryListener;
 import io.froe.simulation.NetworkFault;
 import io.froe.testing.history.ForwardedAccess;
+import io.froe.transport.Transport;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -24,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One batch has many entries for each of its rows, which server-0 owns. */
 final class BatchOrderTest {
@@ -99,6 +109,45 @@ final class BatchOrderTest {
 
     assertThat(failuresByIndex).isEqualTo(Map.of(0, Code.NOT_FOUND));
     assertOrderedRows();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-batch-retry-times-out.md",
+      withExceptions = AssertionError.class)
+  void answersTheNumberedRetryOfManyEntriesWithinItsTimeout() throws IOException {
+    MutateRowsRequest.Builder batch =
+        MutateRowsRequest.newBuilder()
+            .setTableName(NAME)
+            .addAllEntries(createBatch().getEntriesList().subList(0, 500 * ROW_COUNT));
+    cluster.getSimulation().await(startBatch("server-1", batch));
+    checkState(failuresByIndex.isEmpty());
+    Metadata headers = new Metadata();
+    headers.put(Metadata.Key.of("bigtable-attempt", Metadata.ASCII_STRING_MARSHALLER), "1");
+    Transport transport = cluster.getClientTransport();
+    var retry =
+        transport
+            .getChannel(SimulatedCluster.getEndpoint("server-1"))
+            .newCall(
+                BigtableGrpc.getMutateRowsMethod(),
+                CallOptions.DEFAULT.withDeadline(transport.createDeadline(AgedTable.TIMEOUT)));
+    Set<Integer> codes = new HashSet<>();
+
+    retry.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onMessage(MutateRowsResponse response) {
+            response.getEntriesList().forEach(entry -> codes.add(entry.getStatus().getCode()));
+          }
+        },
+        headers);
+    retry.request(Integer.MAX_VALUE);
+    retry.sendMessage(batch.build());
+    retry.halfClose();
+    cluster.getSimulation().runFor(AgedTable.TIMEOUT);
+
+    checkState(codes.contains(Code.OK_VALUE));
+    assertThat(codes).containsOnly(Code.OK_VALUE);
   }
 
   @Test

@@ -365,6 +365,32 @@ final class LateRequestTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-cancelled-write-follows-later-write.md",
+      withExceptions = AssertionError.class)
+  void ignoresWriteOfFroeClientAfterItsCancellation() throws IOException {
+    simulation.await(cluster.getClient().mutateRow(ROW_DELETION));
+    network.blockLink(CLIENT_HOST, "server-0");
+    CompletableFuture<?> write = cluster.getClient().mutateRow(ROW_DELETION);
+    simulation.runFor(SHORT_DELAY);
+    checkState(write.cancel(false));
+
+    assertLaterWriteSurvives(network::healAllLinks);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-delayed-write-follows-read.md",
+      withExceptions = AssertionError.class)
+  void ignoresUnexpiredAttemptAfterALaterReadOfItsRow() throws IOException {
+    startDeletionAndCutOffForwarder(Deletion.MUTATE_ROW);
+    network.resetConnections(CLIENT_HOST);
+    checkState(table.readPresence("server-2", "a").orElseThrow());
+
+    assertRowSurvives(() -> network.unblockLink("server-1", "server-0"));
+  }
+
+  @Test
   void ignoresWriteOfFroeClientAfterItsClose() throws IOException {
     simulation.await(cluster.getClient().mutateRow(ROW_DELETION));
     network.blockLink(CLIENT_HOST, "server-0");
