@@ -1,4 +1,4 @@
-# A link that dropped only large packets made the NameNodes replace each other
+# A link that drops only large packets makes the NameNodes replace each other
 
 **Found by.** The independent check of the [fix for a broken link](bug-namenodes-replace-each-other.md).
 
@@ -6,8 +6,10 @@
 
 **Cause.** The probe connected, but its response never arrived. After 35 s, each restarted standby took that for a hang.
 
-**Fix.** Those 35 s restart whenever the standby reads a new edit from the JournalNodes, which a hung peer cannot write.
+**Fix.** In part. Those 35 s restart whenever the standby reads a new edit from the JournalNodes, which a hung peer cannot write.
 
-**Test.** `ActivePeerProbeTest.takesNoPeerForHungWhileItsEditsArrive`.
+**Open.** The same fault still caused three failovers in 290 s, while the ranges kept serving. The cause is not confirmed: the standby may stall in a read of edits across that link. Untried: restarting the timer while the peer [reports heartbeats](bug-rack-link-keeps-unusable-namenode.md) to the JournalNodes.
+
+**Test.** `ActivePeerProbeTest.takesNoPeerForHungWhileItsEditsArrive`. No test shows the remainder yet.
 
 **Cost.** A peer that hangs before its first answer is replaced one probe later.
