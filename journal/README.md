@@ -130,12 +130,14 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Five unrelated kills during one range's recovery closed it for 5 minutes](bug-five-kills-isolate-range.md)
 - [After a power loss and two lost disks, a recovery waited for an operator](bug-k29-lone-rebooted-replica.md)
 - [A change at the start of a mirror stall closed its table or range until the stall ended](bug-mirror-stall-suspends-table.md)
+- [A link that drops only large packets makes the NameNodes replace each other](bug-mtu-fault-repeats-failovers.md)
 - [One call of Google's Node client can store its value as two versions](bug-node-retry-adds-version.md)
 - [Retries of the Node client restore deleted rows if its calls share one options object](bug-node-shared-options-restore-deleted.md)
 - [After a power loss, the cluster waits for every JournalNode](bug-power-loss-needs-every-journalnode.md)
 - [One call of a Google Python client can be applied twice](bug-python-retry-applies-twice.md)
 - [A delayed write of the released `froe-client` can erase a later write](bug-released-client-writes-late.md)
 - [After a whole restart, requests that need the time wait for most servers](bug-restart-waits-for-clock-quorum.md)
+- [One of two servers kept its ranges behind a link with a delay of 870 ms](bug-slow-server-of-two-stays.md)
 - [A corrupt replica that nothing has read counts as usable](bug-unread-corrupt-replica-counts.md)
 - [After an upgrade with one DataNode lost, the cluster waited and named no remedy](bug-upgrade-needs-every-datanode.md)
 - [Wrong clocks on most servers deleted cells early](bug-wrong-clocks-on-most-servers.md)
@@ -233,7 +235,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Under a stalled mirror, coordinators replaced each other every 20 s](bug-mirror-stall-replaces-coordinators.md)
 - [A DataNode that had once changed its address blocked the seal after a rollback](bug-moved-datanode-blocks-seal.md)
 - [A range that moved during a rule change read with the old rule](bug-moved-range-uses-old-rule.md)
-- [A link that dropped only large packets made the NameNodes replace each other](bug-mtu-fault-repeats-failovers.md)
 - [An active NameNode that was cut off from the workers was never replaced](bug-namenode-cut-off-from-workers.md)
 - [A hung disk under the active NameNode stopped the cluster](bug-namenode-disk-hang-stops-cluster.md)
 - [One broken link between the NameNode hosts undid a failover](bug-namenode-failover-undone.md)

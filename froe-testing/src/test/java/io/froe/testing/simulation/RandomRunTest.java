@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a failure, {@code bin/froe simulate --seed N --trace} prints the events of that seed. */
 class RandomRunTest {
@@ -34,6 +35,15 @@ class RandomRunTest {
   @Tag("full")
   void keepsAllPromisesWithWideRows() {
     assertThat(findFailures(21, 60, /* hasWideRows= */ true)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-slow-server-of-two-stays.md",
+      withExceptions = AssertionError.class)
+  void healsWhileOneOfTwoServersHasADelayedLink() {
+    assertThat(findFailures(80005522, 80005522, /* hasWideRows= */ false))
+        .noneMatch(failure -> failure.contains("HEAL_TIME"));
   }
 
   private static List<String> findFailures(long firstSeed, long lastSeed, boolean hasWideRows) {
