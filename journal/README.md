@@ -165,6 +165,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [After a cluster was replaced, an open client reported an existing table as missing](bug-client-keeps-old-routes.md)
 - [The correction of clocks that were behind deleted backups at once](bug-clock-correction-deletes-backups.md)
 - [The clone of a DataNode's disk shared its rollback counter](bug-cloned-datanode-disk.md)
+- [A close or a cancellation skipped entries in the middle of a row's batch](bug-close-skips-batch-entries.md)
 - [A cluster in a directory with a space or a non-ASCII letter failed, and wrote outside it](bug-cluster-directory-not-ascii.md)
 - [An operator's compaction blocked backups, undeletes and log repairs](bug-compaction-blocks-backup.md)
 - [A conditional write lost its cell in a family that was re-created meanwhile](bug-conditional-write-spans-family-change.md)

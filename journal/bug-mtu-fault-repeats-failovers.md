@@ -8,7 +8,7 @@
 
 **Fix.** In part. Those 35 s restart whenever the standby reads a new edit from the JournalNodes, which a hung peer cannot write.
 
-**Open.** The same fault still caused three failovers in 290 s, while the ranges kept serving. The cause is not confirmed: the standby may stall in a read of edits across that link. Untried: restarting the timer while the peer [reports heartbeats](bug-rack-link-keeps-unusable-namenode.md) to the JournalNodes.
+**Open.** The same fault still caused three failovers in 290 s, while the ranges kept serving. A second independent test found that the same link blocks the standby's reading of edits for 60 s. Untried: restarting the timer while the peer [reports heartbeats](bug-rack-link-keeps-unusable-namenode.md) to the JournalNodes.
 
 **Test.** `ActivePeerProbeTest.takesNoPeerForHungWhileItsEditsArrive`. No test shows the remainder yet.
 

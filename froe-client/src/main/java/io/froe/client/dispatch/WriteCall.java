@@ -1,6 +1,7 @@
 package io.froe.client.dispatch;
 
 import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.common.collect.Lists;
 import com.google.rpc.Status;
 import io.froe.client.routing.TableRoutes;
 import io.froe.client.status.EntryListener;
@@ -59,7 +60,8 @@ final class WriteCall extends Call {
 
   @Override
   void abortOperations(String cause) {
-    listPendingEntries().forEach(entry -> entry.abort(cause));
+    // In ascending order, another thread could skip an aborted entry and send its row's later ones.
+    Lists.reverse(listPendingEntries()).forEach(entry -> entry.abort(cause));
     flushResults();
   }
 

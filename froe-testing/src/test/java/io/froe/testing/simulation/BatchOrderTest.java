@@ -22,6 +22,8 @@ import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -148,6 +150,26 @@ final class BatchOrderTest {
 
     checkState(codes.contains(Code.OK_VALUE));
     assertThat(codes).containsOnly(Code.OK_VALUE);
+  }
+
+  /** Another thread can send any entry that has not been aborted yet. */
+  @Test
+  void abortsNoEntryBeforeTheLaterOnesOfItsRow() {
+    List<Integer> abortedIndexes = new ArrayList<>();
+    var unused =
+        cluster
+            .getClient()
+            .mutateRows(
+                createBatch().build(),
+                (index, status) -> {
+                  if (index % ROW_COUNT == 0) {
+                    abortedIndexes.add(index);
+                  }
+                });
+
+    cluster.getClient().close();
+
+    assertThat(abortedIndexes).hasSizeGreaterThan(1).isSortedAccordingTo(Comparator.reverseOrder());
   }
 
   @Test
