@@ -8,7 +8,7 @@ It had been changed to stop each log writer after its write, and to start four s
 
 **Stopping the writers hid a defect.** With the old set-up, [logs still sustained an overload](bug-logs-sustain-overload.md) despite the first fix. All 380 writers now keep running, with the default timeouts.
 
-**The concurrency of 64 is not restored.** A JVM starts one thread at a time, and the 400 stubs share one. A thread dump had 7,614 threads, of which 185 waited in `Thread.start`, among them 36 of HDFS's streamers, whose pipelines time out after 2 s. The stubs' logs now share a thread pool, but Hadoop's threads remain. The cold start still starts 64 stubs at once, and `-Dfroe.scale.setup-concurrency=64` gives the old set-up. No run had an idle machine.
+**The concurrency of 64 is restored too.** It passes on 32 idle cores, and needs them. A JVM starts one thread at a time, and the 400 stubs share one. A thread dump had 7,614 threads, of which 185 waited in `Thread.start`, among them 36 of HDFS's streamers, whose pipelines time out after 2 s. The stubs' logs now share a thread pool, but Hadoop's threads remain. These earlier runs shared the machine:
 
 | Version | Cores | Result with a concurrency of 64 |
 |---|---|---|
@@ -18,7 +18,7 @@ It had been changed to stop each log writer after its write, and to start four s
 | Also shared threads | 4 | 80 stubs fenced in the takeover. 11 fenced in the first start |
 | Also shared threads | 18 and 20, shared | Three stubs fenced in the first start. Passed, with 14 s for the logs |
 
-The final version, with a concurrency of 4, passed its one run on four cores. It saturated them: the logs took 163 s and left over 2,300 files, and the cold start took 199 s.
+A version with a concurrency of 4 passed its one run on four cores. It saturated them: the logs took 163 s and left over 2,300 files, and the cold start took 199 s.
 
 **The fenced stubs** had all lost their ZooKeeper sessions and sent no heartbeats, so the verdict was right. In one start, 36 sessions expired while other stubs kept connecting. It happens only while the JVM starts thousands of threads or lacks CPU. Our guess is that a collection waits behind the thread starts, which stalls each thread that allocates. The earlier run with 2 of 400 fenced stubs fits this, but its logs are gone.
 

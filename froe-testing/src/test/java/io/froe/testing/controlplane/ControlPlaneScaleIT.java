@@ -66,13 +66,6 @@ final class ControlPlaneScaleIT {
   private static final String COORDINATOR_MEMORY = System.getProperty("froe.scale.memory", "1GB");
   private static final int RACK_SIZE = 20;
 
-  /**
-   * The stubs that first start, or create their logs, at once. With 64, as in the cold start, this
-   * JVM's thread starts can stall other stubs until their locks expire.
-   */
-  private static final int SETUP_CONCURRENCY =
-      Integer.getInteger("froe.scale.setup-concurrency", 4);
-
   /** The periodic checks of one ZooKeeper client: 4 of its lock, and 0.5 of the election. */
   private static final double MAX_IDLE_REQUESTS_PER_SECOND = 5;
 
@@ -105,7 +98,6 @@ final class ControlPlaneScaleIT {
   private final StubServer.Behavior behavior = new StubServer.Behavior();
   private final SystemEnvironment environment = SystemEnvironment.createEmbedded();
   private final Executor executor = environment.createExecutor("scale", 64);
-  private final Executor setupExecutor = environment.createExecutor("setup", SETUP_CONCURRENCY);
   private final Executor logThreads =
       Executors.newCachedThreadPool(
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("stub-log-%d").build());
@@ -136,8 +128,7 @@ final class ControlPlaneScaleIT {
     fileStore = limitLogFileLength(HdfsFileStore.connect(cluster.getSettings()));
     behavior.parsesRoutes = false;
     long start = System.nanoTime();
-    stubs =
-        startStubs(IntStream.range(0, SERVER_COUNT).mapToObj(index -> 0).toList(), setupExecutor);
+    stubs = startStubs(IntStream.range(0, SERVER_COUNT).mapToObj(index -> 0).toList());
     awaitServers(SERVER_COUNT, 0);
     printFigure("register: seconds=%.2f", measureSeconds(start));
 
@@ -221,7 +212,7 @@ final class ControlPlaneScaleIT {
     for (String name : names) {
       cluster.startNode(name);
     }
-    stubs = startStubs(stubs.stream().map(StubProcess::port).toList(), executor);
+    stubs = startStubs(stubs.stream().map(StubProcess::port).toList());
     awaitServers(SERVER_COUNT, RANGE_COUNT);
 
     int maxRangeCount =
@@ -243,7 +234,7 @@ final class ControlPlaneScaleIT {
             .map(
                 stub ->
                     Environment.submitTask(
-                        setupExecutor,
+                        executor,
                         () -> {
                           stub.server.writeLog(fileCount, recordLength);
                           return true;
@@ -253,12 +244,11 @@ final class ControlPlaneScaleIT {
   }
 
   /** A port of 0 stands for any free one. */
-  private List<StubProcess> startStubs(List<Integer> ports, Executor startExecutor) {
+  private List<StubProcess> startStubs(List<Integer> ports) {
     return joinFutures(
         IntStream.range(0, ports.size())
             .mapToObj(
-                index ->
-                    Environment.submitTask(startExecutor, () -> startStub(index, ports.get(index))))
+                index -> Environment.submitTask(executor, () -> startStub(index, ports.get(index))))
             .toList());
   }
 
