@@ -14,4 +14,4 @@ A change of a max-age rule, and a time-range delete under an intersection of age
 
 **Cost.** Reasoned: outages of the coordinators of over a minute add up, and expired data stays on disk that much longer. After each such outage, those rule changes and deletes need `admin accept-time`. One new field in the coordinator's message.
 
-**Open.** While most clocks are ahead, reads and conditional writes miss cells that have expired by them, and server timestamps are ahead. A restart with all clocks ahead by D gives every process the same inputs as a restart after an outage that was longer by D, where those answers are right. Only an operator's confirmation after every outage could separate the two. `returnsUnexpiredCellsAfterARestartWithAllClocksAhead` is expected to fail.
+**Open.** While most clocks are ahead, reads and conditional writes miss cells that have expired by them, and server timestamps are ahead. A compaction can make up to a minute of that error final. A restart with all clocks ahead by D gives every process the same inputs as a restart after an outage that was longer by D, where those answers are right. Only an operator's confirmation after every outage could separate the two. `returnsUnexpiredCellsAfterARestartWithAllClocksAhead` is expected to fail.
