@@ -124,7 +124,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The numbered retry of a batch with thousands of entries for one row times out](bug-batch-retry-times-out.md)
 - [A cancelled write of `froe-client` can erase a later write](bug-cancelled-write-follows-later-write.md)
 - [A coordinator's crash during a change holds that table or range until the takeover](bug-change-waits-for-takeover.md)
-- [A time-range delete and a compaction remove other cells from a pending backup](bug-compacted-delete-expires-backup-cells.md)
 - [A CSV export that has lost whole lines imports as complete](bug-csv-export-lacks-row-count.md)
 - [A write of the Bigtable API can appear after a read that followed its call](bug-delayed-write-follows-read.md)
 - [Five unrelated kills during one range's recovery closed it for 5 minutes](bug-five-kills-isolate-range.md)
@@ -167,6 +166,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The clone of a DataNode's disk shared its rollback counter](bug-cloned-datanode-disk.md)
 - [A close or a cancellation skipped entries in the middle of a row's batch](bug-close-skips-batch-entries.md)
 - [A cluster in a directory with a space or a non-ASCII letter failed, and wrote outside it](bug-cluster-directory-not-ascii.md)
+- [A time-range delete and a compaction removed other cells from a pending backup](bug-compacted-delete-expires-backup-cells.md)
 - [An operator's compaction blocked backups, undeletes and log repairs](bug-compaction-blocks-backup.md)
 - [A conditional write lost its cell in a family that was re-created meanwhile](bug-conditional-write-spans-family-change.md)
 - [One control host that accepted no new connection stopped every range](bug-control-host-accepts-no-connections.md)
@@ -202,6 +202,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [One call of Google's Java, HBase or Node client counted twice, or restored a deleted value](bug-google-retry-applies-twice.md)
 - [An HA cluster never served again after a NameNode's port had changed](bug-ha-cluster-changed-options.md)
 - [Safe mode ended a call after 2 s, and a changed session timeout went unreported](bug-hdfs-and-zookeeper-retries.md)
+- [Commits that waited for a backup stopped a server's compactions](bug-held-commits-stop-compactions.md)
 - [Writes held for a dead server failed the writes to a healthy range that moved](bug-held-writes-fail-moving-range.md)
 - [A hung disk of one DataNode stopped the writes of the server on its host](bug-hung-local-read-stops-writes.md)
 - [The import summary miscounted the cells that a max-versions rule hides](bug-import-collected-count-wrong.md)
@@ -242,6 +243,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [One broken link made the NameNodes replace each other without end](bug-namenodes-replace-each-other.md)
 - [A GC rule with nested unknown fields kept every server from joining](bug-nested-gc-rule.md)
 - [One deeply nested entry failed other clients' writes](bug-nested-value-fails-batch.md)
+- [The catalog's mirror and backup manifests had new fields under the old version](bug-new-fields-in-old-format.md)
 - [`delete --all | tee log` did not ask](bug-no-prompt-with-redirected-output.md)
 - [A scan of Google's Node client that reached its timeout ended successfully with rows missing](bug-node-scan-truncated-at-timeout.md)
 - [A scan of Google's Node client ended successfully with rows missing under memory pressure](bug-node-scan-truncated.md)

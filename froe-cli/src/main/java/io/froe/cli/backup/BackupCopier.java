@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies a backup between a cluster's file store and a {@link BackupDirectory}. Blocks. */
 final class BackupCopier {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final Pattern FILE_NAME = Pattern.compile("files/[0-9]+/[0-9]+-[0-9a-f]+\\.sst");
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
 
@@ -122,8 +122,8 @@ final class BackupCopier {
     readVerified(name, checksum, bytes::write);
     BackupManifest manifest = BackupManifest.parseFrom(bytes.toByteString());
     checkArgument(
-        manifest.getFormatVersion() == FORMAT_VERSION,
-        "%s has formatVersion=%s, expected %s",
+        manifest.getFormatVersion() >= 1 && manifest.getFormatVersion() <= FORMAT_VERSION,
+        "%s has formatVersion=%s, expected 1 to %s",
         directory.describeFile(name),
         manifest.getFormatVersion(),
         FORMAT_VERSION);

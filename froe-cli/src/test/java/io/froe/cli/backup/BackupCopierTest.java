@@ -73,6 +73,20 @@ final class BackupCopierTest {
     verifyRepair("monday");
   }
 
+  @Test
+  void writesAVersionThatReleasesRefuse() throws IOException {
+    assertThat(copier.readManifest("monday").getFormatVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void readsTheVersionOfReleases() throws IOException {
+    byte[] bytes = backup.setFormatVersion(1).build().toByteArray();
+    directory.writeFile(
+        "backups/old.manifest", target -> target.acceptChunk(bytes, 0, bytes.length));
+
+    assertThat(copier.readManifest("old")).isEqualTo(backup.build());
+  }
+
   private void verifyRepair(String backupId) throws IOException {
     copier.exportBackup(backup.build(), backupId, /* verifiesCopies= */ true);
 

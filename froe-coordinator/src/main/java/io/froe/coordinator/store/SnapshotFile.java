@@ -22,7 +22,7 @@ import java.util.function.BiFunction;
  */
 final class SnapshotFile {
   private static final int MAGIC = 0x46434154;
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int FRAME_HEADER_FIELD_BYTES = 3 * Integer.BYTES;
   private static final int CHECKSUM_BYTES = Integer.BYTES;
   private static final int ENTRIES_PER_CHUNK = 1000;
@@ -111,10 +111,10 @@ final class SnapshotFile {
         int magic = header.getInt();
         int version = header.getInt();
         int length = header.getInt();
-        if (magic != MAGIC || version != FORMAT_VERSION) {
+        if (magic != MAGIC || version < 1 || version > FORMAT_VERSION) {
           throw new IOException(
               String.format(
-                  "snapshot=%s has magic=%08x and formatVersion=%d, expected %08x and %d",
+                  "snapshot=%s has magic=%08x and formatVersion=%d, expected %08x and 1 to %d",
                   path, magic, version, MAGIC, FORMAT_VERSION));
         }
         position += FRAME_HEADER_FIELD_BYTES + CHECKSUM_BYTES;

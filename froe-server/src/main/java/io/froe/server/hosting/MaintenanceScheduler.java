@@ -39,6 +39,10 @@ final class MaintenanceScheduler {
   private final Standbys standbys;
   private final RangeTasks flushes;
   private final RangeTasks compactions;
+
+  /** Used only while a commit that waits for a backup occupies a thread. */
+  private final RangeTasks spareCompactions;
+
   private final FlushPacer pacer;
   private final ColdFlushPacer coldPacer;
   private final long flushSize;
@@ -84,6 +88,7 @@ final class MaintenanceScheduler {
             eventThread,
             "compaction",
             settings.get(HostingSettings.COMPACTION_THREADS));
+    spareCompactions = new RangeTasks(environment, settings, eventThread, "spare-compaction", 1);
     flushSize = settings.get(HostingSettings.FLUSH_SIZE);
 
     recoveredFlushLimit = settings.get(HostingSettings.RECOVERED_FLUSH_THREADS);
@@ -252,15 +257,23 @@ final class MaintenanceScheduler {
 
   private void startCompactions(List<Candidate> candidates) {
     candidates.sort(MOST_FILES_FIRST);
+    startCompactions(candidates, compactions);
+    if (candidates.stream()
+        .anyMatch(candidate -> candidate.hosted.range.isCompactionAwaitingBackup())) {
+      startCompactions(candidates, spareCompactions);
+    }
+  }
+
+  private void startCompactions(List<Candidate> candidates, RangeTasks tasks) {
     for (Candidate candidate : candidates) {
       HostedRange hosted = candidate.hosted;
-      if (compactions.hasFreeThread()
+      if (tasks.hasFreeThread()
           && !hosted.isCompacting
           && !hosted.isClosing
           && hosted.range.needsCompaction()
           && mayCompact(hosted)) {
         hosted.isCompacting = true;
-        compactions.startTask(
+        tasks.startTask(
             hosted.range,
             () -> hosted.range.compact(/* isFull= */ false),
             isSuccess -> {

@@ -335,6 +335,11 @@ public final class Range {
     return compactor.needsCompaction();
   }
 
+  /** Returns whether the catalog defers a compaction's commit until a backup is ready. */
+  public boolean isCompactionAwaitingBackup() {
+    return compactor.isAwaitingBackup();
+  }
+
   /** Returns the size of the files that {@code compact(false)} would read. */
   public long computeCompactionDebt() {
     return compactor.computeDebtBytes();

@@ -110,11 +110,15 @@ final class ColumnHistory {
     int eventBytes = dependsOnRank ? RANKED_EVENT_BYTES : EVENT_BYTES;
     heldBytes += eventBytes;
     budget.holdCursorBytes(eventBytes);
+    long timeMicros = Math.min(tombstone.getAppliedAtMicros(), policyEndMicros);
+    if (dependsOnRank) {
+      budget.recordDeleteTime(timeMicros);
+    }
     events.add(
         new Event(
             tombstone.getSequence(),
             policy,
-            Math.min(tombstone.getAppliedAtMicros(), policyEndMicros),
+            timeMicros,
             tombstone.getDeletedStartMicros(),
             tombstone.getTimestamp()));
   }

@@ -50,6 +50,7 @@ public final class ReadBudget implements MemoryMeter {
 
   private long reservedBytes;
   private @Nullable Entry row;
+  private long latestDeleteMicros;
 
   /** Creates the budget of a read that cannot be cancelled, and whose memory is unlimited. */
   public ReadBudget(ReadMode mode) {
@@ -198,6 +199,15 @@ public final class ReadBudget implements MemoryMeter {
     cursorBytes = 0;
     heldBytes = 0;
     row = null;
+  }
+
+  /** Returns the latest time at which a time-range delete has applied a GC rule, or 0. */
+  public long getLatestDeleteMicros() {
+    return latestDeleteMicros;
+  }
+
+  void recordDeleteTime(long timeMicros) {
+    latestDeleteMicros = Math.max(latestDeleteMicros, timeMicros);
   }
 
   /** Sets the view by which an error names the current row. */

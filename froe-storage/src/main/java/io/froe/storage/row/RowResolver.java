@@ -145,7 +145,7 @@ public final class RowResolver {
    */
   public EntryStream openPrefixCompaction(int bufferBytes) throws IOException {
     EntryStream entries =
-        new RowResolver(sources, schema, readPoint, BEFORE_ANY_EXPIRY)
+        new RowResolver(sources, schema, readPoint, BEFORE_ANY_EXPIRY, compactionBudget)
             .openFullCompaction(bufferBytes);
     return new EntryStream() {
       @Override

@@ -51,7 +51,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BackupTest {
   private static final String INSTANCE = "projects/p/instances/i";
@@ -450,9 +449,6 @@ final class BackupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-compacted-delete-expires-backup-cells.md",
-      withExceptions = AssertionError.class)
   void keepsThoseCellsIfACompactionFollowsTheDelete() throws IOException {
     assertThat(restoreAfterALaterDelete(/* compactsRange= */ true).orElseThrow()).isTrue();
   }

@@ -21,6 +21,7 @@ import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.Simulation;
 import io.froe.simulation.StorageNode;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -491,6 +492,18 @@ final class CatalogRestoreTest {
     new LocalMirror(directory).updateFrom(store);
 
     assertThat(directory.resolve("unknown-cluster/state-999999")).exists();
+  }
+
+  @Test
+  void writesTheMirrorInAVersionThatReleasesRefuse(@TempDir Path directory) throws IOException {
+    LocalMirror copy = new LocalMirror(directory);
+    copy.updateFrom(store);
+
+    assertThat(copy.listNames()).isNotEmpty();
+    for (String name : copy.listNames()) {
+      ByteBuffer frame = ByteBuffer.wrap(Files.readAllBytes(directory.resolve(name)));
+      assertThat(frame.getInt(Integer.BYTES)).as("formatVersion of %s", name).isEqualTo(2);
+    }
   }
 
   private void replaceClusterId() throws IOException {

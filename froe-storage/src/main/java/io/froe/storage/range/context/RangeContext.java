@@ -114,8 +114,12 @@ public final class RangeContext {
 
   /** Returns the time by which a compaction of the table may discard expired cells. */
   public long getDiscardMicros(long tableId) {
-    long passedMicros = clock.getPassedMicros();
-    return Math.min(passedMicros, backupStartMicrosByTableId.getOrDefault(tableId, Long.MAX_VALUE));
+    return Math.min(clock.getPassedMicros(), getBackupStartMicros(tableId));
+  }
+
+  /** Returns the start of the table's oldest pending backup, or {@code Long.MAX_VALUE}. */
+  public long getBackupStartMicros(long tableId) {
+    return backupStartMicrosByTableId.getOrDefault(tableId, Long.MAX_VALUE);
   }
 
   public ClusterClock getClock() {

@@ -38,8 +38,9 @@ final class CompactionJob {
   /**
    * Creates a job.
    *
-   * @param isFallback whether an earlier job has exceeded the memory of a read. This one then only
-   *     merges, which needs no memory for the deletes of a column, and cannot exceed a limit.
+   * @param isFallback whether an earlier job has exceeded the memory of a read, or has discarded
+   *     cells of a pending backup. This one then only merges, which needs no memory for the deletes
+   *     of a column, and cannot exceed a limit.
    */
   CompactionJob(
       RangeCore core,
@@ -65,8 +66,15 @@ final class CompactionJob {
         !isFallback && selection.startIndex() == 0 && selection.reason() != Reason.EXPIRED_FILES;
   }
 
-  Retention getRetention() {
-    return retention;
+  /** Returns the latest time at which {@link #writeOutput} has applied a max-age rule, or 0. */
+  long getDiscardMicros() {
+    return retention.schema().hasMaxAgeRule() && (resolvesCells || dropsInputs())
+        ? Math.max(retention.timeMicros(), budget.getLatestDeleteMicros())
+        : 0;
+  }
+
+  private boolean dropsInputs() {
+    return !isFallback && selection.reason() == Reason.EXPIRED_FILES;
   }
 
   /** Blocks; returns no file if no entry and no token remains. A {@code rateLimit} of 0 is none. */
@@ -90,7 +98,7 @@ final class CompactionJob {
   }
 
   private EntryStream openEntries() throws IOException {
-    if (selection.reason() == Reason.EXPIRED_FILES) {
+    if (dropsInputs()) {
       core.getContext().getEnvironment().reachProbe("compaction.expired-files");
       return () -> null;
     }

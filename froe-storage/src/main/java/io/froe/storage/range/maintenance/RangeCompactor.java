@@ -1,5 +1,7 @@
 package io.froe.storage.range.maintenance;
 
+import static com.google.common.base.Verify.verify;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.froe.protocol.CommitRequest;
 import io.froe.protocol.DataFile;
@@ -40,6 +42,9 @@ public final class RangeCompactor {
   private final CompactionPolicy policy;
   private final TaskMutex mutex;
   private final FilePreloader preloader;
+
+  /** The discard time of the commit in flight, or 0. */
+  private volatile long committingDiscardMicros;
 
   @GuardedBy("this")
   private long observedCounter;
@@ -163,46 +168,66 @@ public final class RangeCompactor {
         long rateLimit =
             isFull ? 0 : policy.getRateLimit(FileSummary.summarizeFiles(files), selection);
         List<FileReference> inputs = selection.getInputs(files);
+        String cause = "a pending backup needs them";
         try {
-          runJob(
+          if (runJob(
               new CompactionJob(core, retention, files, selection, /* isFallback= */ false),
               inputs,
-              rateLimit);
+              rateLimit)) {
+            return;
+          }
         } catch (RowTooLargeException e) {
           if (isFull) {
             throw e;
           }
-          // Without a merge the files would accumulate, until they stop the server's writes.
-          runJob(
-              new CompactionJob(core, retention, files, selection, /* isFallback= */ true),
-              inputs,
-              rateLimit);
-          logger.warn(
-              "The files of {} are merged, but keep their removed cells: {}", core, e.getMessage());
+          cause = e.getMessage();
         }
+        // Without a merge the files would accumulate, until they stop the server's writes.
+        verify(
+            runJob(
+                new CompactionJob(core, retention, files, selection, /* isFallback= */ true),
+                inputs,
+                rateLimit));
+        logger.warn("The files of {} are merged, but keep their removed cells: {}", core, cause);
       }
     }
   }
 
-  private void runJob(CompactionJob job, List<FileReference> inputs, long rateLimit)
+  /** Returns false, and commits nothing, if the job has discarded cells of a pending backup. */
+  private boolean runJob(CompactionJob job, List<FileReference> inputs, long rateLimit)
       throws IOException {
     try (FileAttempt attempt = context.getCatalog().allocateFile()) {
       List<DataFile> outputs =
           core.runWork(RangeWork.Kind.COMPACTION, "", () -> job.writeOutput(attempt, rateLimit));
+      long discardMicros = job.getDiscardMicros();
+      if (isAfterBackupStart(discardMicros)) {
+        return false;
+      }
+      committingDiscardMicros = discardMicros;
       preloader.runWithOpenFiles(
-          outputs,
-          preloader.pollReads(),
-          () -> commitCompaction(inputs, outputs, job.getRetention()));
+          outputs, preloader.pollReads(), () -> commitCompaction(inputs, outputs, discardMicros));
+      return true;
+    } finally {
+      committingDiscardMicros = 0;
     }
   }
 
+  /** See {@link Range#isCompactionAwaitingBackup}. */
+  public boolean isAwaitingBackup() {
+    return isAfterBackupStart(committingDiscardMicros);
+  }
+
+  private boolean isAfterBackupStart(long timeMicros) {
+    return timeMicros > context.getBackupStartMicros(core.getDescriptor().getTableId());
+  }
+
   private void commitCompaction(
-      List<FileReference> inputs, List<DataFile> outputs, Retention retention) throws IOException {
+      List<FileReference> inputs, List<DataFile> outputs, long discardMicros) throws IOException {
     RangeCompacted.Builder commit =
         RangeCompacted.newBuilder()
             .setRangeId(core.getDescriptor().getId())
             .setEpoch(core.getEpoch())
-            .setRetentionTimeMicros(retention.schema().hasMaxAgeRule() ? retention.timeMicros() : 0)
+            .setRetentionTimeMicros(discardMicros)
             .addAllOutputs(outputs);
     inputs.forEach(file -> commit.addInputs(file.getDescriptor().getId()));
     context.getEnvironment().reachProbe("compaction.before-commit");
