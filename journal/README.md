@@ -236,6 +236,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [`--max-age 6M` meant six minutes](bug-max-age-uppercase-m.md)
 - [Under a stalled mirror, coordinators replaced each other every 20 s](bug-mirror-stall-replaces-coordinators.md)
 - [A DataNode that had once changed its address blocked the seal after a rollback](bug-moved-datanode-blocks-seal.md)
+- [A rolled-back DataNode at the address of another reported that node's replicas as lost](bug-rolled-back-datanode-at-other-address.md)
 - [A range that moved during a rule change read with the old rule](bug-moved-range-uses-old-rule.md)
 - [An active NameNode that was cut off from the workers was never replaced](bug-namenode-cut-off-from-workers.md)
 - [A hung disk under the active NameNode stopped the cluster](bug-namenode-disk-hang-stops-cluster.md)

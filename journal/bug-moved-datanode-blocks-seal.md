@@ -6,7 +6,7 @@
 
 **Cause.** The repair gave the node a new identity, but kept the old one's addresses. So it never reported its own former replicas as lost.
 
-**Fix.** A new identity starts with no addresses, like an empty disk.
+**Fix.** The repair records the former identity, whose replicas the node may report as lost. Erasing the addresses instead [was unsafe](bug-rolled-back-datanode-at-other-address.md).
 
 **Test.** `DataNodeChangesIT.reportsTheLossInARollbackAfterAnEarlierMove`.
 

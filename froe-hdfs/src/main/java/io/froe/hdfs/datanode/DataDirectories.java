@@ -12,9 +12,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.datanode.StorageLocation;
@@ -73,7 +75,7 @@ public record DataDirectories(List<Path> paths, boolean hasFailedVolume) {
     return new DataDirectories(List.copyOf(pathsByLocation.values()), failedCount > 0);
   }
 
-  /** Returns whether this identity has had another address. Follows the check for a rollback. */
+  /** Returns whether these disks have had another address. Follows the check for a rollback. */
   boolean recordAddress(Configuration configuration) throws IOException {
     InetSocketAddress address =
         NetUtils.createSocketAddr(configuration.get(DFS_DATANODE_IPC_ADDRESS_KEY));
@@ -88,6 +90,18 @@ public record DataDirectories(List<Path> paths, boolean hasFailedVolume) {
       }
     }
     return hasChangedAddress;
+  }
+
+  /** Returns the UUIDs that this DataNode had before its rollbacks. */
+  Set<String> listFormerIdentities() throws IOException {
+    Set<String> uuids = new HashSet<>();
+    for (Path path : paths) {
+      Path directory = path.resolve(DiskRollbackGuard.FORMER_IDENTITY_DIRECTORY_NAME);
+      if (Files.isDirectory(directory)) {
+        MoreFiles.listFiles(directory).forEach(file -> uuids.add(file.getFileName().toString()));
+      }
+    }
+    return uuids;
   }
 
   /** Returns the number of addresses at which {@code dataDirectory} has been served. */

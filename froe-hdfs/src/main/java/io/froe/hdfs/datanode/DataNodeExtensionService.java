@@ -23,12 +23,14 @@ public final class DataNodeExtensionService {
   private final DataNode dataNode;
   private final DataDirectories directories;
   private final boolean hasChangedAddress;
+  private final Set<String> formerUuids;
 
   private DataNodeExtensionService(DataNode dataNode, DataDirectories directories)
       throws IOException {
     this.dataNode = dataNode;
     this.directories = directories;
     hasChangedAddress = directories.recordAddress(dataNode.getConf());
+    formerUuids = directories.listFormerIdentities();
   }
 
   /**
@@ -69,7 +71,9 @@ public final class DataNodeExtensionService {
     try {
       return getDataset().getFence().fenceReplica(resolveBlock(id));
     } catch (ReplicaNotFoundException e) {
-      if (hasChangedAddress && !id.getDatanodeUuid().equals(dataNode.getDatanodeUuid())) {
+      if (hasChangedAddress
+          && !id.getDatanodeUuid().equals(dataNode.getDatanodeUuid())
+          && !formerUuids.contains(id.getDatanodeUuid())) {
         throw new RetriableException(
             "this DataNode has moved here from another address, and does not replace datanodeUuid="
                 + id.getDatanodeUuid());

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -16,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
 import java.util.UUID;
-import org.apache.commons.io.FileUtils;
 
 /** One data directory of a DataNode, and the counter that Froe keeps on it. Not thread-safe. */
 final class DataNodeDisk {
@@ -104,11 +104,31 @@ final class DataNodeDisk {
     Path file = directory.resolve("current").resolve("VERSION");
     if (Files.exists(file)) {
       Properties values = readProperties(file);
+      String formerUuid = values.getProperty("datanodeUuid");
+      if (formerUuid != null) {
+        addEmptyFile(DiskRollbackGuard.FORMER_IDENTITY_DIRECTORY_NAME, formerUuid);
+      }
       values.setProperty("datanodeUuid", dataNodeUuid);
       values.setProperty("storageID", "DS-" + UUID.randomUUID());
       replaceProperties(file, values);
     }
-    FileUtils.deleteDirectory(directory.resolve(DiskRollbackGuard.ADDRESS_DIRECTORY_NAME).toFile());
+  }
+
+  boolean hasSeveralAddresses() throws IOException {
+    Path addresses = directory.resolve(DiskRollbackGuard.ADDRESS_DIRECTORY_NAME);
+    return Files.isDirectory(addresses) && MoreFiles.listFiles(addresses).size() > 1;
+  }
+
+  /** Records a move of which this image of the disk has no address. */
+  void addUnknownAddress() throws IOException {
+    addEmptyFile(DiskRollbackGuard.ADDRESS_DIRECTORY_NAME, "unknown");
+  }
+
+  private void addEmptyFile(String directoryName, String fileName) throws IOException {
+    Path parent = Files.createDirectories(directory.resolve(directoryName));
+    MoreFiles.touch(parent.resolve(fileName));
+    syncDirectory(parent);
+    syncDirectory(directory);
   }
 
   private static Properties readProperties(Path file) throws IOException {

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -38,11 +39,14 @@ public final class DiskRollbackGuard {
   /** Outside {@link HdfsSettings#ROOT}, because several clusters may share one HDFS. */
   private static final String COUNTER_DIRECTORY = "/froe-disk-counters";
 
-  /**
-   * Has one empty file for each address of the disk's present identity. The suffix is the version
-   * of the format.
-   */
+  /** Has one empty file for each address of the disk. The suffix is the version of the format. */
   public static final String ADDRESS_DIRECTORY_NAME = "froe-addresses-1";
+
+  /** Has one empty file for each DataNode UUID that the repair of a rollback has replaced. */
+  public static final String FORMER_IDENTITY_DIRECTORY_NAME = "froe-former-identities-1";
+
+  /** Present once the disk has had two addresses, which an old image of it does not show. */
+  private static final String MOVED_ATTRIBUTE = "user.moved-1";
 
   private static final String COUNTER_ATTRIBUTE = "user.counter";
   private static final Duration READ_RETRY_DELAY = Duration.ofSeconds(1);
@@ -50,6 +54,7 @@ public final class DiskRollbackGuard {
   private final DFSClient client;
   private final DataNodeDisk disk;
   private boolean isFailing;
+  private boolean isMovePublished;
 
   private DiskRollbackGuard(DFSClient client, DataNodeDisk disk) {
     this.client = client;
@@ -83,7 +88,12 @@ public final class DiskRollbackGuard {
 
   /** The counter is corrected last, so a crash in between repeats the repair. */
   private void repairIfRolledBack(List<DiskRollbackGuard> allGuards) throws IOException {
-    long publishedCounter = readPublishedCounter();
+    Map<String, byte[]> attributes = readAttributes();
+    if (attributes.containsKey(MOVED_ATTRIBUTE) && !disk.hasSeveralAddresses()) {
+      disk.addUnknownAddress();
+    }
+    byte[] value = attributes.get(COUNTER_ATTRIBUTE);
+    long publishedCounter = value == null ? 0 : Longs.fromByteArray(value);
     if (disk.getCounter() >= publishedCounter) {
       return;
     }
@@ -101,13 +111,12 @@ public final class DiskRollbackGuard {
     disk.restartCounter();
   }
 
-  private long readPublishedCounter() {
+  private Map<String, byte[]> readAttributes() {
     while (true) {
       try {
-        byte[] value = client.getXAttrs(getCounterPath()).get(COUNTER_ATTRIBUTE);
-        return value == null ? 0 : Longs.fromByteArray(value);
+        return client.getXAttrs(getCounterPath());
       } catch (FileNotFoundException e) {
-        return 0;
+        return Map.of();
       } catch (IOException e) {
         logger.warn("Cannot check dataDirectory={} yet: {}", disk.getDirectory(), e.toString());
         Uninterruptibles.sleepUninterruptibly(READ_RETRY_DELAY);
@@ -124,6 +133,10 @@ public final class DiskRollbackGuard {
         client.mkdirs(getCounterPath(), /* permission= */ null, /* createParent= */ true);
         publishCounter();
       }
+      if (!isMovePublished && disk.hasSeveralAddresses()) {
+        setAttribute(MOVED_ATTRIBUTE, new byte[] {1});
+        isMovePublished = true;
+      }
       isFailing = false;
     } catch (IOException | RuntimeException e) {
       if (!isFailing) {
@@ -138,10 +151,11 @@ public final class DiskRollbackGuard {
   }
 
   private void publishCounter() throws IOException {
+    setAttribute(COUNTER_ATTRIBUTE, Longs.toByteArray(disk.getCounter()));
+  }
+
+  private void setAttribute(String name, byte[] value) throws IOException {
     client.setXAttr(
-        getCounterPath(),
-        COUNTER_ATTRIBUTE,
-        Longs.toByteArray(disk.getCounter()),
-        EnumSet.of(XAttrSetFlag.CREATE, XAttrSetFlag.REPLACE));
+        getCounterPath(), name, value, EnumSet.of(XAttrSetFlag.CREATE, XAttrSetFlag.REPLACE));
   }
 }

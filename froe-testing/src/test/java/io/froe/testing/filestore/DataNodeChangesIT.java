@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.commons.io.FileUtils;
 import org.apache.hadoop.hdfs.server.datanode.fsdataset.impl.FsDatasetFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,6 +84,47 @@ class DataNodeChangesIT {
   }
 
   @Test
+  void reportsNoLossAfterARollbackAtTheAddressOfAnother(@TempDir Path image) throws IOException {
+    List<Node> holders = hdfs.findReplicaNodes(PATH);
+    Node absent = holders.get(0);
+    Node restored = holders.get(1);
+    LogReplica replica = findReplica(absent);
+    copyDisk(restored, image);
+    hdfs.startNodes(List.of(restored));
+    restoreDisk(restored, image);
+    hdfs.killNodes(List.of(absent));
+
+    startAtAddress(restored, absent);
+
+    assertNoLossReported(replica, "has moved here");
+  }
+
+  /** The image lists one address, which belongs to another DataNode by now. */
+  @Test
+  void reportsNoLossAfterARollbackThatUndoesAMove(@TempDir Path image) throws IOException {
+    List<Node> holders = hdfs.findReplicaNodes(PATH);
+    Node absent = holders.get(0);
+    Node restored = holders.get(1);
+    hdfs.killNodes(List.of(absent));
+    copyDisk(restored, image);
+    startAtAddress(restored, absent);
+    startAtAddress(absent, restored);
+    Polling.waitUntil(
+        "the NameNode lists both replicas at their new addresses",
+        TIMEOUT,
+        () ->
+            catchThrowable(() -> findReplica(restored).fenceReplica()) == null
+                && catchThrowable(() -> findReplica(absent).fenceReplica()) == null);
+    LogReplica replica = findReplica(restored);
+    restoreDisk(restored, image);
+    hdfs.killNodes(List.of(absent));
+
+    startAtAddress(restored, restored);
+
+    assertNoLossReported(replica, "has moved here");
+  }
+
+  @Test
   void startsWithAFailedVolumeAndReportsNoLossOfItsReplicas() throws IOException {
     Node node = hdfs.findReplicaNodes(PATH).get(0);
     LogReplica replica = findReplica(node);
@@ -124,6 +166,30 @@ class DataNodeChangesIT {
         file.close();
       }
     }
+  }
+
+  private void startAtAddress(Node node, Node addressOwner) throws IOException {
+    hdfs.cluster.startNode(node.name(), Map.of("node.port", Integer.toString(addressOwner.port())));
+  }
+
+  private void copyDisk(Node node, Path image) throws IOException {
+    hdfs.killNodes(List.of(node));
+    FileUtils.copyDirectory(node.dataDirectory().toFile(), image.toFile());
+  }
+
+  /** Stops {@code node} once it has published a counter that exposes the rollback. */
+  private void restoreDisk(Node node, Path image) throws IOException {
+    long firstCounter = readCounter(node);
+    Polling.waitUntil(
+        "a counter is published", TIMEOUT, () -> readCounter(node) > firstCounter + 2);
+    hdfs.killNodes(List.of(node));
+    FileUtils.cleanDirectory(node.dataDirectory().toFile());
+    FileUtils.copyDirectory(image.toFile(), node.dataDirectory().toFile());
+  }
+
+  private static long readCounter(Node node) throws IOException {
+    Path file = node.dataDirectory().resolve("blocks/froe-disk-counter");
+    return Long.parseLong(ConfigFiles.readProperties(file).getOrDefault("counter", "0"));
   }
 
   private static WritableFile syncLogFile(HdfsFileStore store, String path) throws IOException {
