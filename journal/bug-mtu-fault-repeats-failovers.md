@@ -2,14 +2,14 @@
 
 **Found by.** The independent check of the [fix for a broken link](bug-namenodes-replace-each-other.md).
 
-**Symptom.** Three failovers in 135 s, while packets of over 500 bytes were dropped between the NameNode hosts.
+**Symptom.** Four failovers in 220 s, while packets of over 500 bytes were dropped between the NameNode hosts.
 
 **Cause.** The probe connected, but its response never arrived. After 35 s, each restarted standby took that for a hang.
 
-**Fix.** In part. Those 35 s restart whenever the standby reads a new edit from the JournalNodes, which a hung peer cannot write.
+**Fix.** In part. Those 35 s restart while the peer [reports heartbeats](bug-rack-link-keeps-unusable-namenode.md) to a JournalNode, which it cannot handle with its namespace locked. Restarting them at each new edit was not enough: the same link blocks the standby's reading of edits for a minute or more.
 
-**Open.** The same fault still caused three failovers in 290 s, while the ranges kept serving. A second independent test found that the same link blocks the standby's reading of edits for 60 s. Untried: restarting the timer while the peer [reports heartbeats](bug-rack-link-keeps-unusable-namenode.md) to the JournalNodes.
+**Open.** In a run of 220 s, the restarted standby still reported a hang, 194 s after the first failover. The cause is unknown. If one response gets through, `wasPeerActive` skips the timer. Untried: applying the relayed heartbeats in that case too.
 
-**Test.** `ActivePeerProbeTest.takesNoPeerForHungWhileItsEditsArrive`. No test shows the remainder yet.
+**Test.** `HdfsMetadataFaultsIT.keepsAServingNameNodeWhoseResponsesAreLost` and `ActivePeerProbeTest.takesNoPeerForHungWhileItsEditsArrive`. No test shows the remainder yet.
 
-**Cost.** A peer that hangs before its first answer is replaced one probe later.
+**Cost.** The start of the fault still causes one failover. Reasoned: a peer that handles heartbeats, but has never answered the standby, is not replaced.

@@ -8,6 +8,6 @@
 
 **Fix.** The JournalNodes relay each NameNode's count of heartbeating DataNodes, and the rule of the direct probe applies to those counts. It requires strictly more DataNodes, so a lasting fault cannot make it cycle. It replaces the question to the DataNodes, which also mistook safe mode for a fault. A standby with fewer than three DataNodes no longer replaces a silent peer by itself.
 
-**Test.** `HdfsMetadataFaultsIT.replacesAnUnreachableNameNodeThatServesNoDataNode` and `ActivePeerProbeTest.prefersAtMostOneOfTwoNameNodes`. No test covers the condition of three DataNodes.
+**Test.** `HdfsMetadataFaultsIT.replacesAnUnreachableNameNodeThatServesNoDataNode` and `ActivePeerProbeTest.prefersAtMostOneOfTwoNameNodes`. `HdfsMetadataFaultsIT.keepsASilentNameNodeIfOnlyTwoDataNodesReachTheStandby` covers the condition of three DataNodes.
 
 **Cost.** Reasoned: one more call a second from each NameNode to each JournalNode. With fewer than three DataNodes, a silent NameNode is replaced after `lock.session-timeout`.

@@ -46,6 +46,9 @@ final class ActivePeerProbe implements AutoCloseable {
   /** A transition to active may lock the namespace for this long. */
   private static final Duration TRANSITION_TIMEOUT = Duration.ofSeconds(35);
 
+  /** Lets a test shorten {@link #TRANSITION_TIMEOUT}. */
+  private static final String TRANSITION_TIMEOUT_KEY = "froe.namenode.transition-timeout";
+
   private final Configuration configuration;
   private final NameNode nameNode;
   private final HeartbeatComparison heartbeats;
@@ -59,7 +62,7 @@ final class ActivePeerProbe implements AutoCloseable {
   private final HeartbeatCounter peerCounter = new HeartbeatCounter();
   private int cutOffSampleCount;
   private boolean wasPeerActive;
-  private final HangTimer hangTimer = new HangTimer(Ticker.systemTicker());
+  private final HangTimer hangTimer;
   private volatile boolean isClosed;
 
   ActivePeerProbe(
@@ -77,6 +80,10 @@ final class ActivePeerProbe implements AutoCloseable {
     this.peerAddress = peerAddress;
     this.hasLocalEdits = hasLocalEdits;
     this.journalNodes = journalNodes;
+    long timeoutMillis =
+        configuration.getTimeDuration(
+            TRANSITION_TIMEOUT_KEY, TRANSITION_TIMEOUT.toMillis(), MILLISECONDS);
+    hangTimer = new HangTimer(Ticker.systemTicker(), Duration.ofMillis(timeoutMillis));
   }
 
   /** Starts a thread, which gives {@code listener} the evidence for replacing the peer. */
@@ -123,6 +130,9 @@ final class ActivePeerProbe implements AutoCloseable {
       if (heartbeats.isPeerCutOff()) {
         return Optional.of("it does not answer, and reports too few DataNodes to the JournalNodes");
       }
+      if (heartbeats.isPeerHandlingHeartbeats()) {
+        hangTimer.restartTimer();
+      }
       if (indicatesHang(e, wasPeerActive && heartbeats.canServeWrites())) {
         return wasPeerActive
                 || hangTimer.hasExpired(nameNode.getFSImage().getLastAppliedOrWrittenTxId())
@@ -167,12 +177,14 @@ final class ActivePeerProbe implements AutoCloseable {
         == majority;
   }
 
-  /** The time without an answer or an edit of the peer. A link can lose only the answers. */
+  /** The time without an answer, an edit or a relayed heartbeat count of the peer. */
   static final class HangTimer {
     private final Stopwatch sinceProgress;
+    private final Duration timeout;
     private long lastTransactionId;
 
-    HangTimer(Ticker ticker) {
+    HangTimer(Ticker ticker, Duration timeout) {
+      this.timeout = timeout;
       sinceProgress = Stopwatch.createStarted(ticker);
     }
 
@@ -186,7 +198,7 @@ final class ActivePeerProbe implements AutoCloseable {
         lastTransactionId = transactionId;
         restartTimer();
       }
-      return sinceProgress.elapsed().compareTo(TRANSITION_TIMEOUT) >= 0;
+      return sinceProgress.elapsed().compareTo(timeout) >= 0;
     }
   }
 

@@ -28,6 +28,7 @@ final class HeartbeatComparison {
   private final NameNode nameNode;
   private final long heartbeatMillis;
   private final Set<JournalNodeClient> confirmingNodes = Sets.newConcurrentHashSet();
+  private final Set<JournalNodeClient> relayingNodes = Sets.newConcurrentHashSet();
 
   HeartbeatComparison(NameNode nameNode) {
     this.nameNode = nameNode;
@@ -49,6 +50,11 @@ final class HeartbeatComparison {
           while (true) {
             HeartbeatCount own = countHeartbeats();
             HeartbeatCount peer = journalNode.exchangeCounts(own);
+            if (peer.getIsActive() && peer.getDatanodeCount() > 0) {
+              relayingNodes.add(journalNode);
+            } else {
+              relayingNodes.remove(journalNode);
+            }
             boolean isPeerCutOff =
                 peer.getIsActive()
                     && isMoreReachable(own.getDatanodeCount(), peer.getDatanodeCount());
@@ -65,6 +71,11 @@ final class HeartbeatComparison {
 
   boolean isPeerCutOff() {
     return !confirmingNodes.isEmpty();
+  }
+
+  /** A heartbeat needs the namespace lock, so an active peer that reports one does not hang. */
+  boolean isPeerHandlingHeartbeats() {
+    return !relayingNodes.isEmpty();
   }
 
   /** Returns whether enough DataNodes for a write reach this NameNode. */

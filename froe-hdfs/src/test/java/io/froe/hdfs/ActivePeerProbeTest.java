@@ -22,7 +22,8 @@ class ActivePeerProbeTest {
               public long read() {
                 return nowNanos;
               }
-            });
+            },
+            Duration.ofSeconds(35));
     nowNanos += Duration.ofMinutes(1).toNanos();
     assertThat(timer.hasExpired(100)).isFalse();
 

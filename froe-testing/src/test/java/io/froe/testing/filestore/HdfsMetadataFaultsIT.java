@@ -408,6 +408,32 @@ class HdfsMetadataFaultsIT {
     }
   }
 
+  /** As on a link that drops large packets, the standby connects, but gets no response or edit. */
+  @Test
+  void keepsAServingNameNodeWhoseResponsesAreLost() throws Exception {
+    Node active = hdfs.cluster.findActiveNameNode().orElseThrow();
+    try (ServerSocket unused = Ports.bindPort(OTHER_HOST, active.port())) {
+      assertNoFailoverByDisconnectedStandby(
+          active,
+          Map.of(
+              "hdfs.dfs.ha.tail-edits.period", "1h",
+              "hdfs.froe.namenode.transition-timeout", "3s",
+              "lock.session-timeout", "2s"),
+          Duration.ofSeconds(12));
+    }
+  }
+
+  @Test
+  void keepsASilentNameNodeIfOnlyTwoDataNodesReachTheStandby() throws Exception {
+    Node active = hdfs.cluster.findActiveNameNode().orElseThrow();
+    hdfs.killNodes(hdfs.cluster.getNodes(Role.DATANODE).subList(0, 1));
+    // The first probes fill its backlog, and all later ones time out.
+    try (ServerSocket unused =
+        new ServerSocket(active.port() + 1, 1, InetAddresses.forString(OTHER_HOST))) {
+      assertNoFailoverByDisconnectedStandby(active, Map.of(), Duration.ofSeconds(2));
+    }
+  }
+
   @Test
   void replacesANameNodeWhoseLocalEditLogStalls(@TempDir Path directory) throws Exception {
     List<Node> nameNodes = hdfs.cluster.getNodes(Role.NAMENODE);
@@ -522,6 +548,37 @@ class HdfsMetadataFaultsIT {
       awaitActiveNameNode(standby);
     } finally {
       hdfs.killNodes(nameNodes);
+    }
+  }
+
+  /** Restarts the standby, with {@link #OTHER_HOST} as the host of {@code active}. */
+  private static void assertNoFailoverByDisconnectedStandby(
+      Node active, Map<String, String> settings, Duration duration) throws Exception {
+    List<Node> nameNodes = hdfs.cluster.getNodes(Role.NAMENODE);
+    Node standby = nameNodes.get(1 - nameNodes.indexOf(active));
+    Map<String, String> values = new HashMap<>(settings);
+    values.put("store.namenodes", joinEndpoints(nameNodes, active.port()));
+    hdfs.killNodes(List.of(standby));
+    try (CuratorFramework client = connectToZooKeeper(hdfs.cluster.getNode("zookeeper-0"))) {
+      Polling.waitUntil(
+          "the active NameNode has the lock", TIMEOUT, () -> hasElectionLock(client, active));
+      hdfs.cluster.startNode(standby.name(), values);
+      awaitStandbyController(standby);
+
+      assertThat(Polling.pollUntil(duration, () -> !hdfs.cluster.isRunning(active.name())))
+          .as("the active NameNode was replaced")
+          .isFalse();
+    } finally {
+      hdfs.killNodes(List.of(standby));
+    }
+  }
+
+  private static boolean hasElectionLock(CuratorFramework client, Node nameNode) {
+    try {
+      byte[] record = client.getData().forPath(getElectionPath("ActiveStandbyElectorLock"));
+      return ActiveNodeInfo.parseFrom(record).getPort() == nameNode.port();
+    } catch (Exception e) {
+      return false;
     }
   }
 
