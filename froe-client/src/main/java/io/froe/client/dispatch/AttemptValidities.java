@@ -1,6 +1,5 @@
 package io.froe.client.dispatch;
 
-import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import io.froe.protocol.AttemptValidity;
@@ -56,11 +55,8 @@ final class AttemptValidities {
             .setOwner(ownerIncarnation)
             .setStartNanos(nowNanos)
             .setReturnsDeferrals(true);
-    boolean hasRemoteCaller = Iterables.any(entries, entry -> entry.getCall().callerLease != null);
     for (Operation entry : entries) {
-      if (hasRemoteCaller) {
-        validity.addConfirmationAgesMicros(computeConfirmationAge(entry.getCall(), nowNanos));
-      }
+      validity.addConfirmationAgesMicros(computeConfirmationAge(entry.getCall(), nowNanos));
       if (entry.deferral != null && entry.deferral.ownerIncarnation() == ownerIncarnation) {
         validity.putDeferrals(validity.getTimeoutsMillisCount(), entry.deferral.times());
       }
@@ -77,10 +73,10 @@ final class AttemptValidities {
         .build();
   }
 
-  /** Returns an upper bound in microseconds of the owner's clock, or 0 without a remote caller. */
+  /** Returns a positive upper bound in microseconds of the owner's clock. */
   private static long computeConfirmationAge(Call call, long nowNanos) {
     if (call.callerLease == null) {
-      return 0;
+      return 1; // A caller in this process waits now, but can cancel before the attempt arrives.
     }
     long ageNanos = -OwnerClock.subtractDrift(call.callerLease.getConfirmedNanos() - nowNanos);
     return Math.max(0, ageNanos) / 1000 + 1;

@@ -365,9 +365,6 @@ final class LateRequestTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-cancelled-write-follows-later-write.md",
-      withExceptions = AssertionError.class)
   void ignoresWriteOfFroeClientAfterItsCancellation() throws IOException {
     simulation.await(cluster.getClient().mutateRow(ROW_DELETION));
     network.blockLink(CLIENT_HOST, "server-0");
@@ -388,6 +385,17 @@ final class LateRequestTest {
     checkState(table.readPresence("server-2", "a").orElseThrow());
 
     assertRowSurvives(() -> network.unblockLink("server-1", "server-0"));
+  }
+
+  @Test
+  void ignoresConditionalWriteOfFroeClientAfterItsCancellation() throws IOException {
+    simulation.await(cluster.getClient().mutateRow(ROW_DELETION));
+    network.blockLink(CLIENT_HOST, "server-0");
+    CompletableFuture<?> write = cluster.getClient().checkAndMutateRow(CONDITIONAL_DELETION);
+    simulation.runFor(SHORT_DELAY);
+    checkState(write.cancel(false));
+
+    assertLaterWriteSurvives(network::healAllLinks);
   }
 
   @Test

@@ -18,7 +18,7 @@ public final class RowWriteTimes {
 
   private final long originNanos;
 
-  /** Allocated at the first use, which needs a write of the Bigtable API. */
+  /** Allocated at the first use. */
   private final Supplier<AtomicLongArray> slotSupplier;
 
   RowWriteTimes(long originNanos, long heapBytes) {
