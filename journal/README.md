@@ -122,7 +122,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 ## Open bugs
 
 - [The numbered retry of a batch with thousands of entries for one row times out](bug-batch-retry-times-out.md)
-- [A cancelled write of `froe-client` can erase a later write](bug-cancelled-write-follows-later-write.md)
+- [The numbered retry of a very large batch is partly refused as overload](bug-large-retry-refused.md)
 - [A coordinator's crash during a change holds that table or range until the takeover](bug-change-waits-for-takeover.md)
 - [A CSV export that has lost whole lines imports as complete](bug-csv-export-lacks-row-count.md)
 - [A write of the Bigtable API can appear after a read that followed its call](bug-delayed-write-follows-read.md)
@@ -143,6 +143,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 ## Fixed bugs
 
+- [A large deferred batch failed unrelated writes](bug-deferred-batch-fails-other-writes.md)
+- [A cancelled write of `froe-client` can erase a later write](bug-cancelled-write-follows-later-write.md)
 - [`accept-loss` discarded edits after its call had ended](bug-accept-loss-after-its-call.md)
 - [`accept-loss` discarded a closed file that HDFS had copied to a stopped DataNode](bug-accept-loss-ignores-copied-replica.md)
 - [With `namenode.accept-old-disk`, safe mode never ended](bug-accept-old-disk-stays-in-safe-mode.md)

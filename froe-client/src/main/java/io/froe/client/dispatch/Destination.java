@@ -195,15 +195,21 @@ final class Destination {
 
   private boolean reserveMemory(List<? extends Operation> operations, long bytes) {
     if (Iterables.all(operations, this::hasAdmitted)) {
-      addMemory(bytes); // This buffer has admitted them before, and the hold queue bounds them.
+      boolean hasLargeCall =
+          Iterables.any(operations, operation -> isLarge(operation.getCall().memoryBytes));
+      synchronized (this) {
+        addMemory(bytes); // This buffer has admitted them before, and the hold queue bounds them.
+        if (hasLargeCall) {
+          maxBypassBytes = options.bufferBytes() / 8;
+        }
+      }
       return true;
     }
     long usedBytes;
     synchronized (this) {
       usedBytes = memoryBytes;
       if (dispatcher.reserveMemory(usedBytes, bytes)) {
-        boolean isLarge = bytes > Math.max(MIN_LARGE_CALL_BYTES, options.bufferBytes() / 8);
-        maxBypassBytes = isLarge ? options.bufferBytes() / 8 : 0;
+        maxBypassBytes = isLarge(bytes) ? options.bufferBytes() / 8 : 0;
         bypassBytes = 0;
         memoryBytes += bytes;
         return true;
@@ -224,6 +230,10 @@ final class Destination {
             + " exceed its share of bufferSize="
             + options.bufferBytes());
     return false;
+  }
+
+  private boolean isLarge(long bytes) {
+    return bytes > Math.max(MIN_LARGE_CALL_BYTES, options.bufferBytes() / 8);
   }
 
   private boolean hasAdmitted(Operation operation) {

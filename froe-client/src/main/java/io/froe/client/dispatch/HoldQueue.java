@@ -33,8 +33,8 @@ final class HoldQueue {
   private static final int RETRY_THREADS = 4;
 
   /**
-   * Reads, and writes to a moving range, each have one part in this many beside a full queue, which
-   * the writes to a dead server can fill.
+   * Reads, writes to a moving range, and small deferred calls each have one part in this many
+   * beside a full queue, which the writes to a dead server or one deferred batch can fill.
    */
   private static final int RESERVE_DIVISOR = 8;
 
@@ -81,6 +81,7 @@ final class HoldQueue {
   private long heldReadBytes;
   private long heldMovingWriteBytes;
   private long heldDeferredBytes;
+  private long heldSmallDeferredBytes;
 
   HoldQueue(Dispatcher dispatcher, Environment environment, long limitBytes) {
     this.dispatcher = dispatcher;
@@ -105,7 +106,8 @@ final class HoldQueue {
     synchronized (this) {
       // Writes of unknown outcome get more room, because their failure is not retryable.
       isFull =
-          heldBytes >= (operation.hasUnknownAttempt() ? 2 * limitBytes : limitBytes)
+          heldBytes - (trigger == Trigger.DEFERRAL ? 0 : heldDeferredBytes)
+                  >= (operation.hasUnknownAttempt() ? 2 * limitBytes : limitBytes)
               && !hasReserve(operation, trigger);
       if (!isFull) {
         addBytes(operation, trigger, operation.getMemoryBytes());
@@ -165,11 +167,16 @@ final class HoldQueue {
   private boolean hasReserve(Operation operation, Trigger trigger) {
     if (trigger == Trigger.DEFERRAL) {
       // These writes have just left a destination's buffer, and return to it in a round trip.
-      return heldDeferredBytes < limitBytes + operation.getCall().memoryBytes;
+      return heldDeferredBytes < limitBytes + operation.getCall().memoryBytes
+          || (hasSmallCall(operation) && heldSmallDeferredBytes < limitBytes / RESERVE_DIVISOR);
     }
     return operation.isWrite()
         ? isMoving(trigger) && heldMovingWriteBytes < limitBytes / RESERVE_DIVISOR
         : heldReadBytes < limitBytes / RESERVE_DIVISOR;
+  }
+
+  private boolean hasSmallCall(Operation operation) {
+    return operation.getCall().memoryBytes <= limitBytes / RESERVE_DIVISOR;
   }
 
   private static boolean isMoving(Trigger trigger) {
@@ -184,6 +191,7 @@ final class HoldQueue {
       heldMovingWriteBytes += bytes;
     } else if (trigger == Trigger.DEFERRAL) {
       heldDeferredBytes += bytes;
+      heldSmallDeferredBytes += hasSmallCall(operation) ? bytes : 0;
     }
   }
 
