@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The operating system process of one node. A pid file lets any launcher find it, and its command
  * line, which names the node's configuration file, tells it from a later process with the same pid.
+ * After a move of the directory, its open files do.
  *
  * <p>Thread-safe.
  */
@@ -40,12 +41,14 @@ final class NodeProcess {
 
   private final Node node;
   private final LocalNetwork network;
+  private final Path clusterDirectory;
   private final Path configFile;
   private final Path logFile;
   private final Path pidFile;
   private volatile @Nullable Process child;
 
   NodeProcess(Path clusterDirectory, Node node, LocalNetwork network) {
+    this.clusterDirectory = clusterDirectory;
     this.node = node;
     this.network = network;
     configFile = clusterDirectory.resolve("conf").resolve(node.name() + ".properties");
@@ -127,7 +130,7 @@ final class NodeProcess {
       return Optional.of(process.toHandle());
     }
     long pid = getPid();
-    return pid <= 0 ? Optional.empty() : ProcessHandle.of(pid).filter(this::namesConfigFile);
+    return pid <= 0 ? Optional.empty() : ProcessHandle.of(pid).filter(this::isNodeProcess);
   }
 
   /** Sends SIGKILL, and returns the id of the process, if there is one. */
@@ -174,12 +177,28 @@ final class NodeProcess {
     }
   }
 
-  private boolean namesConfigFile(ProcessHandle process) {
+  private boolean isNodeProcess(ProcessHandle process) {
+    List<String> arguments = process.info().arguments().map(Arrays::asList).orElse(List.of());
+    String suffix = "/" + clusterDirectory.relativize(configFile);
     try {
-      String expected = configFile.toRealPath().toString();
-      return process.info().arguments().stream().flatMap(Arrays::stream).anyMatch(expected::equals);
-    } catch (IOException e) {
+      return arguments.contains(configFile.toRealPath().toString())
+          || (arguments.stream().anyMatch(argument -> argument.endsWith(suffix))
+              && hasOpenFileIn(process, clusterDirectory.toRealPath()));
+    } catch (IOException | UncheckedIOException e) {
       return false;
+    }
+  }
+
+  private static boolean hasOpenFileIn(ProcessHandle process, Path directory) throws IOException {
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + process.pid() + "/fd"))) {
+      return descriptors.anyMatch(
+          descriptor -> {
+            try {
+              return Files.readSymbolicLink(descriptor).startsWith(directory);
+            } catch (IOException e) {
+              return false; // It was closed after the listing.
+            }
+          });
     }
   }
 

@@ -2,11 +2,13 @@ package io.froe.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.net.HostAndPort;
 import io.froe.daemon.JavaCommand;
 import io.froe.daemon.config.ConfigFiles;
 import io.froe.daemon.config.Role;
 import io.froe.runtime.process.Polling;
 import io.froe.runtime.process.PortRange;
+import io.froe.runtime.process.Ports;
 import io.froe.runtime.process.Signals;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -54,6 +57,33 @@ class NodeProcessTest {
       }
 
       assertThat(Polling.pollUntil(Duration.ofSeconds(60), () -> !process.isRunning())).isTrue();
+    }
+  }
+
+  @Test
+  @Tag("full")
+  void findsTheProcessOfAMovedDirectoryButNotOfItsCopy() throws IOException {
+    Path original = directory.resolve("original");
+    try (PortRange ports = PortRange.reservePorts(Role.ZOOKEEPER.getPortCount())) {
+      NodeProcess process = createProcess(original, ports.getFirstPort());
+      process.launchProcess(/* isDetached= */ false);
+      long pid = process.getRunningPid();
+      try {
+        Polling.waitUntil(
+            "ZooKeeper listens",
+            Duration.ofSeconds(60),
+            () -> Ports.isListening(HostAndPort.fromString(process.getNode().getEndpoint())));
+        Path moved = Files.move(original, directory.resolve("moved"));
+        Path copy = directory.resolve("copy");
+        Files.createDirectories(copy.resolve("pids"));
+        Files.copy(moved.resolve("pids/zookeeper-0.pid"), copy.resolve("pids/zookeeper-0.pid"));
+
+        assertThat(createProcess(copy, 1).isRunning()).isFalse();
+        assertThat(createProcess(moved, 1).sendKill()).contains(pid);
+      } finally {
+        process.sendKill();
+        process.awaitExit(pid);
+      }
     }
   }
 
