@@ -30,6 +30,7 @@ import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.framework.state.ConnectionState;
 import org.apache.curator.retry.RetryNTimes;
 import org.apache.curator.utils.ZKPaths;
+import org.apache.curator.utils.ZookeeperFactory;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Watcher;
@@ -69,7 +70,7 @@ public final class CuratorLockService implements LockService, AutoCloseable {
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("froe-locks").build(),
           new ThreadPoolExecutor.DiscardPolicy());
 
-  private CuratorLockService(Settings settings) {
+  private CuratorLockService(Settings settings, ZookeeperFactory handleFactory) {
     this.settings = settings;
     sessionTimeout = settings.get(RuntimeSettings.LOCK_SESSION_TIMEOUT);
     serversPath = ZKPaths.makePath(settings.get(RuntimeSettings.ZOOKEEPER_ROOT), "servers");
@@ -81,14 +82,7 @@ public final class CuratorLockService implements LockService, AutoCloseable {
             .sessionTimeoutMs(timeoutMillis)
             .connectionTimeoutMs(timeoutMillis / 4)
             .retryPolicy(new RetryNTimes(0, 0))
-            .zookeeperFactory(
-                (hosts, timeout, defaultWatcher, isReadOnly) ->
-                    new ZooKeeper(
-                        hosts,
-                        timeout,
-                        defaultWatcher,
-                        isReadOnly,
-                        new ResponsiveHostProvider(hosts)))
+            .zookeeperFactory(handleFactory)
             .ensembleTracker(false)
             .dontUseContainerParents()
             .defaultData(new byte[0])
@@ -97,7 +91,15 @@ public final class CuratorLockService implements LockService, AutoCloseable {
 
   /** Returns at once, and connects in the background for as long as it takes. */
   public static CuratorLockService connect(Settings settings) {
-    CuratorLockService service = new CuratorLockService(settings);
+    return connect(
+        settings,
+        (hosts, timeout, defaultWatcher, isReadOnly) ->
+            new ZooKeeper(
+                hosts, timeout, defaultWatcher, isReadOnly, new ResponsiveHostProvider(hosts)));
+  }
+
+  static CuratorLockService connect(Settings settings, ZookeeperFactory handleFactory) {
+    CuratorLockService service = new CuratorLockService(settings, handleFactory);
     service.startClient();
     return service;
   }
@@ -204,19 +206,30 @@ public final class CuratorLockService implements LockService, AutoCloseable {
         "ZooKeeper connection to {} is {}",
         client.getZookeeperClient().getCurrentConnectionString(),
         state);
-    int grantedMillis = client.getZookeeperClient().getLastNegotiatedSessionTimeoutMs();
-    if (state.isConnected() && grantedMillis != sessionTimeout.toMillis()) {
-      logger.warn(
-          "ZooKeeper has granted sessionTimeout={}ms instead of {}={}ms. Change its minSessionTimeout"
-              + " or maxSessionTimeout",
-          grantedMillis,
-          RuntimeSettings.LOCK_SESSION_TIMEOUT.key(),
-          sessionTimeout.toMillis());
-    }
-    if (!state.isConnected()) {
+    if (state.isConnected()) {
+      executor.execute(this::checkSessionTimeout);
+    } else {
       executor.execute(() -> reconcilers.forEach(Reconciler::handleDisconnection));
     }
     handleEvent();
+  }
+
+  /** Asks the handle, because Curator's copy of the timeout can be 0 during a session. */
+  private void checkSessionTimeout() {
+    try {
+      int grantedMillis = client.getZookeeperClient().getZooKeeper().getSessionTimeout();
+      // A handle without a session has 0. Its next session is checked again.
+      if (grantedMillis > 0 && grantedMillis != sessionTimeout.toMillis()) {
+        logger.warn(
+            "ZooKeeper has granted sessionTimeout={}ms instead of {}={}ms. Change its minSessionTimeout"
+                + " or maxSessionTimeout",
+            grantedMillis,
+            RuntimeSettings.LOCK_SESSION_TIMEOUT.key(),
+            sessionTimeout.toMillis());
+      }
+    } catch (Exception e) {
+      logger.warn("Cannot read ZooKeeper's session timeout: {}", e.toString());
+    }
   }
 
   private void handleLeaderState(String leaderEndpoint, LeaderMonitor monitor) {

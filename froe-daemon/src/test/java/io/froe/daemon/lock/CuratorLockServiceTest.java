@@ -26,6 +26,7 @@ import javax.security.auth.login.Configuration;
 import org.apache.log4j.LogManager;
 import org.apache.log4j.SimpleLayout;
 import org.apache.log4j.WriterAppender;
+import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
@@ -84,6 +85,35 @@ class CuratorLockServiceTest {
           "the warning is logged",
           TIMEOUT,
           () -> output.toString().contains("granted sessionTimeout=3600000ms instead of"));
+    } finally {
+      LogManager.getLogger(CuratorLockService.class).removeAppender(appender);
+    }
+  }
+
+  @Test
+  void reportsTheGrantedTimeoutIfCuratorHasRecordedZero() throws IOException {
+    StringWriter output = new StringWriter();
+    WriterAppender appender = new WriterAppender(new SimpleLayout(), output);
+    LogManager.getLogger(CuratorLockService.class).addAppender(appender);
+    try {
+      services.add(
+          CuratorLockService.connect(
+              Settings.createFrom(
+                  Map.of("zookeeper.endpoints", formatEndpoint(0), "lock.session-timeout", "2h")),
+              (hosts, timeout, watcher, isReadOnly) ->
+                  new ZooKeeper(hosts, timeout, watcher) {
+                    /** Curator records the timeout on the event thread. */
+                    @Override
+                    public int getSessionTimeout() {
+                      return Thread.currentThread().getName().endsWith("-EventThread")
+                          ? 0
+                          : super.getSessionTimeout();
+                    }
+                  }));
+
+      Polling.waitUntil(
+          "the warning is logged", TIMEOUT, () -> output.toString().contains("granted"));
+      assertThat(output.toString()).contains("granted sessionTimeout=3600000ms");
     } finally {
       LogManager.getLogger(CuratorLockService.class).removeAppender(appender);
     }
