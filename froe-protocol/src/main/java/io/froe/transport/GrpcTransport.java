@@ -22,6 +22,8 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.epoll.Epoll;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollChannelOption;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Error;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Exception;
@@ -49,6 +51,9 @@ public final class GrpcTransport implements Transport, AutoCloseable {
   private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
   private static final int KEEPALIVE_SECONDS = 10;
   private static final int CONTROL_CONNECTION_INDEX = -1;
+
+  /** Pings and responses wait behind a socket's unsent bytes, of which Linux allows 4 MiB. */
+  private static final long MAX_UNSENT_SOCKET_BYTES = 128 << 10;
 
   /** Far above the time for which a replay stops reading while it spills. */
   private static final Duration BULK_WRITE_TIMEOUT = Duration.ofMinutes(1);
@@ -181,6 +186,9 @@ public final class GrpcTransport implements Transport, AutoCloseable {
             .intercept(unsentResponseLimiter)
             .intercept(new StatusShortener())
             .intercept(new CallSerializer());
+    if (Epoll.isAvailable()) {
+      builder.withChildOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES);
+    }
     Stream.concat(services.stream(), processServices.stream())
         .map(serviceGuard)
         .forEach(builder::addService);

@@ -6,14 +6,25 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.PingAndWarmRequest;
 import com.google.bigtable.v2.PingAndWarmResponse;
+import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.ReadRowsResponse;
+import com.google.protobuf.ByteString;
 import io.froe.runtime.Settings;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
 import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,6 +60,58 @@ final class GrpcTransportTest {
     assertThatIOException()
         .isThrownBy(() -> transport.listen("127.1:0", List.of()))
         .withMessageContaining("host=127.1");
+  }
+
+  /** Pings, and the responses of the connection's other calls, wait behind these bytes. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void queuesFewBytesOfAScanInTheSocketOfASlowClient() throws Exception {
+    ReadRowsResponse response =
+        ReadRowsResponse.newBuilder()
+            .setLastScannedRowKey(ByteString.copyFrom(new byte[64 << 10]))
+            .build();
+    Semaphore sentBytes = new Semaphore(0);
+    BigtableGrpc.BigtableImplBase service =
+        new BigtableGrpc.BigtableImplBase() {
+          @Override
+          public void readRows(ReadRowsRequest request, StreamObserver<ReadRowsResponse> observer) {
+            var stream = (ServerCallStreamObserver<ReadRowsResponse>) observer;
+            stream.setOnCancelHandler(() -> {});
+            stream.setOnReadyHandler(
+                () -> {
+                  while (stream.isReady()) {
+                    stream.onNext(response);
+                    sentBytes.release(response.getSerializedSize());
+                  }
+                });
+          }
+        };
+    String endpoint = TestEndpoints.reserveEndpoint();
+    transport.listen(endpoint, List.of(service.bindService()));
+    Semaphore clientResumption = new Semaphore(0);
+    try (GrpcTransport client = GrpcTransport.create(Settings.DEFAULTS)) {
+      var call =
+          client
+              .getChannel(endpoint)
+              .newCall(BigtableGrpc.getReadRowsMethod(), CallOptions.DEFAULT);
+      call.start(
+          new ClientCall.Listener<>() {
+            @Override
+            public void onHeaders(Metadata headers) {
+              clientResumption.acquireUninterruptibly(); // Blocks the client's network thread.
+            }
+          },
+          new Metadata());
+      call.sendMessage(ReadRowsRequest.getDefaultInstance());
+      call.halfClose();
+
+      assertThat(sentBytes.tryAcquire(60, TimeUnit.SECONDS)).isTrue();
+      assertThat(sentBytes.tryAcquire(1 << 20, 1, TimeUnit.SECONDS))
+          .as("1 MiB is queued")
+          .isFalse();
+    } finally {
+      clientResumption.release();
+    }
   }
 
   private Status receiveStatus(String description) throws IOException {
