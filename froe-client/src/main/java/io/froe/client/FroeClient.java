@@ -222,7 +222,7 @@ public final class FroeClient implements AutoCloseable {
 
   /** Returns the whole result in one list. {@link #scanRows} suits large results. */
   public CompletableFuture<List<Row>> readRows(ReadRowsRequest request) {
-    return scanRows(request).readRemainingRows();
+    return scanRows(request).readRowsOnce();
   }
 
   /** Starts a scan. The timeout applies to each page. */

@@ -78,6 +78,16 @@ public final class RowScanner {
     return result;
   }
 
+  /** Reads all rows as this scanner's only call, so that no page request outlives the result. */
+  CompletableFuture<List<Row>> readRowsOnce() {
+    CompletableFuture<List<Row>> result = readRemainingRows();
+    PageScanner startedPages = pages;
+    if (startedPages != null) {
+      result.whenComplete((rows, failure) -> startedPages.cancelPages());
+    }
+    return result;
+  }
+
   private CompletableFuture<List<Row>> readRows(boolean readsToEnd) {
     CompletableFuture<List<Row>> result = new CompletableFuture<>();
     List<Row> rows = new ArrayList<>();
@@ -100,7 +110,11 @@ public final class RowScanner {
       CompletableFuture<?> result, BooleanSupplier delivery, Predicate<ScanPage> consumer) {
     previousCall =
         previousCall
-            .thenCompose(unused -> consumePages(page -> !result.isDone() && consumer.test(page)))
+            .thenCompose(
+                unused ->
+                    result.isDone()
+                        ? CompletableFuture.<Void>completedFuture(null)
+                        : consumePages(page -> !result.isDone() && consumer.test(page)))
             .handle(
                 (unused, failure) -> {
                   if (failure != null) {

@@ -31,6 +31,7 @@ import io.froe.simulation.LinkQuality;
 import io.froe.simulation.NetworkFault;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -287,6 +288,41 @@ final class ClientFaultTest {
     assertThat(await(scanner.readRemainingRows()))
         .extracting(Row::getKey)
         .containsExactly(toBytes("h"), toBytes("p"));
+  }
+
+  @Test
+  void waitsForNoTimeoutOfAScannerCallThatWasCancelledBeforeItsStart() throws IOException {
+    RowScanner scanner = scanWithPausedOwner();
+    assertThat(await(scanner.readNextRows())).hasSize(1);
+    for (int index = 0; index < 20_000; index++) {
+      scanner.readNextRows().cancel(false);
+    }
+
+    CompletableFuture<List<Row>> call = scanner.readNextRows();
+    cluster.simulation.runFor(ofSeconds(3));
+
+    assertThat(call).isCompletedExceptionally();
+    cluster.servers.get(2).process.resume();
+    assertThat(await(scanner.readNextRows())).extracting(Row::getKey).containsExactly(toBytes("p"));
+  }
+
+  @Test
+  void freesTheHoldBufferOfCancelledReads() throws IOException {
+    startCluster(Map.of("client.hold-buffer-size", "72KB"));
+    cluster.assignRange(0, 0, /* isRecovering= */ true);
+    ReadRowsRequest request = ReadRowsRequest.newBuilder().setTableName(TABLE).build();
+    for (int index = 0; index < 100; index++) {
+      CompletableFuture<List<Row>> cancelledRead = client.readRows(request);
+      cluster.simulation.runFor(Duration.ofMillis(10));
+      cancelledRead.cancel(false);
+    }
+    cluster.simulation.runFor(ofSeconds(5));
+
+    CompletableFuture<List<Row>> read = client.readRows(request);
+    cluster.simulation.runFor(ofSeconds(1));
+    cluster.completeReplay(0);
+
+    assertThat(await(read)).isEmpty();
   }
 
   @Test
