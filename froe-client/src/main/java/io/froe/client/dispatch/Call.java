@@ -2,6 +2,7 @@ package io.froe.client.dispatch;
 
 import io.froe.transport.CallerLease;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a caller waits for: one or more operations on a table, with one deadline. */
@@ -18,6 +19,9 @@ abstract class Call {
 
   /** The table that the caller requires, or that has applied one of the operations; or 0. */
   volatile long tableId;
+
+  /** Whether the caller needs the memory that it retains for this read. Set before the start. */
+  BooleanSupplier isCallerMemoryLow = () -> false;
 
   // The links of DeadlineTracker's list, guarded by its lock.
   @Nullable Call previous;

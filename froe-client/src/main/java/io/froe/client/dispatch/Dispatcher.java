@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,6 +177,23 @@ public final class Dispatcher implements AutoCloseable {
   /** Executes a request of any caller. With a {@code table_id}, it reaches no other table. */
   public CompletableFuture<RangeResponse> executeRequest(
       RangeRequest request, long deadlineNanos, @Nullable CallerLease callerLease) {
+    return startRequest(request, deadlineNanos, callerLease, () -> false);
+  }
+
+  /**
+   * Executes a read whose caller retains more than {@code request}. While {@code
+   * isCallerMemoryLow}, it fails instead of waiting for a recovery or an unavailable server.
+   */
+  public CompletableFuture<RangeResponse> executeRead(
+      RangeRequest request, long deadlineNanos, BooleanSupplier isCallerMemoryLow) {
+    return startRequest(request, deadlineNanos, /* callerLease= */ null, isCallerMemoryLow);
+  }
+
+  private CompletableFuture<RangeResponse> startRequest(
+      RangeRequest request,
+      long deadlineNanos,
+      @Nullable CallerLease callerLease,
+      BooleanSupplier isCallerMemoryLow) {
     if (FilterDepth.exceedsLimit(request)) {
       return CompletableFuture.failedFuture(
           new FroeException(
@@ -183,6 +201,7 @@ public final class Dispatcher implements AutoCloseable {
               "invalid filter: it is nested deeper than the limit of " + FilterDepth.MAX_DEPTH));
     }
     RangeCall call = new RangeCall(deadlineTracker, request, deadlineNanos, callerLease);
+    call.isCallerMemoryLow = isCallerMemoryLow;
     CompletableFuture<RangeResponse> result = call.getResult();
     startCall(call, List.of(call.operation));
     return result;
@@ -442,6 +461,11 @@ public final class Dispatcher implements AutoCloseable {
   @Nullable RangeRoute findRoute(Operation operation) {
     TableRoutes table = routingTable.findTable(operation.getCall().tableName);
     return table == null ? null : operation.findRoute(table);
+  }
+
+  boolean hasLocalOwner(RangeRoute route) {
+    Destination destination = destinationsByIncarnation.get(route.getOwner());
+    return destination != null && destination.isLocal();
   }
 
   CompletableFuture<?> awaitRange(RangeRoute route, Duration timeout) {

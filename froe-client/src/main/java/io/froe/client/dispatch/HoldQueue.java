@@ -96,6 +96,14 @@ final class HoldQueue {
 
   /** Holds {@code operation}, or fails it if the queue is full. The caller flushes its call. */
   void holdOperation(Operation operation, Trigger trigger, String cause) {
+    // This server's own back pressure would also delay the reads that took the freed memory.
+    if (!isMoving(trigger)
+        && operation.getCall().isCallerMemoryLow.getAsBoolean()
+        && (trigger != Trigger.SERVER_BACKOFF || !dispatcher.hasLocalOwner(operation.route))) {
+      operation.fail(
+          Code.UNAVAILABLE_VALUE, "open requests leave no memory to hold this read: " + cause);
+      return;
+    }
     operation.setDelayCause(cause);
     RangeRoute route = operation.route;
     int retryCount = operation.retryCount;

@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ public final class PageScanner {
   private final Dispatcher dispatcher;
   private final ReadRowsRequest request;
   private final LongSupplier deadlineSupplier;
+  private final BooleanSupplier isCallerMemoryLow;
   private final Deque<KeyInterval> unstartedIntervals;
   private final Deque<Segment> segments = new ArrayDeque<>();
 
@@ -85,19 +87,23 @@ public final class PageScanner {
    */
   public PageScanner(Dispatcher dispatcher, ReadRowsRequest request, LongSupplier deadlineSupplier)
       throws FroeException {
-    this(dispatcher, request, deadlineSupplier, null);
+    this(dispatcher, request, deadlineSupplier, null, () -> false);
   }
 
   /**
    * Creates a scanner that stops reading ahead once a page does not fit {@code prefetchBudget}. The
    * caller must read it to its end, or call {@link #cancelPages}.
+   *
+   * @param isCallerMemoryLow see {@link Dispatcher#executeRead}
    */
   public PageScanner(
       Dispatcher dispatcher,
       ReadRowsRequest request,
       LongSupplier deadlineSupplier,
-      @Nullable MemoryBudget prefetchBudget)
+      @Nullable MemoryBudget prefetchBudget,
+      BooleanSupplier isCallerMemoryLow)
       throws FroeException {
+    this.isCallerMemoryLow = isCallerMemoryLow;
     this.prefetchBudget = prefetchBudget;
     if (request.getRowsLimit() < 0) {
       throw new FroeException(
@@ -310,7 +316,7 @@ public final class PageScanner {
     RangeRequest message =
         RangeRequest.newBuilder().setTableName(request.getTableName()).setScan(scan).build();
     CompletableFuture<RangeResponse> response =
-        dispatcher.executeRequest(message, deadlineSupplier.getAsLong());
+        dispatcher.executeRead(message, deadlineSupplier.getAsLong(), isCallerMemoryLow);
     if (!response.isDone()) {
       pendingResponses.add(response);
       // An answered future would keep a page that no budget counts.

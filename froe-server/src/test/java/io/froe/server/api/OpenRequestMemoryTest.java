@@ -32,6 +32,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All requests are for rows of server 0, and are sent to it. */
 final class OpenRequestMemoryTest {
@@ -83,6 +85,34 @@ final class OpenRequestMemoryTest {
 
     assertThat(statusCodes.count(Status.Code.OK)).isEqualTo(calls.size() - refusedCount);
     assertNoRequestIsReserved();
+  }
+
+  /** The requests count in {@code small-requests} with 1 copy, and in {@code requests} with 2. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void readsAHealthyRangeWhileReadsOfManyKeysAwaitARecovery(int keyCopyCount) {
+    cluster.assignRange(0, 0, /* isRecovering= */ true);
+    ReadRowsRequest.Builder read = ReadRowsRequest.newBuilder().setTableName(TABLE);
+    for (int index = 0; index < keyCopyCount; index++) {
+      read.getRowsBuilder().addAllRowKeys(Lists.transform(ROW_KEYS, ApiCluster::toBytes));
+    }
+    ReadRowsRequest healthyRead = read.build();
+    read.getRowsBuilder().addRowKeys(toBytes("a"));
+    for (int index = 0; index < 50; index++) {
+      sendRequest(BigtableGrpc.getReadRowsMethod(), read.build()).halfClose();
+      cluster.simulation.runFor(Duration.ofMillis(10));
+    }
+    int heldCount = calls.size() - statusCodes.size();
+    statusCodes.clear();
+
+    sendRequest(BigtableGrpc.getReadRowsMethod(), healthyRead).halfClose();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(statusCodes).containsExactly(Status.Code.OK);
+    cluster.completeReplay(0);
+    assertNoRequestIsReserved();
+    assertThat(heldCount).isGreaterThan(5);
+    assertThat(statusCodes.count(Status.Code.OK)).isEqualTo(1 + heldCount);
   }
 
   @Test

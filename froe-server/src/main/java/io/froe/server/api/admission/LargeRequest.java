@@ -189,6 +189,11 @@ final class LargeRequest implements Closeable, RequestReservation {
   }
 
   @Override
+  public synchronized boolean isBudgetLow() {
+    return budget.getUsedBytes() - reservedBytes > MAX_HELD_FRACTION * budget.getLimitBytes();
+  }
+
+  @Override
   public synchronized void releaseMemory() {
     budget.releaseBytes(reservedBytes);
     reservedBytes = 0;

@@ -51,12 +51,16 @@ record SmallRequest(Object message, long heapBytes, MemoryBudget budget) {
    * so they get only half of it.
    */
   RequestReservation reserveMemory(boolean isReadOnly) throws StatusException {
-    long reserveBytes = budget.getMaxBytes() / RESERVE_DIVISOR / (isReadOnly ? 1 : 2);
+    long reserveBytes = getReadReserveBytes(budget) / (isReadOnly ? 1 : 2);
     if (budget.getUsedBytes() > budget.getLimitBytes() + reserveBytes) {
       throw Refusals.createOverloaded("open requests exceed " + budget).asException();
     }
     budget.addUsedBytes(heapBytes);
     return new Reservation(budget, new AtomicLong(heapBytes));
+  }
+
+  private static long getReadReserveBytes(MemoryBudget budget) {
+    return budget.getMaxBytes() / RESERVE_DIVISOR;
   }
 
   /** Does not refer to the message, which its call may no longer need. */
@@ -65,6 +69,12 @@ record SmallRequest(Object message, long heapBytes, MemoryBudget budget) {
     @Override
     public long getReservedBytes() {
       return byteCount.get();
+    }
+
+    @Override
+    public boolean isBudgetLow() {
+      return budget.getUsedBytes() - byteCount.get()
+          > MAX_HELD_FRACTION * (budget.getLimitBytes() + getReadReserveBytes(budget));
     }
 
     @Override

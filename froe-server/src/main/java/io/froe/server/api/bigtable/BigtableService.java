@@ -31,6 +31,7 @@ import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryPool;
 import io.froe.runtime.memory.MemoryUse;
 import io.froe.server.api.admission.RequestAdmission;
+import io.froe.server.api.admission.RequestReservation;
 import io.froe.server.api.stream.PacedStream;
 import io.froe.server.api.stream.StalledScans;
 import io.froe.transport.CallerConfirmer;
@@ -171,9 +172,15 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
     if (!checkTarget(request.getTableName(), viewName, observer)) {
       return;
     }
+    RequestReservation reservation = RequestReservation.CONTEXT_KEY.get();
     try {
       PageScanner scanner =
-          new PageScanner(dispatcher, request, deadlines.createSupplier(), prefetchBudget);
+          new PageScanner(
+              dispatcher,
+              request,
+              deadlines.createSupplier(),
+              prefetchBudget,
+              () -> reservation != null && reservation.isBudgetLow());
       PacedStream.start(
           new ReadRowsSource(scanner),
           (ServerCallStreamObserver<ByteString>) observer,
