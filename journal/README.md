@@ -143,6 +143,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 ## Fixed bugs
 
+- [Cancelled reads of `froe-client` delayed or failed later ones](bug-cancelled-scanner-calls-stay-queued.md)
+- [`cluster down` in a moved directory reported success, and stopped nothing](bug-cluster-down-in-moved-directory.md)
 - [A large deferred batch failed unrelated writes](bug-deferred-batch-fails-other-writes.md)
 - [A cancelled write of `froe-client` can erase a later write](bug-cancelled-write-follows-later-write.md)
 - [`accept-loss` discarded edits after its call had ended](bug-accept-loss-after-its-call.md)
@@ -199,12 +201,14 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [`backup export --verify` repaired nothing on HDFS](bug-export-verify-fails-on-hdfs.md)
 - [`backup export --verify` passed a copy that could not be imported](bug-export-verify-keeps-bad-manifest.md)
 - [One failed volume kept a DataNode with several from starting](bug-failed-volume-stops-datanode.md)
+- [A node warned that ZooKeeper had granted `sessionTimeout=0ms`](bug-false-session-timeout-warning.md)
 - [One truncated, finalized replica overruled two intact ones](bug-finalized-replica-truncated.md)
 - [When HDFS was full, nothing could be deleted](bug-full-store-blocks-deletions.md)
 - [One call of Google's Java, HBase or Node client counted twice, or restored a deleted value](bug-google-retry-applies-twice.md)
 - [An HA cluster never served again after a NameNode's port had changed](bug-ha-cluster-changed-options.md)
 - [Safe mode ended a call after 2 s, and a changed session timeout went unreported](bug-hdfs-and-zookeeper-retries.md)
 - [Commits that waited for a backup stopped a server's compactions](bug-held-commits-stop-compactions.md)
+- [Held reads of many keys made a server refuse reads of healthy ranges](bug-held-reads-refuse-healthy-reads.md)
 - [Writes held for a dead server failed the writes to a healthy range that moved](bug-held-writes-fail-moving-range.md)
 - [A hung disk of one DataNode stopped the writes of the server on its host](bug-hung-local-read-stops-writes.md)
 - [The import summary miscounted the cells that a max-versions rule hides](bug-import-collected-count-wrong.md)
@@ -291,6 +295,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Valid tables together exceeded the size of the routes message](bug-route-limit.md)
 - [Reads of a family with many changes of its max-age rule stayed on the network threads](bug-rule-history-steps-uncounted.md)
 - [Overlong keys of reads got INTERNAL, and were retained until the heap was exhausted](bug-sampled-read-keys-heap.md)
+- [On a slow link, a scan made the writes of its connection time out](bug-scan-starves-writes-of-its-connection.md)
 - [A scanner reported an outage that had ended, and could not continue](bug-scanner-keeps-failed-prefetch.md)
 - [A scanner that was called again after a failure skipped rows](bug-scanner-retry-skips-rows.md)
 - [A sealer listed a log on a replaced NameNode, and sealed it short](bug-seal-lists-replaced-namenode.md)
