@@ -4,8 +4,10 @@
 
 **Symptom.** Its ranges did not serve for 77 s, until the repair. No write was lost.
 
-**Cause.** Not established. The suspicion for the slow syncs alternated between the server and the DataNode on its host, and neither was evicted.
+**Cause.** At that delay connections time out, so the link counted as broken. `LinkAnalysis` attributed a broken link to an end that was already evicted. That server had recovered, but so it never passed its probation, and the budget allowed no second eviction.
 
-**Open.** No fix has been tried yet.
+**Fix.** A broken link counts first against an end that has no working link, to the coordinator or to another server. Only then does an eviction decide.
 
-**Test.** `RandomRunTest.healsWhileOneOfTwoServersHasADelayedLink`, expected to fail.
+**Test.** `RandomRunTest.healsWhileOneOfTwoServersHasADelayedLink`, and `GrayFailureTest.evictsAServerThatIsTooSlowToConnectWhileAnotherIsEvicted`, whose four cases with two and three servers fail without the fix.
+
+**Cost.** None known.

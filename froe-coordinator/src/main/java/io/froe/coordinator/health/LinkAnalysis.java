@@ -1,5 +1,6 @@
 package io.froe.coordinator.health;
 
+import com.google.common.collect.ImmutableSet;
 import io.froe.protocol.Latency;
 import io.froe.protocol.NodeHealth.Cause;
 import io.froe.protocol.PeerEvidence;
@@ -11,6 +12,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -139,7 +141,11 @@ final class LinkAnalysis {
     pingMillis.addLink(server, COORDINATOR, new Total(delay.toNanos() / 1e6, 1));
   }
 
-  /** Consumes the evidence. A broken link counts against an end that {@code isEvicted}, if any. */
+  /**
+   * Consumes the evidence. A broken link counts against an end that {@code isEvicted}, unless only
+   * the other end has no working link. Otherwise a faulty server would keep a recovered one from
+   * passing its probation, and so from replacing it.
+   */
   Map<NodeId, Finding> findFaultyServers(LoadRatios loads, Predicate<NodeId> isEvicted) {
     Map<NodeId, Finding> findings = findPartitionedServers(isEvicted);
     findings.keySet().forEach(lossPercents::removeServer);
@@ -167,9 +173,13 @@ final class LinkAnalysis {
     return findings;
   }
 
-  private boolean hasSlowCoordinatorLink(NodeId server) {
+  /** Counts a fast link to the coordinator, and a connection outside {@code brokenPeers}. */
+  private boolean hasWorkingLink(NodeId server, Set<NodeId> brokenPeers) {
     Total link = pingMillis.linksByServer.getOrDefault(COORDINATOR, Map.of()).get(server);
-    return link != null && link.getMean() > MIN_PING_MILLIS;
+    return (link != null && link.getMean() <= MIN_PING_MILLIS)
+        || lossPercents.getLinks(server).entrySet().stream()
+            .filter(entry -> !brokenPeers.contains(entry.getKey()))
+            .anyMatch(entry -> entry.getValue().count > 0 && entry.getValue().getMean() < 100);
   }
 
   /** Returns few servers without which all others reach each other. */
@@ -181,14 +191,18 @@ final class LinkAnalysis {
         broken.addLink(link.getKey().source, link.getKey().destination, total);
       }
     }
+    Set<NodeId> isolatedServers =
+        broken.linksByServer.keySet().stream()
+            .filter(server -> !hasWorkingLink(server, broken.getLinks(server).keySet()))
+            .collect(ImmutableSet.toImmutableSet());
     Map<NodeId, Finding> findings = new TreeMap<>();
     while (!broken.linksByServer.isEmpty()) {
       NodeId server =
           Collections.max(
               broken.linksByServer.keySet(),
-              Comparator.comparing(isEvicted::test)
-                  .thenComparingInt(each -> broken.getLinks(each).size())
-                  .thenComparing(this::hasSlowCoordinatorLink));
+              Comparator.<NodeId, Boolean>comparing(isolatedServers::contains)
+                  .thenComparing(isEvicted::test)
+                  .thenComparingInt(each -> broken.getLinks(each).size()));
       findings.put(
           server,
           Finding.formatFinding(

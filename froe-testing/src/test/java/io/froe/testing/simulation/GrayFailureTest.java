@@ -188,6 +188,32 @@ final class GrayFailureTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "2, server-0, server-1",
+    "2, server-1, server-0",
+    "3, server-0, server-1",
+    "3, server-1, server-2"
+  })
+  void evictsAServerThatIsTooSlowToConnectWhileAnotherIsEvicted(
+      int serverCount, String evictedName, String slowName) throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, serverCount, 6)) {
+      Runnable repair = load.faults.degradeLink(evictedName, LinkQuality.createDelayed(DELAY));
+      load.runSeconds(10);
+      repair.run();
+      assertThat(load.listEvictedNodes())
+          .extracting(NodeHealth::getName)
+          .containsExactly(evictedName);
+
+      repair = load.faults.degradeLink(slowName, LinkQuality.createDelayed(Duration.ofMillis(870)));
+      load.runSeconds(25);
+
+      assertThat(load.listEvictedNodes()).extracting(NodeHealth::getName).containsExactly(slowName);
+      assertThat(load.measureMaxLatency(5)).isLessThan(HEALTHY_LATENCY_SECONDS);
+      repair.run();
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {2, 3, 6})
   void pausesNoRangeOfEitherEndOfBrokenLink(int serverCount) throws IOException {
     try (LoadedCluster load = new LoadedCluster(SEED, serverCount, 6)) {

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a failure, {@code bin/froe simulate --seed N --trace} prints the events of that seed. */
 class RandomRunTest {
@@ -38,9 +37,6 @@ class RandomRunTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-slow-server-of-two-stays.md",
-      withExceptions = AssertionError.class)
   void healsWhileOneOfTwoServersHasADelayedLink() {
     assertThat(findFailures(80005522, 80005522, /* hasWideRows= */ false))
         .noneMatch(failure -> failure.contains("HEAL_TIME"));
