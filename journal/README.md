@@ -333,6 +333,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A retry got `UNKNOWN` while its first attempt could still be applied](bug-unknown-retry-precedes-attempt.md)
 - [Responses to calls that were already reset had no memory limit](bug-unread-streams-direct-memory.md)
 - [A replica with an unreadable sector was not replaced on three DataNodes](bug-unreadable-replica-stays.md)
+- [One JournalNode's unresolvable name stopped both NameNodes](bug-unresolved-journalnode.md)
 - [A log that could not be sealed blocked every restore and change of a table](bug-unsealed-log-blocks-table-changes.md)
 - [Several steps of recovery and flush trusted their input, or had no bound](bug-unverified-recovery-steps.md)
 - [After one large append, a range refused new writes whose tokens were within the window](bug-valid-token-refused.md)

@@ -2,10 +2,14 @@ package org.apache.hadoop.hdfs.qjournal.client;
 
 import static com.google.common.base.Preconditions.checkNotNull;
 
+import com.google.common.hash.Hashing;
+import com.google.common.net.InetAddresses;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.qjournal.protocol.QJournalProtocolProtos.NewEpochResponseProto;
 import org.apache.hadoop.hdfs.server.protocol.NamespaceInfo;
@@ -43,7 +47,25 @@ public final class ReportingJournalManager extends QuorumJournalManager {
 
   @Override
   protected List<AsyncLogger> createLoggers(AsyncLogger.Factory factory) throws IOException {
-    return super.createLoggers(ReportingChannel::new);
+    Configuration configuration = (Configuration) readInheritedField("conf");
+    URI uri = (URI) readInheritedField("uri");
+    NamespaceInfo namespace = (NamespaceInfo) readInheritedField("nsInfo");
+    String nameService = (String) readInheritedField("nameServiceId");
+    String journalId = parseJournalId(uri);
+    return JournalAddresses.parseAddresses(uri, configuration).stream()
+        .<AsyncLogger>map(
+            address ->
+                new ReportingChannel(configuration, namespace, journalId, nameService, address))
+        .toList();
+  }
+
+  /** The superclass's constructor calls {@link #createLoggers}, before this one can set a field. */
+  private Object readInheritedField(String name) {
+    try {
+      return FieldUtils.readField(this, name, true);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("this version of Hadoop is not supported", e);
+    }
   }
 
   private static final class ReportingChannel extends IPCLoggerChannel {
@@ -54,6 +76,26 @@ public final class ReportingJournalManager extends QuorumJournalManager {
         String nameService,
         InetSocketAddress address) {
       super(configuration, namespace, journalId, nameService, address);
+    }
+
+    /**
+     * HDFS only derives the unique name of the channel's metrics from this, and requires an IP
+     * address. An unresolved host gets one in the discard prefix 100::/64.
+     */
+    @Override
+    public InetSocketAddress getRemoteAddress() {
+      if (!addr.isUnresolved()) {
+        return addr;
+      }
+      byte[] hash =
+          Hashing.farmHashFingerprint64().hashUnencodedChars(addr.getHostString()).asBytes();
+      BigInteger placeholder = BigInteger.ONE.shiftLeft(120).or(new BigInteger(1, hash));
+      return new InetSocketAddress(InetAddresses.fromIPv6BigInteger(placeholder), addr.getPort());
+    }
+
+    @Override
+    public String toString() {
+      return addr.isUnresolved() ? addr.getHostString() + ":" + addr.getPort() : super.toString();
     }
 
     @Override

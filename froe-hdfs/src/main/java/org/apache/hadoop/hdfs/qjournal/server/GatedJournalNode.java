@@ -2,8 +2,13 @@ package org.apache.hadoop.hdfs.qjournal.server;
 
 import java.io.File;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.net.URL;
+import java.util.List;
 import org.apache.hadoop.hdfs.DFSConfigKeys;
+import org.apache.hadoop.hdfs.qjournal.client.JournalAddresses;
 import org.apache.hadoop.hdfs.qjournal.protocol.QJournalProtocolProtos.NewEpochResponseProto;
 import org.apache.hadoop.hdfs.qjournal.protocol.QJournalProtocolProtos.PrepareRecoveryResponseProto;
 import org.apache.hadoop.hdfs.qjournal.protocol.QJournalProtocolProtos.SegmentStateProto;
@@ -45,7 +50,15 @@ public final class GatedJournalNode extends JournalNode {
   /** Starts the periodic download of missed segments. Needs {@link #start} and an open journal. */
   public void startSegmentSyncer(String journalId) {
     if (getConf().getBoolean(DFSConfigKeys.DFS_JOURNALNODE_ENABLE_SYNC_KEY, true)) {
-      new JournalNodeSyncer(this, journal, journalId, getConf(), journalId).start(journalId);
+      new JournalNodeSyncer(this, journal, journalId, getConf(), journalId) {
+        @Override
+        protected List<InetSocketAddress> getJournalAddrList(String uri)
+            throws URISyntaxException, IOException {
+          return JournalAddresses.parseAddresses(new URI(uri), getConf()).stream()
+              .filter(address -> !address.equals(getBoundIpcAddress()))
+              .toList();
+        }
+      }.start(journalId);
     }
   }
 
