@@ -50,6 +50,8 @@ Budgets that fit were not enough. Under `froe stress` at 1 GB, a server ran out 
 
 The complete fix is to hold a large value in chunks from the parser to the SSTable, which was not built.
 
+A later attempt to exceed the margins failed. At 99252db2, one server of 1 GB got writes of 51 MiB from three clients, and of 4 to 12 MiB from 22 or 30 more, beside small writes and reads. In two runs of 150 s it applied 108 of the largest and 2,466 of the medium ones, without a full collection.
+
 Direct memory stayed at 710 MB after a run. Netty's leak detection found nothing, and we blamed buffers in its thread caches, each of which keeps a chunk. With a trim each second, a shorter run ended at 350 MB. On heaps of 256 MB, `StressIT` then exhausted the JVM's default limit, which equals the heap, and lost a server: the pools alone take over 100 MB on 32 cores. The limit is now the heap plus 512 MB.
 
 ## Bugs found on the way
