@@ -130,6 +130,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [After a power loss and two lost disks, a recovery waited for an operator](bug-k29-lone-rebooted-replica.md)
 - [A change at the start of a mirror stall closed its table or range until the stall ended](bug-mirror-stall-suspends-table.md)
 - [A link that drops only large packets makes the NameNodes replace each other](bug-mtu-fault-repeats-failovers.md)
+- [A binary key that a filter removed broke a scan of Google's Node client](bug-node-scan-after-binary-key.md)
 - [One call of Google's Node client can store its value as two versions](bug-node-retry-adds-version.md)
 - [Retries of the Node client restore deleted rows if its calls share one options object](bug-node-shared-options-restore-deleted.md)
 - [After a power loss, the cluster waits for every JournalNode](bug-power-loss-needs-every-journalnode.md)

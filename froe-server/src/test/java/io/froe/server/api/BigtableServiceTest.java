@@ -370,6 +370,26 @@ final class BigtableServiceTest {
   }
 
   @Test
+  void sendsNoBinaryScannedKeyToTheNodeClient() throws IOException {
+    cluster.close();
+    cluster = new ApiCluster(Map.of("api.page-timeout", "0s"));
+    MutateRowsRequest.Builder batch = MutateRowsRequest.newBuilder().setTableName(TABLE);
+    for (int index = 0; index < 10_000; index++) {
+      ByteString prefix = ByteString.fromHex(index % 2 == 0 ? "61" : "80");
+      batch
+          .addEntriesBuilder()
+          .setRowKey(prefix.concat(toBytes("-" + index)))
+          .addMutations(SET_CELL);
+    }
+    executeCall(BigtableGrpc.getMutateRowsMethod(), batch.build());
+    assertThat(readScannedKeys()).anyMatch(key -> !key.isValidUtf8());
+
+    headers.put("x-goog-api-client", "gax/5.0.6 gl-node/20.19.2");
+
+    assertThat(readScannedKeys()).allMatch(ByteString::isValidUtf8).anyMatch(key -> !key.isEmpty());
+  }
+
+  @Test
   void boundsTheBatchesThatAwaitAMissingTable() {
     MutateRowsRequest.Builder batch =
         createBatch(List.of("a")).toBuilder().setTableName(TABLE + "2");
@@ -639,6 +659,16 @@ final class BigtableServiceTest {
 
   private static MutateRowRequest createRowWrite(String rowKey, Mutation mutation) {
     return createWrite(rowKey).toBuilder().setMutations(0, mutation).build();
+  }
+
+  private List<ByteString> readScannedKeys() {
+    ReadRowsRequest scan =
+        FULL_SCAN.toBuilder()
+            .setFilter(RowFilter.newBuilder().setValueRegexFilter(toBytes("absent")))
+            .build();
+    return executeCall(BigtableGrpc.getReadRowsMethod(), scan).responses.stream()
+        .map(ReadRowsResponse::getLastScannedRowKey)
+        .toList();
   }
 
   private Status.Code tryWrite(MutateRowRequest request) {

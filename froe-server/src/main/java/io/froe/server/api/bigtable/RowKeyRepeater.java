@@ -4,7 +4,6 @@ import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.ReadRowsResponse;
 import com.google.bigtable.v2.ReadRowsResponse.CellChunk;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -36,12 +35,7 @@ final class RowKeyRepeater extends SimpleForwardingServerCall<ReadRowsRequest, B
 
   @Override
   public void sendMessage(ByteString serializedResponse) {
-    ReadRowsResponse response;
-    try {
-      response = ReadRowsResponse.parseFrom(serializedResponse);
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("a part of a page is not a ReadRowsResponse", e);
-    }
+    ReadRowsResponse response = SerializedReadRows.parseResponse(serializedResponse);
     ByteString message = serializedResponse;
     if (response.getChunksCount() > 0 && response.getChunks(0).getRowKey().isEmpty()) {
       ReadRowsResponse.Builder continuation = response.toBuilder();

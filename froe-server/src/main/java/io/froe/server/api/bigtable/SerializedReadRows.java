@@ -2,8 +2,10 @@ package io.froe.server.api.bigtable;
 
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.ReadRowsResponse;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Drainable;
 import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
@@ -32,7 +34,8 @@ final class SerializedReadRows implements MethodDescriptor.Marshaller<ByteString
     methods.add(
         ServerMethodDefinition.create(
             original.toBuilder(original.getRequestMarshaller(), new SerializedReadRows()).build(),
-            RowKeyRepeater.wrapHandler(ServerCalls.asyncServerStreamingCall(handler))));
+            ScannedKeyFilter.wrapHandler(
+                RowKeyRepeater.wrapHandler(ServerCalls.asyncServerStreamingCall(handler)))));
     ServiceDescriptor.Builder descriptor =
         ServiceDescriptor.newBuilder(BigtableGrpc.SERVICE_NAME)
             .setSchemaDescriptor(service.getServiceDescriptor().getSchemaDescriptor());
@@ -40,6 +43,14 @@ final class SerializedReadRows implements MethodDescriptor.Marshaller<ByteString
     ServerServiceDefinition.Builder result = ServerServiceDefinition.builder(descriptor.build());
     methods.forEach(result::addMethod);
     return result.build();
+  }
+
+  static ReadRowsResponse parseResponse(ByteString response) {
+    try {
+      return ReadRowsResponse.parseFrom(response);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a part of a page is not a ReadRowsResponse", e);
+    }
   }
 
   @Override
