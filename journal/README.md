@@ -167,6 +167,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Applied writes ended with CANCELLED, which means "not applied"](bug-cancelled-write-applied.md)
 - [A process kept a channel to every endpoint that it had ever called](bug-channels-of-replaced-peers.md)
 - [After a cluster was replaced, an open client reported an existing table as missing](bug-client-keeps-old-routes.md)
+- [A client that is partitioned from one server cannot use its ranges](bug-client-partition-blocks-ranges.md)
 - [The correction of clocks that were behind deleted backups at once](bug-clock-correction-deletes-backups.md)
 - [The clone of a DataNode's disk shared its rollback counter](bug-cloned-datanode-disk.md)
 - [A close or a cancellation skipped entries in the middle of a row's batch](bug-close-skips-batch-entries.md)

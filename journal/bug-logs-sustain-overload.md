@@ -15,3 +15,5 @@ That alone passed in the simulation, but on real processes 376 logs still abando
 **Cost.** Reasoned: during such an overload, a log leaves a failed DataNode after up to 9.6 s.
 
 **Limit.** A log still abandons some files before it detects an overload, and again after each fast header sync. HDFS also fails a pipeline that is silent for 2 s. With both fixes and about four cores for 400 servers and six DataNodes, the test's processes stalled for seconds, 358 logs left over 4,600 files in 196 s, and the run was stopped.
+
+**Open.** Under intermittent stalls, each one starts the backoff again. `stopsReplacingFilesWhileEveryDataNodeStallsIntermittently`, expected to fail, creates 47 files in 20 stalls of 3 s. A simulated cluster of three servers created 315, fenced nobody, and had its normal latency 5 s later. Keeping the backoff after fast syncs passed that test, but a log then stayed on one stalled DataNode for 5 to 8 s instead of under 1 s, and four other tests failed. That attempt was undone.

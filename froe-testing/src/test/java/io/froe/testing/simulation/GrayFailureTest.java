@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Silent, hung, slow and partitioned nodes are replaced in seconds. All times are simulated. */
 final class GrayFailureTest {
@@ -210,6 +212,37 @@ final class GrayFailureTest {
       assertThat(load.listEvictedNodes()).extracting(NodeHealth::getName).containsExactly(slowName);
       assertThat(load.measureMaxLatency(5)).isLessThan(HEALTHY_LATENCY_SECONDS);
       repair.run();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-client-partition-blocks-ranges.md",
+      withExceptions = AssertionError.class)
+  void writesToEveryRangeWhileClientIsPartitionedFromOneServer() throws IOException {
+    assertWritesAfterClientPartition(/* isRepaired= */ false);
+  }
+
+  @Test
+  void writesToEveryRangeAfterClientPartitionEnds() throws IOException {
+    assertWritesAfterClientPartition(/* isRepaired= */ true);
+  }
+
+  private static void assertWritesAfterClientPartition(boolean isRepaired) throws IOException {
+    try (SimulatedCluster cluster =
+        SimulatedCluster.createBuilder(SEED).setServerCount(3).startCluster()) {
+      List<String> keys = List.of("a", "b", "c");
+      SimulatedTable table = cluster.createTable("b", "c");
+      cluster.setLinkOpen(SimulatedCluster.CLIENT_HOST, VICTIM, false);
+      var firstWrites = keys.stream().map(key -> table.startPut(key, "first")).toList();
+      cluster.getSimulation().runFor(Duration.ofSeconds(70));
+      assertThat(firstWrites).anyMatch(CompletableFuture::isDone);
+
+      cluster.setLinkOpen(SimulatedCluster.CLIENT_HOST, VICTIM, isRepaired);
+      var secondWrites = keys.stream().map(key -> table.startPut(key, "second")).toList();
+      cluster.getSimulation().runFor(Duration.ofSeconds(15));
+
+      assertThat(secondWrites).allSatisfy(write -> assertThat(write).isCompleted());
     }
   }
 

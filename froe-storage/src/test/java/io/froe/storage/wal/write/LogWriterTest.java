@@ -33,6 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All times here are virtual. */
 class LogWriterTest {
@@ -353,6 +354,27 @@ class LogWriterTest {
 
     assertThat(log.simulation.getProbeCount("wal.create-file")).isLessThanOrEqualTo(12);
     log.assertRecovered(log.crashAndSeal());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-logs-sustain-overload.md",
+      withExceptions = AssertionError.class)
+  void stopsReplacingFilesWhileEveryDataNodeStallsIntermittently() throws IOException {
+    log.startWriter();
+    for (int stallIndex = 0; stallIndex < 20; stallIndex++) {
+      for (StorageNode node : log.hdfs.getNodes()) {
+        node.setDiskStalled(true);
+        log.simulation.schedule(ofSeconds(3), () -> node.setDiskStalled(false));
+      }
+      log.writeRecords(1, 100);
+      log.simulation.runFor(ofSeconds(1));
+      log.writeRecords(1, 100);
+    }
+
+    long fileCount = log.simulation.getProbeCount("wal.create-file");
+    log.assertRecovered(log.crashAndSeal());
+    assertThat(fileCount).isLessThanOrEqualTo(12);
   }
 
   /** An overload delays the set-up of a pipeline longer than the syncs of an established one. */
