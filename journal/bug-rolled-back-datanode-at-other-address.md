@@ -6,8 +6,10 @@
 
 **Cause.** The repair of a rollback erased the disk's addresses, so the node passed for an empty replacement. An image from before a move does not list that move either.
 
-**Fix.** The repair keeps the addresses, and records the identity that it replaces. A node that has moved reports a loss only for its own identities. It also publishes beside its disk counter that it has moved, which no rollback undoes.
+**Fix.** The repair keeps the addresses, and records the identity that it replaces. A node that has moved reports a loss only for its own identities. It also publishes beside its disk counter that it has moved, which survives the rollback of that disk.
 
 **Test.** `DataNodeChangesIT.reportsNoLossAfterARollbackAtTheAddressOfAnother` and `reportsNoLossAfterARollbackThatUndoesAMove`.
 
 **Cost.** The directory `froe-former-identities-1` and the attribute `user.moved-1`. Reasoned: a cloned disk no longer declares the loss of the node that it replaces. A moved node that is restored twice from one image does not know its identity in between. A seal without a noted length then waits for the operator.
+
+**Not run.** The independent check read two further cases. That record is stored under the disk's ID, which a repair replaces, so a rollback, a move and a second rollback to the first image may hide the move. A clone that starts at the former address of its moved source may report the source's replicas as lost.
