@@ -159,6 +159,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [`await-replicas` ignored the files of the catalog's mirror](bug-await-replicas-ignores-mirror.md)
 - [A family drop or a stricter rule removed earlier writes from a backup that was being created](bug-backup-follows-later-schema-change.md)
 - [A backup that began while all clocks were ahead restored without unexpired cells](bug-backup-records-unconfirmed-time.md)
+- [A backup lacked unexpired cells after a clock jump of under a minute](bug-small-clock-jump-expires-backup-cells.md)
 - [Entries of one MutateRows call for one row were applied out of order](bug-batch-entries-reordered.md)
 - [Batches that waited for a missing table had no memory limit](bug-batches-await-missing-table.md)
 - [A finalized replica that lacked its last byte dropped an acknowledged batch](bug-block-file-lacks-last-byte.md)
@@ -179,6 +180,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A hung local disk under the active coordinator blocked all recoveries](bug-coordinator-blocks-on-logging.md)
 - [A silent DataNode could become the source of a copy while its peer was declared dead](bug-copy-from-silent-datanode.md)
 - [A local copy of the catalog did not know its cluster](bug-copy-of-another-cluster.md)
+- [A coordinator with a wrong `store.root` deleted the catalog copy of an earlier release](bug-copy-without-cluster-id-deleted.md)
 - [Corrupt replicas were not replaced on three or four DataNodes](bug-corrupt-replicas-stay.md)
 - [The retry of a write with many cells blocked its row, or failed with `FAILED_PRECONDITION`](bug-costly-retry-blocks-row.md)
 - [A time-range delete removed other cells from a pending backup](bug-delete-expires-backup-cells.md)

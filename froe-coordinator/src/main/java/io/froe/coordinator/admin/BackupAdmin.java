@@ -19,7 +19,6 @@ import io.froe.protocol.ImportBackupRequest;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.SavedTable;
 import io.froe.protocol.SavedTableList;
-import io.froe.runtime.ClusterClock;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileEntry;
@@ -76,11 +75,9 @@ public final class BackupAdmin {
         BackupDecisions.decideCreation(
             catalog, request, time.requireNonDecreasingMicros(), maxEntryCount);
     long lagMicros = backup.getStartMicros() - time.getRetentionMicros();
-    boolean isTimeInDoubt = lagMicros > ClusterClock.MAX_RETENTION_LAG.toNanos() / 1000;
     log.appendRecord(
         CatalogRecord.newBuilder()
-            .setSaveStarted(
-                backup.toBuilder().setRetentionLagMicros(isTimeInDoubt ? lagMicros : 0)));
+            .setSaveStarted(backup.toBuilder().setRetentionLagMicros(Math.max(0, lagMicros))));
     return saver
         .awaitSave(backup.getTable().getId(), CREATION_WAIT_TIMEOUT)
         .thenApply(unused -> BackupDecisions.resolveBackup(catalog, backup.getBackupName()));

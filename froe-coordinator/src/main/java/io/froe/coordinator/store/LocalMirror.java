@@ -70,7 +70,7 @@ public final class LocalMirror {
             .filter(MirrorDirectory::isComplete)
             .toList();
     if (!copiedNames.containsAll(names)) {
-      recordClusterId(fileStore, findLastIndex(names, ""));
+      recordClusterId(fileStore);
     }
     long lastIndex = findLastIndex(names, "");
     if (firstSeenIndex < 0) {
@@ -122,13 +122,13 @@ public final class LocalMirror {
   }
 
   /** Moves the files of another cluster to a subdirectory, because store.root may be mistyped. */
-  private void recordClusterId(FileStore fileStore, long mirrorIndex) throws IOException {
+  private void recordClusterId(FileStore fileStore) throws IOException {
     Optional<String> copyId = readClusterId();
     Optional<String> storeId = CatalogStore.findClusterId(fileStore);
     if (storeId.isEmpty() || storeId.equals(copyId)) {
       return;
     }
-    if (copyId.isPresent() || findLastIndex(listNames(), "") > mirrorIndex) {
+    if (copyId.isPresent() || !copiedNames.containsAll(listNames())) {
       Path subdirectory =
           Files.createDirectories(directory.resolve(copyId.orElse("unknown-cluster")));
       if (copyId.isPresent()) {

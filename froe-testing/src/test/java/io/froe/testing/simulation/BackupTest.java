@@ -395,6 +395,24 @@ final class BackupTest {
   }
 
   @Test
+  void keepsUnexpiredCellsIfAllClocksAreLessThanAMinuteAheadAtItsStart() throws IOException {
+    AgedTable aged = new AgedTable(cluster);
+    aged.createWithRows(Duration.ofSeconds(30));
+    cluster.getNodeNames().forEach(name -> cluster.setClockOffset(name, Duration.ofSeconds(50)));
+    simulation.runFor(Duration.ofSeconds(2));
+
+    createBackup("b", AgedTable.NAME);
+    cluster.getNodeNames().forEach(name -> cluster.setClockOffset(name, Duration.ZERO));
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(aged.readPresence("server-1", "a")).as("source table").contains(true);
+    simulation.runFor(Duration.ofMinutes(1));
+    purgeTable(AgedTable.NAME);
+    restoreTable("b", "aged");
+
+    assertThat(aged.readPresence("server-1", "a")).as("restored table").contains(true);
+  }
+
+  @Test
   void keepsUnexpiredCellsIfAllClocksAreAheadAtItsStart() throws IOException {
     AgedTable aged = new AgedTable(cluster);
     aged.createWithRows(Duration.ofMinutes(1));

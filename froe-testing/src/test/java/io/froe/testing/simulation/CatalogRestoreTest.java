@@ -495,6 +495,38 @@ final class CatalogRestoreTest {
   }
 
   @Test
+  void keepsACopyWithoutAClusterIdThatIsBehindTheMirror(@TempDir Path directory)
+      throws IOException {
+    Files.writeString(directory.resolve("state-2"), "another catalog");
+    LocalMirror copy = new LocalMirror(directory);
+
+    copy.updateFrom(store);
+    cluster.createTable();
+    copy.updateFrom(store);
+
+    assertThat(directory.resolve("state-2")).doesNotExist();
+    assertThat(directory.resolve("unknown-cluster/state-2")).hasContent("another catalog");
+  }
+
+  @Test
+  void openClientFollowsARestoreOfAnEarlierTerm(@TempDir Path directory) throws IOException {
+    LocalMirror copy = new LocalMirror(directory);
+    copy.updateFrom(store);
+    cluster.awaitActiveCoordinator().crash();
+    cluster.awaitActiveCoordinator();
+    SimulatedTable lostTable = cluster.createTable();
+    lostTable.verifyRows();
+    stopNodes();
+    store.delete("/catalog");
+    store.delete("/mirror");
+
+    restoreCatalog(copy);
+
+    table.verifyRows();
+    assertThat(cluster.getClient().getRoutingTable().findTable(lostTable.getName())).isNull();
+  }
+
+  @Test
   void writesTheMirrorInAVersionThatReleasesRefuse(@TempDir Path directory) throws IOException {
     LocalMirror copy = new LocalMirror(directory);
     copy.updateFrom(store);
