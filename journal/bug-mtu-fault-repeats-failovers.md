@@ -4,12 +4,12 @@
 
 **Symptom.** Four failovers in 220 s, while packets of over 500 bytes were dropped between the NameNode hosts.
 
-**Cause.** The probe connected, but its response never arrived. After 35 s, each restarted standby took that for a hang.
+**Cause.** The probe connected, but its response never arrived. After 35 s, each restarted standby took that for a hang. If one response had got through, the next timeout counted at once.
 
-**Fix.** In part. Those 35 s restart while the peer [reports heartbeats](bug-rack-link-keeps-unusable-namenode.md) to a JournalNode, which it cannot handle with its namespace locked. Restarting them at each new edit was not enough: the same link blocks the standby's reading of edits for a minute or more.
+**Fix.** A timeout is no evidence while the peer [reports heartbeats](bug-rack-link-keeps-unusable-namenode.md) to a JournalNode, which it cannot handle with its namespace locked. The exception is the call that awaits a sync, because a stalled edit log does not block heartbeats.
 
-**Open.** In a run of 220 s, the restarted standby still reported a hang, 194 s after the first failover. The cause is unknown. If one response gets through, `wasPeerActive` skips the timer. Untried: applying the relayed heartbeats in that case too.
+Two earlier attempts were not enough. Restarting the 35 s at each new edit failed, because the same link blocks the standby's reading of edits for a minute or more. Restarting them at each heartbeat report left the second cause: a standby reported a hang 194 s after the first failover.
 
-**Test.** `HdfsMetadataFaultsIT.keepsAServingNameNodeWhoseResponsesAreLost` and `ActivePeerProbeTest.takesNoPeerForHungWhileItsEditsArrive`. No test shows the remainder yet.
+**Test.** `HdfsMetadataFaultsIT.keepsAServingNameNodeWhoseResponsesAreLost`, and `ActivePeerProbeTest` (`takesNoPeerForHungWhileItsEditsArrive`, `reportsNoHangAfterOneResponseWhileThePeerHandlesHeartbeats`). One rerun of 320 s on real processes had no failover.
 
-**Cost.** The start of the fault still causes one failover. Reasoned: a peer that handles heartbeats, but has never answered the standby, is not replaced.
+**Cost.** Reasoned: a peer that handles heartbeats, but answers no call of the standby, is not replaced.

@@ -44,7 +44,7 @@ final class ActivePeerProbe implements AutoCloseable {
   private static final int REQUIRED_SAMPLE_COUNT = 6;
 
   /** A transition to active may lock the namespace for this long. */
-  private static final Duration TRANSITION_TIMEOUT = Duration.ofSeconds(35);
+  static final Duration TRANSITION_TIMEOUT = Duration.ofSeconds(35);
 
   /** Lets a test shorten {@link #TRANSITION_TIMEOUT}. */
   private static final String TRANSITION_TIMEOUT_KEY = "froe.namenode.transition-timeout";
@@ -62,6 +62,7 @@ final class ActivePeerProbe implements AutoCloseable {
   private final HeartbeatCounter peerCounter = new HeartbeatCounter();
   private int cutOffSampleCount;
   private boolean wasPeerActive;
+  private boolean isAwaitingSync;
   private final HangTimer hangTimer;
   private volatile boolean isClosed;
 
@@ -130,12 +131,16 @@ final class ActivePeerProbe implements AutoCloseable {
       if (heartbeats.isPeerCutOff()) {
         return Optional.of("it does not answer, and reports too few DataNodes to the JournalNodes");
       }
-      if (heartbeats.isPeerHandlingHeartbeats()) {
-        hangTimer.restartTimer();
-      }
       if (indicatesHang(e, wasPeerActive && heartbeats.canServeWrites())) {
-        return wasPeerActive
-                || hangTimer.hasExpired(nameNode.getFSImage().getLastAppliedOrWrittenTxId())
+        // A stalled edit log does not block heartbeats.
+        boolean hasProgress = !isAwaitingSync && heartbeats.isPeerHandlingHeartbeats();
+        logger.info(
+            "A probe of nameNode={} timed out: wasPeerActive={}, hasProgress={}",
+            peerAddress,
+            wasPeerActive,
+            hasProgress);
+        long transactionId = nameNode.getFSImage().getLastAppliedOrWrittenTxId();
+        return hangTimer.confirmsHang(wasPeerActive, hasProgress, transactionId)
             ? Optional.of("it hangs: " + e.getMessage())
             : Optional.empty();
       }
@@ -148,6 +153,7 @@ final class ActivePeerProbe implements AutoCloseable {
   }
 
   private boolean isPeerCutOff() throws IOException {
+    isAwaitingSync = false;
     ClientProtocol peer =
         NameNodeProxies.createNonHAProxy(
                 configuration,
@@ -162,6 +168,7 @@ final class ActivePeerProbe implements AutoCloseable {
       int ownCount = ownCounter.countHeartbeatingNodes(nameNode.getRpcServer());
       wasPeerActive = isActive;
       if (isActive && hasLocalEdits) {
+        isAwaitingSync = true;
         // A "not found" waits for a sync of the edit log, which holds no lock that the others need.
         peer.getFileInfo(MISSING_PATH);
       }
@@ -190,6 +197,15 @@ final class ActivePeerProbe implements AutoCloseable {
 
     void restartTimer() {
       sinceProgress.reset().start();
+    }
+
+    /** Returns whether a probe's timeout means a hang, and not a lost response. */
+    boolean confirmsHang(boolean wasPeerActive, boolean hasProgress, long transactionId) {
+      if (hasProgress) {
+        restartTimer();
+        return false;
+      }
+      return wasPeerActive || hasExpired(transactionId);
     }
 
     /** {@code transactionId} is the last one that this NameNode has read from the journal. */

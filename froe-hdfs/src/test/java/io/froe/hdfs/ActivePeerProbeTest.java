@@ -23,12 +23,26 @@ class ActivePeerProbeTest {
                 return nowNanos;
               }
             },
-            Duration.ofSeconds(35));
+            ActivePeerProbe.TRANSITION_TIMEOUT);
     nowNanos += Duration.ofMinutes(1).toNanos();
     assertThat(timer.hasExpired(100)).isFalse();
 
-    nowNanos += Duration.ofMinutes(1).toNanos();
+    nowNanos += Duration.ofSeconds(34).toNanos();
+    assertThat(timer.hasExpired(100)).isFalse();
+
+    nowNanos += Duration.ofSeconds(1).toNanos();
     assertThat(timer.hasExpired(100)).isTrue();
+  }
+
+  @Test
+  void reportsNoHangAfterOneResponseWhileThePeerHandlesHeartbeats() {
+    ActivePeerProbe.HangTimer timer =
+        new ActivePeerProbe.HangTimer(Ticker.systemTicker(), Duration.ofDays(1));
+
+    assertThat(timer.confirmsHang(/* wasPeerActive= */ false, /* hasProgress= */ true, 0))
+        .isFalse();
+    assertThat(timer.confirmsHang(/* wasPeerActive= */ true, /* hasProgress= */ true, 0)).isFalse();
+    assertThat(timer.confirmsHang(/* wasPeerActive= */ true, /* hasProgress= */ false, 0)).isTrue();
   }
 
   @Test
