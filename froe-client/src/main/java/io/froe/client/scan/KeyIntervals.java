@@ -52,7 +52,10 @@ public final class KeyIntervals {
         : clipInterval(interval, bound, ByteString.EMPTY);
   }
 
-  /** Converts {@code rowSet} to disjoint, ascending intervals. An empty set is the whole table. */
+  /**
+   * Converts {@code rowSet} to one or more disjoint, ascending intervals. An empty set is the whole
+   * table.
+   */
   static List<KeyInterval> normalizeRowSet(RowSet rowSet) throws FroeException {
     if (rowSet.getRowKeysCount() + rowSet.getRowRangesCount() == 0) {
       return List.of(KeyInterval.getDefaultInstance());
@@ -69,6 +72,10 @@ public final class KeyIntervals {
       if (isBeforeEnd(interval.getStartKey(), interval.getEndKey())) {
         intervals.add(interval);
       }
+    }
+    if (intervals.isEmpty()) {
+      // No row has the empty key, so this read only checks the table and the filter.
+      return List.of(createInterval(ByteString.EMPTY, getSuccessor(ByteString.EMPTY)));
     }
     intervals.sort(Comparator.comparing(KeyInterval::getStartKey, (a, b) -> compareKeys(a, b)));
     List<KeyInterval> merged = new ArrayList<>(intervals.size());
