@@ -8,4 +8,6 @@
 
 **Open.** In one attempt, the owner kept the row's later entries and continued with them after each comparison. It was undone, because no test showed a gain: 1,500 small entries passed in 2 s with and without it, and 200 entries of 300 mutations on a link with a delay of 5 ms timed out in both cases. On real processes without it, one retry of 2,000 entries for distinct columns succeeded in 3.2 s.
 
-**Test.** `BatchOrderTest.answersTheNumberedRetryOfManyEntriesWithinItsTimeout`, expected to fail. It does not isolate this bug: its entries overwrite each other, so their retries rightly get `UNKNOWN`.
+**Test.** `BatchOrderTest.answersTheNumberedRetryOfManyEntriesWithinItsTimeout`, expected to fail: 375 of 1,500 entries for three rows succeed in 2 s, and the others report a pending earlier entry. `acceptsEachRepeatedEntry` has its controls: all succeed in 2 s without the retry's number, and in 60 s with it.
+
+The rows must be in a file. A comparison with a row in a memtable ends at once in the simulation, where 3,000 entries for one row then pass. The undone attempt was not run against this test. An earlier version of the test failed for another reason: its entries overwrote each other, so their retries rightly got `UNKNOWN`.

@@ -3,6 +3,7 @@ package io.froe.testing.simulation;
 import static com.google.common.base.Preconditions.checkState;
 import static io.froe.testing.simulation.AgedTable.FAMILY;
 import static io.froe.testing.simulation.AgedTable.NAME;
+import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.bigtable.v2.BigtableGrpc;
@@ -11,6 +12,8 @@ import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.MutateRowsResponse;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.Row;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import io.froe.client.status.EntryListener;
@@ -20,14 +23,13 @@ import io.froe.transport.Transport;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
+import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -42,6 +44,7 @@ final class BatchOrderTest {
   private static final String DIRECT = "froe-client";
   private static final int ROW_COUNT = 3;
   private static final int UPDATE_COUNT = 3000;
+  private static final int RETRIED_ENTRY_COUNT = 500 * ROW_COUNT;
 
   enum Fault {
     NONE,
@@ -118,38 +121,22 @@ final class BatchOrderTest {
       value = "journal/bug-batch-retry-times-out.md",
       withExceptions = AssertionError.class)
   void answersTheNumberedRetryOfManyEntriesWithinItsTimeout() throws IOException {
-    MutateRowsRequest.Builder batch =
-        MutateRowsRequest.newBuilder()
-            .setTableName(NAME)
-            .addAllEntries(createBatch().getEntriesList().subList(0, 500 * ROW_COUNT));
-    cluster.getSimulation().await(startBatch("server-1", batch));
-    checkState(failuresByIndex.isEmpty());
-    Metadata headers = new Metadata();
-    headers.put(Metadata.Key.of("bigtable-attempt", Metadata.ASCII_STRING_MARSHALLER), "1");
-    Transport transport = cluster.getClientTransport();
-    var retry =
-        transport
-            .getChannel(SimulatedCluster.getEndpoint("server-1"))
-            .newCall(
-                BigtableGrpc.getMutateRowsMethod(),
-                CallOptions.DEFAULT.withDeadline(transport.createDeadline(AgedTable.TIMEOUT)));
-    Set<Integer> codes = new HashSet<>();
+    Multiset<String> failures = repeatAppliedBatch(/* attempt= */ 1, AgedTable.TIMEOUT);
 
-    retry.start(
-        new ClientCall.Listener<>() {
-          @Override
-          public void onMessage(MutateRowsResponse response) {
-            response.getEntriesList().forEach(entry -> codes.add(entry.getStatus().getCode()));
-          }
-        },
-        headers);
-    retry.request(Integer.MAX_VALUE);
-    retry.sendMessage(batch.build());
-    retry.halfClose();
-    cluster.getSimulation().runFor(AgedTable.TIMEOUT);
+    checkState(failures.size() < RETRIED_ENTRY_COUNT);
+    checkState(
+        failures.stream().allMatch(message -> message.contains("entry for the row is pending")),
+        "failures=%s",
+        failures);
+    assertThat(failures.entrySet()).isEmpty();
+  }
 
-    checkState(codes.contains(Code.OK_VALUE));
-    assertThat(codes).containsOnly(Code.OK_VALUE);
+  /** The same entries succeed without the retry's number, and with it if they have enough time. */
+  @ParameterizedTest
+  @CsvSource({"0, 2", "1, 60"})
+  void acceptsEachRepeatedEntry(int attempt, int timeoutSeconds) throws IOException {
+    assertThat(repeatAppliedBatch(attempt, Duration.ofSeconds(timeoutSeconds)).entrySet())
+        .isEmpty();
   }
 
   /** Another thread can send any entry that has not been aborted yet. */
@@ -181,6 +168,61 @@ final class BatchOrderTest {
     assertThat(failuresByIndex.values())
         .hasSize(ROW_COUNT * UPDATE_COUNT)
         .containsOnly(Code.NOT_FOUND);
+  }
+
+  /** Sends a batch of distinct columns twice, and returns the failures of the second call. */
+  private Multiset<String> repeatAppliedBatch(int attempt, Duration timeout) throws IOException {
+    MutateRowsRequest.Builder batch = MutateRowsRequest.newBuilder().setTableName(NAME);
+    for (int index = 0; index < RETRIED_ENTRY_COUNT; index++) {
+      batch
+          .addEntriesBuilder()
+          .setRowKey(ByteString.copyFromUtf8("b" + index % ROW_COUNT))
+          .addMutationsBuilder()
+          .getSetCellBuilder()
+          .setFamilyName(FAMILY)
+          .setColumnQualifier(ByteString.copyFromUtf8("q" + index))
+          .setTimestampMicros(cluster.getSimulation().getWallMicros() / 1000 * 1000)
+          .setValue(ByteString.copyFromUtf8("value"));
+    }
+    cluster.getSimulation().await(startBatch("server-1", batch));
+    checkState(failuresByIndex.isEmpty());
+    table.compactRanges(); // A comparison with a row in a memtable ends at once.
+    Metadata headers = new Metadata();
+    headers.put(
+        Metadata.Key.of("bigtable-attempt", Metadata.ASCII_STRING_MARSHALLER),
+        Integer.toString(attempt));
+    Transport transport = cluster.getClientTransport();
+    var call =
+        transport
+            .getChannel(SimulatedCluster.getEndpoint("server-1"))
+            .newCall(
+                BigtableGrpc.getMutateRowsMethod(),
+                CallOptions.DEFAULT.withDeadline(transport.createDeadline(timeout)));
+    List<MutateRowsResponse.Entry> results = new ArrayList<>();
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onMessage(MutateRowsResponse response) {
+            results.addAll(response.getEntriesList());
+          }
+
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            completion.complete(null);
+          }
+        },
+        headers);
+    call.request(Integer.MAX_VALUE);
+    call.sendMessage(batch.build());
+    call.halfClose();
+    cluster.getSimulation().await(completion);
+    checkState(results.size() == RETRIED_ENTRY_COUNT);
+    return results.stream()
+        .map(MutateRowsResponse.Entry::getStatus)
+        .filter(status -> status.getCode() != Code.OK_VALUE)
+        .map(status -> status.getMessage())
+        .collect(toCollection(HashMultiset::create));
   }
 
   /** Each entry writes "old" to one column, and "new" to the column of its predecessor. */
