@@ -6,6 +6,6 @@
 
 **Cause.** The comparisons outlast the attempts' expiry. The rejected entries then exceed the hold buffer, or find their destination's buffer filled by their own call.
 
-**Open.** No fix has been tried yet. Expired entries could keep their admission, as deferred ones do.
+**Open.** In one attempt, expired entries kept their admission, as deferred ones do. Two of three retries of 80,000 entries still had entries with `UNAVAILABLE`, so it was not kept. First attempts may be refused too, so the cause may not be limited to the comparisons.
 
 **Test.** `LargeBatchTest.acceptsLoneRetryWhoseAttemptsExpire`, expected to fail.
