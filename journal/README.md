@@ -191,6 +191,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The documented restart of a drained server evicted it as partitioned](bug-drained-restart-evicts.md)
 - [A partly applied DropRowRange reported NOT_FOUND](bug-drop-rows-not-found-but-applied.md)
 - [A read of an empty row range succeeded for a missing table](bug-empty-range-hides-missing-table.md)
+- [An invalid write got UNKNOWN if its owner died](bug-invalid-write-reports-unknown.md)
 - [An unchecked exception in the early open of a file halted the server](bug-early-file-open-halts-server.md)
 - [Early writes filled the memtables, and stopped the new owner's healthy ranges](bug-early-writes-fill-memtables.md)
 - [A replaced NameNode with a hung disk sometimes did not exit](bug-epoch-monitor-ends-at-activation.md)

@@ -154,7 +154,9 @@ final class Destination {
     if (tokenSession != null && request.acceptsToken()) {
       WriteRowsEncoder.assignTokens(operations, tokenSession);
     }
-    RangeRequest message = request.createMessage(environment.getMonotonicNanos(), validities);
+    long nowNanos = environment.getMonotonicNanos();
+    request.updateUnknownAttempts(dispatcher.getRoutingTable(), nowNanos);
+    RangeRequest message = request.createMessage(nowNanos, validities);
 
     trackRpc(
             request.setActiveRpc(
@@ -362,9 +364,11 @@ final class Destination {
     if (tokenSession != null) {
       WriteRowsEncoder.assignTokens(entries, tokenSession);
     }
-    AttemptValidity validity = validities.startBatch(entries, environment.getMonotonicNanos());
+    long nowNanos = environment.getMonotonicNanos();
+    AttemptValidity validity = validities.startBatch(entries, nowNanos);
     long timeoutNanos = 0;
     for (WriteCall.Entry entry : entries) {
+      entry.updateUnknownAttempts(dispatcher.getRoutingTable(), nowNanos);
       timeoutNanos = Math.max(timeoutNanos, validities.computeAttemptTimeout(entry));
     }
     return trackRpc(

@@ -318,7 +318,7 @@ public final class Dispatcher implements AutoCloseable {
       return null;
     }
     RangeRoute route = table == null ? null : operation.findRoute(table);
-    if (route == null) {
+    if (table == null || route == null) {
       handleMissingTable(operation);
       return null;
     }
@@ -338,6 +338,7 @@ public final class Dispatcher implements AutoCloseable {
       operation.retryCount = 0; // A new owner may need a moment, and must not get a long backoff.
     }
     operation.route = route;
+    operation.schemaVersion = table.getTable().getSchemaVersion();
     if (AttemptValidities.getRemainingLeaseNanos(call, nowNanos) <= 0) {
       operation.retryCount++;
       holdQueue.holdOperation(operation, Trigger.BACKOFF, "the client does not acknowledge pings");
@@ -421,7 +422,10 @@ public final class Dispatcher implements AutoCloseable {
       if (reason == Rejection.Reason.EXPIRED) {
         AttemptValidities.extendLimits(operation, nowNanos);
       }
-      if (reason == Rejection.Reason.PERMANENT) {
+      // The owner may have applied later entries of a sequence, which no attempt must follow.
+      if (reason == Rejection.Reason.PERMANENT
+          && (operation.resolveUnknownAttempts(rejection.getRefusingSchemaVersion())
+              || operation.hasRowSequence())) {
         operation.fail(rejection.getCode(), rejection.getMessage());
       } else if (operation.hasUnknownAttempt() && !operation.canResend()) {
         operation.fail(Code.UNKNOWN_VALUE, rejection.getMessage());

@@ -1,7 +1,9 @@
 package io.froe.client.dispatch;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.rpc.Code;
 import com.google.rpc.Status;
+import io.froe.client.routing.RoutingTable;
 import io.froe.client.routing.TableRoutes;
 import io.froe.protocol.RangeRoute;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
@@ -32,6 +34,9 @@ abstract class Operation {
   /** The route of the current attempt. */
   RangeRoute route = RangeRoute.getDefaultInstance();
 
+  /** The table's schema version in the routes of the current attempt. The owner's is no older. */
+  long schemaVersion;
+
   int retryCount;
 
   /** The attempts that were abandoned for taking too long. */
@@ -57,6 +62,11 @@ abstract class Operation {
   private boolean hasUnknownAttempt;
   private long unknownAttemptsExpiryNanos;
   private long unknownAttemptsTableId;
+  private long unknownAttemptsSchemaVersion;
+
+  /** The owners of the unknown attempts; empty once none of those can be applied any more. */
+  private ImmutableSet<Long> unknownAttemptsOwners = ImmutableSet.of();
+
   private @Nullable String lastDelayCause;
 
   /** {@code operationCount} is the number of operations in the call. */
@@ -81,6 +91,11 @@ abstract class Operation {
   /** Returns whether the owner applies repeated attempts at most once. */
   boolean canResend() {
     return !isWrite() || tokenBlock != null;
+  }
+
+  /** Returns whether the call has other entries for the row, which must keep their order. */
+  boolean hasRowSequence() {
+    return false;
   }
 
   /** Reports a failure to the caller. */
@@ -130,6 +145,10 @@ abstract class Operation {
       if (!hasUnknownAttempt || attemptExpiryNanos - unknownAttemptsExpiryNanos > 0) {
         unknownAttemptsExpiryNanos = attemptExpiryNanos;
       }
+      unknownAttemptsSchemaVersion =
+          hasUnknownAttempt ? Math.min(unknownAttemptsSchemaVersion, schemaVersion) : schemaVersion;
+      unknownAttemptsOwners =
+          ImmutableSet.<Long>builder().addAll(unknownAttemptsOwners).add(route.getOwner()).build();
       hasUnknownAttempt = true;
       unknownAttemptsTableId = route.getTableId();
     }
@@ -138,6 +157,32 @@ abstract class Operation {
       releaseToken();
     }
     STATE.compareAndSet(this, SENT, IDLE);
+  }
+
+  /** Records whether the unknown attempts can still be applied. Precedes the next attempt. */
+  final void updateUnknownAttempts(RoutingTable routingTable, long nowNanos) {
+    if (!unknownAttemptsOwners.isEmpty()
+        && (nowNanos - unknownAttemptsExpiryNanos >= 0
+            || unknownAttemptsOwners.stream()
+                .allMatch(owner -> routingTable.findServer(owner) == null))) {
+      unknownAttemptsOwners = ImmutableSet.of();
+    }
+  }
+
+  /**
+   * Concludes that no unknown attempt was applied, if all of them had ended before the current one
+   * and the schema has had {@code refusingSchemaVersion} since the first.
+   *
+   * @return false if the rejection of a later attempt could lead to that conclusion instead
+   */
+  final boolean resolveUnknownAttempts(long refusingSchemaVersion) {
+    if (!hasUnknownAttempt
+        || refusingSchemaVersion == 0
+        || refusingSchemaVersion != unknownAttemptsSchemaVersion) {
+      return true;
+    }
+    hasUnknownAttempt = !unknownAttemptsOwners.isEmpty();
+    return !hasUnknownAttempt;
   }
 
   /** Sets the explanation that a later failure includes. */

@@ -74,6 +74,7 @@ final class RowSequence {
     for (; followerCount > 0; followerCount--) {
       WriteCall.Entry follower = takeFirst();
       follower.route = leader.route;
+      follower.schemaVersion = leader.schemaVersion;
       follower.retryCount = 0;
       follower.pendingHold = null;
       if (follower.startAttempt()) {

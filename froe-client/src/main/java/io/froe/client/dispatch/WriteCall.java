@@ -125,6 +125,11 @@ final class WriteCall extends Call {
     }
 
     @Override
+    boolean hasRowSequence() {
+      return sequence != null;
+    }
+
+    @Override
     void deliverFailure(Status status) {
       deliverStatus(status);
     }

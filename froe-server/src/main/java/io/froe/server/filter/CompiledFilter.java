@@ -28,7 +28,8 @@ public final class CompiledFilter {
    *
    * @param clock returns monotonic nanoseconds
    * @throws IOException from {@code budget}
-   * @throws io.grpc.StatusRuntimeException INVALID_ARGUMENT, with the cause
+   * @throws io.grpc.StatusRuntimeException INVALID_ARGUMENT, with a description. Its cause is a
+   *     {@code TimeoutException} if the compilation took too long
    */
   public static CompiledFilter compile(
       RowFilter filter,

@@ -3,9 +3,11 @@ package io.froe.server.filter;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.row.ReadBudget;
+import io.grpc.Status;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -123,11 +125,14 @@ final class FilterMeter {
       throw new WouldBlockException();
     }
     long limitNanos = MAX_ROW_NANOS + EXTRA_NANOS_PER_ROW_BYTE * rowBytes;
-    FilterCompiler.checkFilter(
-        elapsedNanos <= limitNanos,
-        "it exceeds the limit of maxMillis=%s for one row of rowBytes=%s; simplify its regular"
-            + " expressions, or select fewer cells before them",
-        limitNanos / 1_000_000,
-        rowBytes);
+    if (elapsedNanos > limitNanos) {
+      RuntimeException error =
+          FilterCompiler.createError(
+              String.format(
+                  "it exceeds the limit of maxMillis=%s for one row of rowBytes=%s; simplify its regular"
+                      + " expressions, or select fewer cells before them",
+                  limitNanos / 1_000_000, rowBytes));
+      throw Status.fromThrowable(error).withCause(new TimeoutException()).asRuntimeException();
+    }
   }
 }

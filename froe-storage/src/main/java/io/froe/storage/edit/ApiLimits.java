@@ -39,9 +39,10 @@ public final class ApiLimits {
     checkSize("the write to one row", size, MAX_EDIT_BYTES);
     if (size > maxEditBytes) {
       throw InvalidRequestException.formatInvalidArgument(
-          "the write to one row has size=%d bytes, which exceeds maxEditBytes=%d, the limit at this"
-              + " server.memory",
-          size, maxEditBytes);
+              "the write to one row has size=%d bytes, which exceeds maxEditBytes=%d, the limit at this"
+                  + " server.memory",
+              size, maxEditBytes)
+          .markServerSpecific();
     }
   }
 

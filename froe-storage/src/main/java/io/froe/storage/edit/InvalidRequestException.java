@@ -8,6 +8,8 @@ public class InvalidRequestException extends Exception {
   private static final long serialVersionUID = 1;
 
   private final Code code;
+  private boolean isServerSpecific;
+  private long refusingSchemaVersion;
 
   public InvalidRequestException(Code code, String message) {
     super(message, null, false, false);
@@ -22,5 +24,25 @@ public class InvalidRequestException extends Exception {
 
   public Code getCode() {
     return code;
+  }
+
+  /** Returns a version of the schema under which no server applies the write, or 0. */
+  public long getRefusingSchemaVersion() {
+    return refusingSchemaVersion;
+  }
+
+  /**
+   * Records that no server applies the write under {@code schemaVersion}, unless the exception is
+   * about a limit of this server. Returns this exception.
+   */
+  public InvalidRequestException markInvalidInSchema(long schemaVersion) {
+    refusingSchemaVersion = isServerSpecific ? 0 : schemaVersion;
+    return this;
+  }
+
+  /** Records that another server may accept the write. Returns this exception. */
+  InvalidRequestException markServerSpecific() {
+    isServerSpecific = true;
+    return this;
   }
 }

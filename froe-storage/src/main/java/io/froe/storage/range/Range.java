@@ -253,9 +253,14 @@ public final class Range {
     // Before the mutations are encoded, because a time-range delete records the time.
     core.checkTime();
     MutationTranslator translator = core.getTranslator();
-    CheckAndMutate operation =
-        new CheckAndMutate(
-            translator, rowKey, hints, predicate, trueMutations, falseMutations, token);
+    CheckAndMutate operation;
+    try {
+      operation =
+          new CheckAndMutate(
+              translator, rowKey, hints, predicate, trueMutations, falseMutations, token);
+    } catch (InvalidRequestException e) {
+      throw e.markInvalidInSchema(translator.getSchema().getVersion());
+    }
     return conditionalWriter.executeOperation(
         rowKey, operation, translator.getSchema(), token, condition, budget);
   }
@@ -269,7 +274,12 @@ public final class Range {
       CommitCondition condition)
       throws InvalidRequestException, RangeUnavailableException, IOException {
     MutationTranslator translator = core.getTranslator();
-    ReadModifyWrite operation = new ReadModifyWrite(translator, rowKey, rules, token);
+    ReadModifyWrite operation;
+    try {
+      operation = new ReadModifyWrite(translator, rowKey, rules, token);
+    } catch (InvalidRequestException e) {
+      throw e.markInvalidInSchema(translator.getSchema().getVersion());
+    }
     return conditionalWriter.executeOperation(
         rowKey, operation, translator.getSchema(), token, condition, budget);
   }

@@ -41,10 +41,12 @@ import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.WriteToken;
 import io.froe.storage.wal.write.LogWriter;
+import io.grpc.StatusRuntimeException;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -321,7 +323,11 @@ public final class LocalOwner implements OwnerConnection {
         isCancelled,
         /* allowsLargeRows= */ true,
         budget -> {
-          ApiLimits.checkRowKey(rowKey);
+          try {
+            ApiLimits.checkRowKey(rowKey);
+          } catch (InvalidRequestException e) {
+            throw e.markInvalidInSchema(range.getSchema().getVersion());
+          }
           budget.consumeSteps(request.getSerializedSize() / REQUEST_BYTES_PER_STEP);
           CompletableFuture<RangeResponse> response =
               request.hasCheckAndMutate()
@@ -339,13 +345,23 @@ public final class LocalOwner implements OwnerConnection {
       AttemptCondition condition)
       throws InvalidRequestException, RangeUnavailableException, IOException {
     TableSchema schema = range.getSchema();
-    CompiledFilter filter =
-        CompiledFilter.compile(
-            request.getPredicateFilter(),
-            schema,
-            environment::nextRandomLong,
-            environment::getMonotonicNanos,
-            budget);
+    CompiledFilter filter;
+    try {
+      filter =
+          CompiledFilter.compile(
+              request.getPredicateFilter(),
+              schema,
+              environment::nextRandomLong,
+              environment::getMonotonicNanos,
+              budget);
+    } catch (StatusRuntimeException e) {
+      if (e.getCause() instanceof TimeoutException) {
+        throw e; // Another attempt may have been faster.
+      }
+      throw InvalidRequestException.formatInvalidArgument(
+              "%s", String.valueOf(e.getStatus().getDescription()))
+          .markInvalidInSchema(schema.getVersion());
+    }
     return range
         .checkAndMutate(
             request.getRowKey(),

@@ -97,7 +97,9 @@ final class Rejections {
               || invalid.getCode() == Code.UNAVAILABLE
               || invalid.getCode() == Code.RESOURCE_EXHAUSTED
           ? createUnavailable(getMessage(invalid))
-          : createPermanent(invalid.getCode().getNumber(), getMessage(invalid));
+          : createPermanent(invalid.getCode().getNumber(), getMessage(invalid)).toBuilder()
+              .setRefusingSchemaVersion(invalid.getRefusingSchemaVersion())
+              .build();
     }
     if (exception instanceof StatusRuntimeException invalidFilter) {
       return createPermanent(

@@ -190,7 +190,7 @@ final class WriteRowsHandler {
       WriteToken token =
           entry.getIdempotency().getToken().isEmpty()
               ? clientToken
-              : WriteTokens.convertExternalToken(entry, nowMicros);
+              : WriteTokens.convertExternalToken(entry, nowMicros, table.getVersion());
       if (token != null
           && token.isRetryMark()
           && !RetriedWrite.isRepeatable(entry.getMutationsList())) {
@@ -294,6 +294,10 @@ final class WriteRowsHandler {
   private WriteRowsResponse createResponse() {
     WriteRowsResponse.Builder response = WriteRowsResponse.newBuilder();
     for (RejectedEntries.Builder entries : entriesByRejection.values()) {
+      if (entries.getRejection().getRefusingSchemaVersion() != 0
+          && !host.getRangeContext().getLog().hasReadLease()) {
+        entries.getRejectionBuilder().clearRefusingSchemaVersion(); // It may be outdated.
+      }
       response.addRejected(
           entries.setRejection(condition.addDeferralTimes(entries.getRejection())));
     }

@@ -52,14 +52,16 @@ public final class WriteTokens {
   }
 
   /** Converts the {@code idempotency} field. A token without a start time counts as new. */
-  static WriteToken convertExternalToken(MutateRowsRequest.Entry entry, long nowMicros)
+  static WriteToken convertExternalToken(
+      MutateRowsRequest.Entry entry, long nowMicros, long schemaVersion)
       throws InvalidRequestException {
     ByteString bytes = entry.getIdempotency().getToken();
     int size = bytes.size();
     if (size < MIN_EXTERNAL_TOKEN_BYTES) {
       throw InvalidRequestException.formatInvalidArgument(
-          "idempotency.token has size=%d bytes, expected at least %d",
-          size, MIN_EXTERNAL_TOKEN_BYTES);
+              "idempotency.token has size=%d bytes, expected at least %d",
+              size, MIN_EXTERNAL_TOKEN_BYTES)
+          .markInvalidInSchema(schemaVersion);
     }
     Timestamp startTime = entry.getIdempotency().getStartTime();
     long startMicros =

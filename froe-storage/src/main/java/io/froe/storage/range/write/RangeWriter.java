@@ -45,20 +45,23 @@ public final class RangeWriter {
       long digest,
       CommitCondition condition)
       throws InvalidRequestException {
-    ApiLimits.checkRowKey(rowKey);
-
     MutationTranslator translator = core.getTranslator();
     workspace.setPreconditions(translator.getSchema(), condition);
     EditEncoder edit = workspace.getEdit();
-    edit.beginEdit(rowKey, token, ByteString.EMPTY);
-    edit.addDigest(digest);
     // Read first, because the encoding of a time-range delete records the time.
     boolean wasUnconfirmed = core.getContext().getClock().isUnconfirmed();
-    if (compactCells == null) {
-      ApiLimits.checkMutationCount("mutations", mutations.size());
-      translator.addMutations(mutations, edit);
-    } else {
-      translator.addCompactCells(compactCells, edit);
+    try {
+      ApiLimits.checkRowKey(rowKey);
+      edit.beginEdit(rowKey, token, ByteString.EMPTY);
+      edit.addDigest(digest);
+      if (compactCells == null) {
+        ApiLimits.checkMutationCount("mutations", mutations.size());
+        translator.addMutations(mutations, edit);
+      } else {
+        translator.addCompactCells(compactCells, edit);
+      }
+    } catch (InvalidRequestException e) {
+      throw e.markInvalidInSchema(translator.getSchema().getVersion());
     }
     if (!core.getBounds().containsKey(edit.getBuffer(), edit.getRowOffset(), rowKey.size())) {
       return WriteOutcome.NOT_OWNED;

@@ -47,6 +47,7 @@ public final class ReadModifyWrite implements ConditionalOperation<ReadModifyWri
 
   private final ByteString rowKey;
   private final long maxEditBytes;
+  private final long schemaVersion;
   private final @Nullable WriteToken token;
   private final TreeMap<Column, ColumnUpdate> updatesByColumn = new TreeMap<>(COLUMN_ORDER);
 
@@ -60,6 +61,7 @@ public final class ReadModifyWrite implements ConditionalOperation<ReadModifyWri
     ApiLimits.checkMutationCount("rules", rules.size());
     this.rowKey = rowKey;
     maxEditBytes = translator.getMaxEditBytes();
+    schemaVersion = translator.getSchema().getVersion();
     this.token = token;
     for (ReadModifyWriteRule rule : rules) {
       if (rule.getRuleCase() == ReadModifyWriteRule.RuleCase.RULE_NOT_SET) {
@@ -132,7 +134,9 @@ public final class ReadModifyWrite implements ConditionalOperation<ReadModifyWri
       throw ConditionalOperation.createReusedTokenException();
     }
     if (result.byteAt(0) == INVALID_OPERAND) {
-      throw formatInvalidArgument("%s", result.substring(1).toStringUtf8());
+      // Every attempt with this token has the same result.
+      throw formatInvalidArgument("%s", result.substring(1).toStringUtf8())
+          .markInvalidInSchema(schemaVersion);
     }
     try {
       return ReadModifyWriteRowResponse.parseFrom(result.substring(1));
