@@ -56,6 +56,11 @@ public final class ClusterTransport implements Transport {
     clusterId.set(id);
   }
 
+  /** Returns the interceptor that confines a call on a channel of the underlying transport. */
+  public ClientInterceptor getClientInterceptor() {
+    return sender;
+  }
+
   @Override
   public Channel getChannel(String endpoint) {
     return getChannel(endpoint, 0);

@@ -26,7 +26,11 @@ import io.froe.protocol.ServerStatus;
 import io.froe.protocol.VerdictQuery;
 import io.froe.protocol.VerdictServiceGrpc;
 import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileEntry;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.StorePaths;
 import io.froe.transport.ChangeOutcomes;
+import io.froe.transport.ClusterTransport;
 import io.froe.transport.GrpcTransport;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -133,6 +137,30 @@ public final class AdminClient implements AutoCloseable {
         Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
       }
     }
+  }
+
+  /**
+   * Makes the read-only {@code call}, and throws if the node that answers belongs to another
+   * cluster than {@code fileStore}. In releases without cluster IDs, both IDs are empty.
+   */
+  public <T> T queryClusterOfStore(
+      FileStore fileStore, Duration timeout, Function<AdminServiceBlockingStub, T> call)
+      throws IOException {
+    ClusterTransport cluster = new ClusterTransport(transport);
+    T response =
+        callAdmin(
+            timeout, stub -> call.apply(stub.withInterceptors(cluster.getClientInterceptor())));
+    String storeClusterId =
+        fileStore.listIfPresent(StorePaths.CLUSTER_ID_ROOT).stream()
+            .map(FileEntry::name)
+            .findFirst()
+            .orElse("");
+    checkArgument(
+        cluster.getClusterId().equals(storeClusterId),
+        "--endpoint has clusterId=\"%s\", but store.root has clusterId=\"%s\": pass the --config of a server of that cluster",
+        cluster.getClusterId(),
+        storeClusterId);
+    return response;
   }
 
   /**

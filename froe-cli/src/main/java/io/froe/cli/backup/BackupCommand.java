@@ -25,8 +25,10 @@ import io.froe.protocol.BackupManifest;
 import io.froe.protocol.FamilyDescriptor;
 import io.froe.protocol.ImportBackupRequest;
 import io.froe.protocol.SavedTable;
+import io.froe.protocol.SavedTableList;
 import io.froe.protocol.TableQuery;
 import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.process.Polling;
 import io.froe.storage.filestore.HdfsFileStore;
 import io.froe.transport.ApiTimes;
@@ -83,7 +85,7 @@ public final class BackupCommand {
 
     interface Copy {
       /** Returns the backup's name in the cluster. */
-      String copyBackup(BackupCopier copier) throws IOException;
+      String copyBackup(FileStore fileStore, BackupCopier copier) throws IOException;
     }
 
     @Option(
@@ -105,7 +107,7 @@ public final class BackupCommand {
       try (HdfsFileStore fileStore = FileStores.connectToCluster(settings);
           BackupDirectory directory = new BackupDirectory(location, settings)) {
         BackupCopier copier = new BackupCopier(fileStore, directory, threadCount);
-        output.printReport(copier.createReport(copy.copyBackup(copier)));
+        output.printReport(copier.createReport(copy.copyBackup(fileStore, copier)));
       }
     }
   }
@@ -255,12 +257,13 @@ public final class BackupCommand {
           boolean verifiesCopies,
       @Mixin CopyOptions options)
       throws IOException {
-    BackupManifest manifest =
-        callAdmin(backup.connection, stub -> stub.exportBackup(backup.createQuery()));
     options.runCopy(
         backup.connection,
         location,
-        copier -> {
+        (fileStore, copier) -> {
+          BackupManifest manifest =
+              queryClusterOfStore(
+                  backup.connection, fileStore, stub -> stub.exportBackup(backup.createQuery()));
           copier.exportBackup(manifest, getBackupId(backup.name), verifiesCopies);
           return manifest.getBackup().getBackupName();
         });
@@ -282,11 +285,16 @@ public final class BackupCommand {
     options.runCopy(
         backup.connection,
         location,
-        copier -> {
+        (fileStore, copier) -> {
           BackupManifest manifest = copier.readManifest(getBackupId(backup.name));
           String name =
               backup.name.contains("/") ? backup.name : manifest.getBackup().getBackupName();
-          if (listBackups(backup.connection).stream()
+          SavedTableList savedTables =
+              queryClusterOfStore(
+                  backup.connection,
+                  fileStore,
+                  stub -> stub.listSavedTables(TableQuery.getDefaultInstance()));
+          if (savedTables.getTablesList().stream()
               .anyMatch(saved -> saved.getBackupName().equals(name))) {
             throw new FroeException(Code.ALREADY_EXISTS, "backup " + name + " exists");
           }
@@ -304,6 +312,15 @@ public final class BackupCommand {
   private static <T> T callAdmin(
       ConnectionOptions connection, Function<AdminServiceBlockingStub, T> call) throws IOException {
     return AdminClient.callOnce(connection, TIMEOUT, call);
+  }
+
+  private static <T> T queryClusterOfStore(
+      ConnectionOptions connection, FileStore fileStore, Function<AdminServiceBlockingStub, T> call)
+      throws IOException {
+    try (AdminClient client =
+        AdminClient.create(connection.getEndpoints(), connection.readSettings())) {
+      return client.queryClusterOfStore(fileStore, connection.getTimeout(TIMEOUT), call);
+    }
   }
 
   private static List<SavedTable> listBackups(ConnectionOptions connection) throws IOException {

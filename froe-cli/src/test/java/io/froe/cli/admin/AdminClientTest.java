@@ -3,14 +3,20 @@ package io.froe.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.bigtable.admin.v2.GetBackupRequest;
 import io.froe.protocol.AdminResponse;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.AdminServiceGrpc.AdminServiceBlockingStub;
+import io.froe.protocol.BackupManifest;
 import io.froe.protocol.FenceServerRequest;
 import io.froe.protocol.MoveRangeRequest;
 import io.froe.protocol.ServerStatus;
 import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.StorePaths;
 import io.froe.runtime.process.PortRange;
+import io.froe.simulation.SimulatedHdfs;
+import io.froe.transport.ClusterTransport;
 import io.froe.transport.GrpcTransport;
 import io.froe.transport.Refusals;
 import io.froe.transport.UnaryCalls;
@@ -22,6 +28,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first call fails with UNAVAILABLE, and each later one succeeds. */
 final class AdminClientTest {
@@ -54,6 +63,53 @@ final class AdminClientTest {
 
     assertThat(fence.getIncarnation()).isEqualTo(7);
     assertThat(requests).containsExactly(fence, fence);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"v1-a", ""})
+  void acceptsTheFileStoreOfTheSameCluster(String clusterId) throws IOException {
+    queryClusterOfStore(clusterId, clusterId);
+
+    assertThat(requests).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"v1-a,v1-b", "v1-a,''", "'',v1-b"})
+  void refusesTheFileStoreOfAnotherCluster(String nodeClusterId, String storeClusterId) {
+    assertThatThrownBy(() -> queryClusterOfStore(nodeClusterId, storeClusterId))
+        .hasMessageContainingAll(nodeClusterId, storeClusterId, "--config");
+  }
+
+  private void queryClusterOfStore(String nodeClusterId, String storeClusterId) throws IOException {
+    FileStore store = SimulatedHdfs.createInMemoryStore();
+    if (!storeClusterId.isEmpty()) {
+      store.createDirectories(StorePaths.CLUSTER_ID_ROOT + "/" + storeClusterId);
+    }
+    AdminServiceGrpc.AdminServiceImplBase service =
+        new AdminServiceGrpc.AdminServiceImplBase() {
+          @Override
+          public void exportBackup(
+              GetBackupRequest request, StreamObserver<BackupManifest> observer) {
+            requests.add(request);
+            observer.onNext(BackupManifest.getDefaultInstance());
+            observer.onCompleted();
+          }
+        };
+    try (PortRange ports = PortRange.reservePorts(1);
+        GrpcTransport transport = GrpcTransport.create(Settings.DEFAULTS)) {
+      String endpoint = "127.0.0.1:" + ports.getFirstPort();
+      ClusterTransport node = new ClusterTransport(transport);
+      node.setClusterId(nodeClusterId);
+      node.listen(endpoint, List.of(service.bindService()));
+      try (AdminClient client = AdminClient.create(List.of(endpoint), Settings.DEFAULTS)) {
+        BackupManifest manifest =
+            client.queryClusterOfStore(
+                store,
+                AdminClient.DEFAULT_TIMEOUT,
+                stub -> stub.exportBackup(GetBackupRequest.getDefaultInstance()));
+        assertThat(manifest).isEqualTo(BackupManifest.getDefaultInstance());
+      }
+    }
   }
 
   private void callAdmin(Throwable firstFailure, Function<AdminServiceBlockingStub, ?> call)
