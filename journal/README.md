@@ -205,6 +205,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [`export` erased a file that it should append to, and widened a file's mode](bug-export-replaces-destination.md)
 - [Stored text reached the terminal as control sequences](bug-export-text-not-inert.md)
 - [`backup export` archived another cluster's file](bug-export-reads-other-cluster.md)
+- [A repeated `backup export` kept a manifest that named missing files](bug-export-keeps-stale-manifest.md)
 - [`backup export --verify` repaired nothing on HDFS](bug-export-verify-fails-on-hdfs.md)
 - [`backup export --verify` passed a copy that could not be imported](bug-export-verify-keeps-bad-manifest.md)
 - [One failed volume kept a DataNode with several from starting](bug-failed-volume-stops-datanode.md)

@@ -89,10 +89,34 @@ final class BackupCopier {
             .addAllFiles(files)
             .build()
             .toByteArray();
+    // A replacement is not atomic, so a usable manifest stays.
     if (previous == null
-        || (verifiesCopies && !Set.copyOf(previous.getFilesList()).equals(Set.copyOf(files)))) {
+        || (!Set.copyOf(previous.getFilesList()).equals(Set.copyOf(files))
+            && (verifiesCopies || !hasAllFiles(previous)))) {
       directory.writeFile(manifestName, target -> target.acceptChunk(bytes, 0, bytes.length));
     }
+  }
+
+  /** An import renumbers the files, so an earlier manifest of the same backup may list others. */
+  private boolean hasAllFiles(BackupManifest manifest) throws IOException {
+    Map<FileId, Long> lengthsById = new HashMap<>();
+    for (RangeDescriptor range : manifest.getRangesList()) {
+      range.getFilesList().forEach(file -> lengthsById.put(file.getId(), file.getLength()));
+    }
+    for (CopiedFile file : manifest.getFilesList()) {
+      if (!directory.hasLength(file.getName(), lengthsById.getOrDefault(file.getId(), -1L))
+          || !hasChecksum(file)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Reads the file only if its checksum file differs, which may be the damaged one. */
+  private boolean hasChecksum(CopiedFile file) throws IOException {
+    return file.getSha256().equals(directory.findChecksum(file.getName()))
+        || file.getSha256()
+            .equals(directory.readFile(file.getName(), (bytes, offset, count) -> {}));
   }
 
   /** With {@code isRepair}, a manifest that cannot be read is renamed and counts as missing. */

@@ -74,6 +74,47 @@ final class BackupCopierTest {
   }
 
   @Test
+  void replacesTheManifestOfAnImportedBackupOnlyIfItsFilesAreMissing() throws IOException {
+    Path originalFile = findFile(".sst");
+    BackupManifest originalManifest = copier.readManifest("monday");
+    store.rename(StorePaths.getDataDirectory(1), StorePaths.getDataDirectory(2));
+    backup.getRangesBuilder(0).getFilesBuilder(0).getIdBuilder().setIncarnation(2);
+    copier.exportBackup(backup.build(), "monday", /* verifiesCopies= */ false);
+    assertThat(copier.readManifest("monday")).isEqualTo(originalManifest);
+    Files.delete(originalFile);
+
+    copier.exportBackup(backup.build(), "monday", /* verifiesCopies= */ false);
+
+    assertThat(root.resolve(copier.readManifest("monday").getFiles(0).getName())).hasSize(100);
+  }
+
+  @Test
+  void replacesTheManifestOfAFileThatWasCopiedAgainWithOtherContent() throws IOException {
+    Files.delete(findFile(".sst"));
+    store.delete(StorePaths.getDataFile(1, 1));
+    WritableFile file = store.createDataFile(StorePaths.getDataFile(1, 1));
+    byte[] content = new byte[100];
+    content[0] = 1;
+    file.write(content, 0, content.length);
+    file.close();
+
+    copier.exportBackup(backup.build(), "monday", /* verifiesCopies= */ false);
+
+    assertThat(Files.readString(findFile(".sst.sha256")))
+        .startsWith(copier.readManifest("monday").getFiles(0).getSha256());
+  }
+
+  @Test
+  void keepsTheManifestIfOnlyAChecksumFileIsDamaged() throws IOException {
+    BackupManifest originalManifest = copier.readManifest("monday");
+    Files.writeString(findFile(".sst.sha256"), "0".repeat(64));
+
+    copier.exportBackup(backup.build(), "monday", /* verifiesCopies= */ false);
+
+    assertThat(copier.readManifest("monday")).isEqualTo(originalManifest);
+  }
+
+  @Test
   void writesAVersionThatReleasesRefuse() throws IOException {
     assertThat(copier.readManifest("monday").getFormatVersion()).isEqualTo(2);
   }
