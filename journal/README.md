@@ -244,6 +244,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A full or hung temporary directory made a read end or block a server](bug-late-zstd-load.md)
 - [An abandoned warm-up leaked the replay budget, and a later cold recovery never ended](bug-leaked-replay-budget.md)
 - [ListBackups listed an older, imported backup first](bug-list-backups-order.md)
+- [`log dump` exited with 0 although a log file was missing](bug-log-dump-ignores-gap.md)
 - [Logs kept replacing their files while all DataNodes were slow](bug-logs-sustain-overload.md)
 - [A DropRowRange with a prefix of 64 KiB was logged, and could never be replayed](bug-long-drop-prefix.md)
 - [Concurrent reads of files with qualifiers of 16 KiB exhausted the heap](bug-long-key-index-heap.md)

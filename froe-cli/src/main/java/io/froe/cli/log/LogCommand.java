@@ -16,6 +16,7 @@ import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.EntryEncoder;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.filestore.HdfsFileStore;
+import io.froe.storage.wal.LogFileNames;
 import io.froe.storage.wal.copy.PrefixCopy;
 import io.froe.storage.wal.read.LogReader;
 import java.io.IOException;
@@ -58,25 +59,51 @@ public final class LogCommand {
       throws IOException {
     try (HdfsFileStore fileStore = HdfsFileStore.connect(settings.readSettings());
         Writer writer = StandardOutput.openWriter()) {
-      for (String path : listLogFiles(fileStore, log)) {
-        LogExtent extent;
-        try (ReadableFile file = fileStore.openFile(path)) {
-          extent = LogExtent.newBuilder().setPath(path).setLength(file.getLength()).build();
-        }
-        writer.write(output.isJson() ? "" : "# " + path + " length=" + extent.getLength() + "\n");
-        LogReader.read(
-            fileStore,
-            extent,
-            0,
-            extent.getLength(),
-            (bytes, offset, length) -> {
-              if (epoch == 0 || EditReader.getEpoch(bytes, offset) == epoch) {
-                edit.reset(bytes, offset, length);
-                writer.write(output.isJson() ? formatJson(path) : formatText());
-              }
-            });
+      printLog(fileStore, log, epoch, output, writer);
+    }
+  }
+
+  /** Prints the edits of every file, and then throws if the file numbers have a gap. */
+  void printLog(FileStore fileStore, String log, long epoch, OutputOptions output, Writer writer)
+      throws IOException {
+    List<String> paths = listLogFiles(fileStore, log);
+    for (String path : paths) {
+      LogExtent extent;
+      try (ReadableFile file = fileStore.openFile(path)) {
+        extent = LogExtent.newBuilder().setPath(path).setLength(file.getLength()).build();
+      }
+      writer.write(output.isJson() ? "" : "# " + path + " length=" + extent.getLength() + "\n");
+      LogReader.read(
+          fileStore,
+          extent,
+          0,
+          extent.getLength(),
+          (bytes, offset, length) -> {
+            if (epoch == 0 || EditReader.getEpoch(bytes, offset) == epoch) {
+              edit.reset(bytes, offset, length);
+              writer.write(output.isJson() ? formatJson(path) : formatText());
+            }
+          });
+    }
+    checkFileNumbers(log, paths);
+  }
+
+  /** A trim deletes in ascending order, so only the first number is arbitrary. */
+  private static void checkFileNumbers(String log, List<String> paths) throws IOException {
+    for (int index = 1; index < paths.size(); index++) {
+      long expectedNumber = parseFileNumber(paths.get(index - 1)) + 1;
+      if (parseFileNumber(paths.get(index)) != expectedNumber) {
+        throw new IOException(
+            "the log of incarnation=%s lacks fileNumber=%s, so the output may lack edits"
+                .formatted(log, expectedNumber));
       }
     }
+  }
+
+  private static long parseFileNumber(String path) {
+    String sourcePath = PrefixCopy.parsePath(path).map(PrefixCopy::sourcePath).orElse(path);
+    return LogFileNames.parseFileNumber(sourcePath.substring(sourcePath.lastIndexOf('/') + 1))
+        .orElseThrow();
   }
 
   private static List<String> listLogFiles(FileStore fileStore, String log) throws IOException {
