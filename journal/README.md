@@ -124,6 +124,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The numbered retry of a batch with thousands of entries for one row times out](bug-batch-retry-times-out.md)
 - [The numbered retry of a very large batch is partly refused as overload](bug-large-retry-refused.md)
 - [A coordinator's crash during a change holds that table or range until the takeover](bug-change-waits-for-takeover.md)
+- [A client that is partitioned from one server cannot use its ranges](bug-client-partition-blocks-ranges.md)
 - [A CSV export that has lost whole lines imports as complete](bug-csv-export-lacks-row-count.md)
 - [A write of the Bigtable API can appear after a read that followed its call](bug-delayed-write-follows-read.md)
 - [Five unrelated kills during one range's recovery closed it for 5 minutes](bug-five-kills-isolate-range.md)
@@ -168,7 +169,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Applied writes ended with CANCELLED, which means "not applied"](bug-cancelled-write-applied.md)
 - [A process kept a channel to every endpoint that it had ever called](bug-channels-of-replaced-peers.md)
 - [After a cluster was replaced, an open client reported an existing table as missing](bug-client-keeps-old-routes.md)
-- [A client that is partitioned from one server cannot use its ranges](bug-client-partition-blocks-ranges.md)
 - [The correction of clocks that were behind deleted backups at once](bug-clock-correction-deletes-backups.md)
 - [The clone of a DataNode's disk shared its rollback counter](bug-cloned-datanode-disk.md)
 - [A close or a cancellation skipped entries in the middle of a row's batch](bug-close-skips-batch-entries.md)
