@@ -122,33 +122,27 @@ Each entry records one decision: the problem, the options with their numbers, an
 ## Open bugs
 
 - [The numbered retry of a batch with thousands of entries for one row times out](bug-batch-retry-times-out.md)
-- [The numbered retry of a very large batch is partly refused as overload](bug-large-retry-refused.md)
 - [A coordinator's crash during a change holds that table or range until the takeover](bug-change-waits-for-takeover.md)
 - [A client that is partitioned from one server cannot use its ranges](bug-client-partition-blocks-ranges.md)
 - [A CSV export that has lost whole lines imports as complete](bug-csv-export-lacks-row-count.md)
 - [A write of the Bigtable API can appear after a read that followed its call](bug-delayed-write-follows-read.md)
 - [Five unrelated kills during one range's recovery closed it for 5 minutes](bug-five-kills-isolate-range.md)
 - [After a power loss and two lost disks, a recovery waited for an operator](bug-k29-lone-rebooted-replica.md)
+- [The numbered retry of a very large batch is partly refused as overload](bug-large-retry-refused.md)
+- [Logs kept replacing their files while all DataNodes were slow](bug-logs-sustain-overload.md)
 - [A change at the start of a mirror stall closed its table or range until the stall ended](bug-mirror-stall-suspends-table.md)
-- [A link that drops only large packets makes the NameNodes replace each other](bug-mtu-fault-repeats-failovers.md)
-- [A binary key that a filter removed broke a scan of Google's Node client](bug-node-scan-after-binary-key.md)
 - [One call of Google's Node client can store its value as two versions](bug-node-retry-adds-version.md)
 - [Retries of the Node client restore deleted rows if its calls share one options object](bug-node-shared-options-restore-deleted.md)
 - [After a power loss, the cluster waits for every JournalNode](bug-power-loss-needs-every-journalnode.md)
 - [One call of a Google Python client can be applied twice](bug-python-retry-applies-twice.md)
 - [A delayed write of the released `froe-client` can erase a later write](bug-released-client-writes-late.md)
 - [After a whole restart, requests that need the time wait for most servers](bug-restart-waits-for-clock-quorum.md)
-- [One of two servers kept its ranges behind a link with a delay of 870 ms](bug-slow-server-of-two-stays.md)
 - [A corrupt replica that nothing has read counts as usable](bug-unread-corrupt-replica-counts.md)
 - [After an upgrade with one DataNode lost, the cluster waited and named no remedy](bug-upgrade-needs-every-datanode.md)
 - [Wrong clocks on most servers deleted cells early](bug-wrong-clocks-on-most-servers.md)
 
 ## Fixed bugs
 
-- [Cancelled reads of `froe-client` delayed or failed later ones](bug-cancelled-scanner-calls-stay-queued.md)
-- [`cluster down` in a moved directory reported success, and stopped nothing](bug-cluster-down-in-moved-directory.md)
-- [A large deferred batch failed unrelated writes](bug-deferred-batch-fails-other-writes.md)
-- [A cancelled write of `froe-client` can erase a later write](bug-cancelled-write-follows-later-write.md)
 - [`accept-loss` discarded edits after its call had ended](bug-accept-loss-after-its-call.md)
 - [`accept-loss` discarded a closed file that HDFS had copied to a stopped DataNode](bug-accept-loss-ignores-copied-replica.md)
 - [With `namenode.accept-old-disk`, safe mode never ended](bug-accept-old-disk-stays-in-safe-mode.md)
@@ -160,19 +154,21 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [`await-replicas` ignored the files of the catalog's mirror](bug-await-replicas-ignores-mirror.md)
 - [A family drop or a stricter rule removed earlier writes from a backup that was being created](bug-backup-follows-later-schema-change.md)
 - [A backup that began while all clocks were ahead restored without unexpired cells](bug-backup-records-unconfirmed-time.md)
-- [A backup lacked unexpired cells after a clock jump of under a minute](bug-small-clock-jump-expires-backup-cells.md)
 - [Entries of one MutateRows call for one row were applied out of order](bug-batch-entries-reordered.md)
 - [Batches that waited for a missing table had no memory limit](bug-batches-await-missing-table.md)
 - [A finalized replica that lacked its last byte dropped an acknowledged batch](bug-block-file-lacks-last-byte.md)
 - [A cancelled DropRowRange deleted rows after a recovery](bug-cancelled-drop-row-range.md)
 - [A cancelled SampleRowKeys kept its requests to the ranges](bug-cancelled-sample-row-keys.md)
+- [Cancelled reads of `froe-client` delayed or failed later ones](bug-cancelled-scanner-calls-stay-queued.md)
 - [Applied writes ended with CANCELLED, which means "not applied"](bug-cancelled-write-applied.md)
+- [A cancelled write of `froe-client` can erase a later write](bug-cancelled-write-follows-later-write.md)
 - [A process kept a channel to every endpoint that it had ever called](bug-channels-of-replaced-peers.md)
 - [After a cluster was replaced, an open client reported an existing table as missing](bug-client-keeps-old-routes.md)
 - [The correction of clocks that were behind deleted backups at once](bug-clock-correction-deletes-backups.md)
 - [The clone of a DataNode's disk shared its rollback counter](bug-cloned-datanode-disk.md)
 - [A close or a cancellation skipped entries in the middle of a row's batch](bug-close-skips-batch-entries.md)
 - [A cluster in a directory with a space or a non-ASCII letter failed, and wrote outside it](bug-cluster-directory-not-ascii.md)
+- [`cluster down` in a moved directory reported success, and stopped nothing](bug-cluster-down-in-moved-directory.md)
 - [A time-range delete and a compaction removed other cells from a pending backup](bug-compacted-delete-expires-backup-cells.md)
 - [An operator's compaction blocked backups, undeletes and log repairs](bug-compaction-blocks-backup.md)
 - [A conditional write lost its cell in a family that was re-created meanwhile](bug-conditional-write-spans-family-change.md)
@@ -183,6 +179,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A coordinator with a wrong `store.root` deleted the catalog copy of an earlier release](bug-copy-without-cluster-id-deleted.md)
 - [Corrupt replicas were not replaced on three or four DataNodes](bug-corrupt-replicas-stay.md)
 - [The retry of a write with many cells blocked its row, or failed with `FAILED_PRECONDITION`](bug-costly-retry-blocks-row.md)
+- [A large deferred batch failed unrelated writes](bug-deferred-batch-fails-other-writes.md)
 - [A time-range delete removed other cells from a pending backup](bug-delete-expires-backup-cells.md)
 - [Deleted tables exceeded `backup.max-entries`, and then blocked every backup](bug-deleted-tables-exceed-max-entries.md)
 - [A replaced NameNode had all three replicas of acknowledged log files deleted](bug-deposed-namenode-deletes.md)
@@ -190,22 +187,21 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A ZooKeeper member that returned to a wiped ensemble served its old tree](bug-diverged-zookeeper-member.md)
 - [The documented restart of a drained server evicted it as partitioned](bug-drained-restart-evicts.md)
 - [A partly applied DropRowRange reported NOT_FOUND](bug-drop-rows-not-found-but-applied.md)
-- [A read of an empty row range succeeded for a missing table](bug-empty-range-hides-missing-table.md)
-- [An invalid write got UNKNOWN if its owner died](bug-invalid-write-reports-unknown.md)
 - [An unchecked exception in the early open of a file halted the server](bug-early-file-open-halts-server.md)
 - [Early writes filled the memtables, and stopped the new owner's healthy ranges](bug-early-writes-fill-memtables.md)
+- [A read of an empty row range succeeded for a missing table](bug-empty-range-hides-missing-table.md)
 - [A replaced NameNode with a hung disk sometimes did not exit](bug-epoch-monitor-ends-at-activation.md)
 - [One cancelled Python call closed the connection of all its client's calls](bug-expired-call-closes-connection.md)
 - [Expired cells stayed on disk indefinitely in three plain schemas](bug-expired-cells-retained.md)
 - [A family drop was committed after its deadline, and removed the re-created family](bug-expired-table-change.md)
 - [After a long outage, a time-range delete brought an expired version back](bug-expired-version-returns.md)
+- [A repeated `backup export` kept a manifest that named missing files](bug-export-keeps-stale-manifest.md)
 - [A finished export was empty after a power loss](bug-export-not-synced.md)
 - [Overlapping exports published a corrupt file](bug-export-overlap-corrupts-file.md)
+- [`backup export` archived another cluster's file](bug-export-reads-other-cluster.md)
 - [An export replaced a symbolic link whose target did not exist](bug-export-replaces-dangling-link.md)
 - [`export` erased a file that it should append to, and widened a file's mode](bug-export-replaces-destination.md)
 - [Stored text reached the terminal as control sequences](bug-export-text-not-inert.md)
-- [`backup export` archived another cluster's file](bug-export-reads-other-cluster.md)
-- [A repeated `backup export` kept a manifest that named missing files](bug-export-keeps-stale-manifest.md)
 - [`backup export --verify` repaired nothing on HDFS](bug-export-verify-fails-on-hdfs.md)
 - [`backup export --verify` passed a copy that could not be imported](bug-export-verify-keeps-bad-manifest.md)
 - [One failed volume kept a DataNode with several from starting](bug-failed-volume-stops-datanode.md)
@@ -231,6 +227,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [`import` stored timestamps with a zone name 1 to 10 hours wrong](bug-import-zone-abbreviation.md)
 - [An owner applied a direct batch with surplus cells or too few tokens](bug-inconsistent-direct-batch.md)
 - [The token interceptor swapped the tokens of equal entries in a retry](bug-interceptor-swaps-tokens.md)
+- [An invalid write got UNKNOWN if its owner died](bug-invalid-write-reports-unknown.md)
 - [After a disk error, a JournalNode closed its ports and never exited](bug-journalnode-hangs-after-disk-error.md)
 - [Two truncated, rebooted replicas overruled a late, intact third](bug-k1-late-third-replica.md)
 - [`accept-loss` discarded logs on DataNodes that were only stopped](bug-k11-accept-loss-stopped-datanodes.md)
@@ -245,14 +242,13 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [An abandoned warm-up leaked the replay budget, and a later cold recovery never ended](bug-leaked-replay-budget.md)
 - [ListBackups listed an older, imported backup first](bug-list-backups-order.md)
 - [`log dump` exited with 0 although a log file was missing](bug-log-dump-ignores-gap.md)
-- [Logs kept replacing their files while all DataNodes were slow](bug-logs-sustain-overload.md)
 - [A DropRowRange with a prefix of 64 KiB was logged, and could never be replayed](bug-long-drop-prefix.md)
 - [Concurrent reads of files with qualifiers of 16 KiB exhausted the heap](bug-long-key-index-heap.md)
 - [`--max-age 6M` meant six minutes](bug-max-age-uppercase-m.md)
 - [Under a stalled mirror, coordinators replaced each other every 20 s](bug-mirror-stall-replaces-coordinators.md)
 - [A DataNode that had once changed its address blocked the seal after a rollback](bug-moved-datanode-blocks-seal.md)
-- [A rolled-back DataNode at the address of another reported that node's replicas as lost](bug-rolled-back-datanode-at-other-address.md)
 - [A range that moved during a rule change read with the old rule](bug-moved-range-uses-old-rule.md)
+- [A link that drops only large packets makes the NameNodes replace each other](bug-mtu-fault-repeats-failovers.md)
 - [An active NameNode that was cut off from the workers was never replaced](bug-namenode-cut-off-from-workers.md)
 - [A hung disk under the active NameNode stopped the cluster](bug-namenode-disk-hang-stops-cluster.md)
 - [One broken link between the NameNode hosts undid a failover](bug-namenode-failover-undone.md)
@@ -261,6 +257,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [One deeply nested entry failed other clients' writes](bug-nested-value-fails-batch.md)
 - [The catalog's mirror and backup manifests had new fields under the old version](bug-new-fields-in-old-format.md)
 - [`delete --all | tee log` did not ask](bug-no-prompt-with-redirected-output.md)
+- [A binary key that a filter removed broke a scan of Google's Node client](bug-node-scan-after-binary-key.md)
 - [A scan of Google's Node client that reached its timeout ended successfully with rows missing](bug-node-scan-truncated-at-timeout.md)
 - [A scan of Google's Node client ended successfully with rows missing under memory pressure](bug-node-scan-truncated.md)
 - [A JournalNode with an old disk voted, and the file system went back in time](bug-old-journalnode-disk.md)
@@ -293,6 +290,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [`catalog restore` reported `keeps_all_edits: true` although files had no replica](bug-restore-report-omits-unreadable-files.md)
 - [After a coordinator outage, a restore returned overwritten values](bug-restore-returns-overwritten-value.md)
 - [Retired servers still counted in the clock quorum](bug-retired-servers-block-cluster-time.md)
+- [A flush committed a data file that did not exist](bug-retried-create-reuses-inode.md)
 - [One write was applied to a table and to its successor](bug-retry-into-recreated-table.md)
 - [A numbered retry restored a collected version after its GC rule was relaxed](bug-retry-restores-collected-version.md)
 - [A numbered retry can restore a value that was overwritten at the same timestamp](bug-retry-restores-overwritten-cell.md)
@@ -300,6 +298,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The verdict was `healthy` while a ZooKeeper member was outside the quorum](bug-returning-zookeeper-member.md)
 - [A DataNode at the former address of another reported that node's replicas as lost](bug-reused-datanode-address.md)
 - [Reversed scans of a recovered range stalled reads of healthy ranges](bug-reversed-read-of-standby-run.md)
+- [A rolled-back DataNode at the address of another reported that node's replicas as lost](bug-rolled-back-datanode-at-other-address.md)
 - [The root indexes and key samples of files with long keys had no limit](bug-root-indexes-exceed-heap.md)
 - [Valid tables together exceeded the size of the routes message](bug-route-limit.md)
 - [Reads of a family with many changes of its max-age rule stayed on the network threads](bug-rule-history-steps-uncounted.md)
@@ -313,7 +312,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A server with another `store.root` acknowledged writes that could not be recovered](bug-server-with-wrong-root.md)
 - [A delete on a slow link was applied after its timeout](bug-slow-link-late-delete.md)
 - [A slow link between the control hosts caused failovers without end](bug-slow-link-repeats-failovers.md)
+- [One of two servers kept its ranges behind a link with a delay of 870 ms](bug-slow-server-of-two-stays.md)
 - [A row that took over 10 s to send was never written](bug-slow-write-never-applied.md)
+- [A backup lacked unexpired cells after a clock jump of under a minute](bug-small-clock-jump-expires-backup-cells.md)
 - [Thousands of small waiting requests could exceed the heap](bug-small-requests-exceed-heap.md)
 - [The files that a replay had spilled stopped all writes of the new owner](bug-spilled-files-stop-writes.md)
 - [An earlier, repaired outage made a coordinator block all recoveries for minutes](bug-stale-yield-count.md)

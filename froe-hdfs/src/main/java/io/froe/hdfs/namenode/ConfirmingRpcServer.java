@@ -13,6 +13,7 @@ import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.XAttr;
+import org.apache.hadoop.fs.XAttrSetFlag;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.ha.ServiceFailedException;
 import org.apache.hadoop.hdfs.AddBlockFlag;
@@ -42,7 +43,8 @@ import org.apache.hadoop.util.functional.InvocationRaisingIOE;
 /**
  * Sends each response that decides something through a {@link JournalBarrier}, because a NameNode
  * learns of its replacement only from a failed write. These are deletions of replicas, listings,
- * the state of open files, and every "not found" or "already exists".
+ * the state of open files, every "not found" or "already exists", and the results of retried
+ * writes.
  *
  * <p>Two frequent responses need no edit: that a path exists, and the blocks of a closed file.
  * Thread-safe.
@@ -80,7 +82,7 @@ final class ConfirmingRpcServer extends NameNodeRpcServer {
     return super.blockReport(registration, blockPoolId, reports, context);
   }
 
-  /** HDFS answers a retry from memory. A replica of an unsynced block would imply an old disk. */
+  /** A replica of an unsynced block would imply an old disk. */
   @Override
   public LocatedBlock addBlock(
       String path,
@@ -93,9 +95,7 @@ final class ConfirmingRpcServer extends NameNodeRpcServer {
       throws IOException {
     LocatedBlock block =
         super.addBlock(path, clientName, previousBlock, excludedNodes, fileId, favoredNodes, flags);
-    if (Server.getCallRetryCount() > 0) {
-      barrier.confirmResponse();
-    }
+    confirmRetry();
     return block;
   }
 
@@ -164,9 +164,10 @@ final class ConfirmingRpcServer extends NameNodeRpcServer {
   /** HDFS logs no edit for a missing path, or for a retry. */
   @Override
   public boolean delete(String path, boolean isRecursive) throws IOException {
-    return confirmCall(() -> super.delete(path, isRecursive), result -> true);
+    return confirmWrite(() -> super.delete(path, isRecursive), result -> true);
   }
 
+  /** A successor would give the inode ID of an unsynced creation to another file. */
   @Override
   public HdfsFileStatus create(
       String path,
@@ -180,7 +181,7 @@ final class ConfirmingRpcServer extends NameNodeRpcServer {
       String erasureCodingPolicy,
       String storagePolicy)
       throws IOException {
-    return confirmCall(
+    return confirmWrite(
         () ->
             super.create(
                 path,
@@ -207,14 +208,34 @@ final class ConfirmingRpcServer extends NameNodeRpcServer {
     confirmRefusal(() -> super.setTimes(path, modificationTime, accessTime));
   }
 
-  /** Runs a write that logs its own edit if it succeeds. */
+  @Override
+  public void setXAttr(String path, XAttr attribute, EnumSet<XAttrSetFlag> flags)
+      throws IOException {
+    confirmRefusal(() -> super.setXAttr(path, attribute, flags));
+  }
+
+  /** Runs a write that logs its own edit if its first attempt succeeds. */
   private void confirmRefusal(InvocationRaisingIOE write) throws IOException {
-    confirmCall(
+    confirmWrite(
         () -> {
           write.apply();
           return true;
         },
         result -> false);
+  }
+
+  private <T> T confirmWrite(CallableRaisingIOE<T> write, Predicate<T> needsConfirmation)
+      throws IOException {
+    T result = confirmCall(write, needsConfirmation);
+    confirmRetry();
+    return result;
+  }
+
+  /** HDFS answers a retry from memory, before the first attempt's edit is synced. */
+  private void confirmRetry() throws IOException {
+    if (Server.getCallRetryCount() > 0) {
+      barrier.confirmResponse();
+    }
   }
 
   private <T> T confirmCall(CallableRaisingIOE<T> call, Predicate<T> needsConfirmation)

@@ -25,6 +25,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,12 +51,24 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryUntilElapsed;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.crypto.CryptoProtocolVersion;
+import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.fs.XAttrSetFlag;
+import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.NameNodeProxies;
+import org.apache.hadoop.hdfs.XAttrHelper;
+import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.qjournal.protocolPB.QJournalProtocolPB;
 import org.apache.hadoop.hdfs.qjournal.protocolPB.QJournalProtocolTranslatorPB;
 import org.apache.hadoop.hdfs.server.namenode.ha.proto.HAZKInfoProtos.ActiveNodeInfo;
+import org.apache.hadoop.io.EnumSetWritable;
+import org.apache.hadoop.ipc.Client;
 import org.apache.hadoop.ipc.ProtobufRpcEngine2;
 import org.apache.hadoop.ipc.RPC;
+import org.apache.hadoop.net.NetUtils;
+import org.apache.hadoop.security.UserGroupInformation;
+import org.apache.hadoop.util.functional.ConsumerRaisingIOE;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -153,6 +167,67 @@ class HdfsMetadataFaultsIT {
     Polling.waitUntil(
         "the replicas are deleted", TIMEOUT, () -> blockFiles.stream().noneMatch(Files::exists));
     openFile.abort();
+  }
+
+  /** A successor would give the inode ID of an unsynced creation to another file. */
+  @Test
+  void answersNoRetryBeforeItsEditIsSynced() throws Exception {
+    awaitFullJournalQuorum();
+    hdfs.store.createDirectories("/retried");
+    String directory = hdfs.settings.get(HdfsSettings.ROOT) + "/retried";
+    Node active = hdfs.cluster.findActiveNameNode().orElseThrow();
+    List<ConsumerRaisingIOE<ClientProtocol>> writes =
+        List.of(
+            nameNode ->
+                nameNode.create(
+                    directory + "/file",
+                    FsPermission.getFileDefault(),
+                    "client",
+                    new EnumSetWritable<>(EnumSet.of(CreateFlag.CREATE)),
+                    /* createParent= */ false,
+                    /* replication= */ (short) 3,
+                    /* blockSize= */ 64 << 20,
+                    CryptoProtocolVersion.supported(),
+                    /* ecPolicyName= */ null,
+                    /* storagePolicy= */ null),
+            nameNode ->
+                nameNode.setXAttr(
+                    directory,
+                    XAttrHelper.buildXAttr("user.test", new byte[1]),
+                    EnumSet.of(XAttrSetFlag.CREATE)));
+    ClientProtocol firstProxy = connectToNameNode(active, Duration.ofMillis(500));
+    ClientProtocol retryProxy = connectToNameNode(active, TIMEOUT);
+    List<Future<Boolean>> retries = new ArrayList<>();
+    for (Node node : journalNodes) {
+      hdfs.cluster.pauseNode(node.name());
+    }
+    try {
+      for (ConsumerRaisingIOE<ClientProtocol> write : writes) {
+        int callId = Client.nextCallId();
+        Client.setCallIdAndRetryCount(callId, 0, null);
+        assertThat(catchThrowable(() -> write.accept(firstProxy)))
+            .isInstanceOf(SocketTimeoutException.class);
+        retries.add(
+            startCall(
+                () -> {
+                  Client.setCallIdAndRetryCount(callId, 1, null);
+                  write.accept(retryProxy);
+                  return true;
+                }));
+      }
+
+      Thread.sleep(2000);
+
+      assertThat(retries.stream().map(Future::isDone).toList()).containsOnly(false);
+    } finally {
+      for (Node node : journalNodes) {
+        hdfs.cluster.resumeNode(node.name());
+      }
+    }
+    retries.forEach(retry -> assertThat(retry).succeedsWithin(TIMEOUT).isEqualTo(true));
+    RPC.stopProxy(firstProxy);
+    RPC.stopProxy(retryProxy);
+    hdfs.store.delete("/retried");
   }
 
   @ParameterizedTest
@@ -690,6 +765,20 @@ class HdfsMetadataFaultsIT {
     } catch (IOException e) {
       return false;
     }
+  }
+
+  /** Returns a proxy that neither retries nor fails over. */
+  private static ClientProtocol connectToNameNode(Node nameNode, Duration callTimeout)
+      throws IOException {
+    Configuration configuration = new Configuration();
+    configuration.setLong("ipc.client.rpc-timeout.ms", callTimeout.toMillis());
+    return NameNodeProxies.createNonHAProxy(
+            configuration,
+            NetUtils.createSocketAddr(nameNode.getEndpoint()),
+            ClientProtocol.class,
+            UserGroupInformation.getLoginUser(),
+            /* withRetries= */ false)
+        .getProxy();
   }
 
   private static Future<Boolean> startCall(Callable<Boolean> call) {
