@@ -133,6 +133,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A change at the start of a mirror stall closed its table or range until the stall ended](bug-mirror-stall-suspends-table.md)
 - [One call of Google's Node client can store its value as two versions](bug-node-retry-adds-version.md)
 - [Retries of the Node client restore deleted rows if its calls share one options object](bug-node-shared-options-restore-deleted.md)
+- [After an outage of over a minute, some deletes wait for the operator](bug-outage-needs-accept-time.md)
 - [After a power loss, the cluster waits for every JournalNode](bug-power-loss-needs-every-journalnode.md)
 - [One call of a Google Python client can be applied twice](bug-python-retry-applies-twice.md)
 - [A delayed write of the released `froe-client` can erase a later write](bug-released-client-writes-late.md)

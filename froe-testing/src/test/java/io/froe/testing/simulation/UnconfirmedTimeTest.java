@@ -222,6 +222,23 @@ final class UnconfirmedTimeTest {
     assertThat(table.readPresence(SERVER, "a")).isPresent();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-outage-needs-accept-time.md",
+      withExceptions = AssertionError.class)
+  void deletesATimeRangeWithoutAnOperatorAfterAnOutageOfMinutes() throws IOException {
+    createTable(createIntersection(/* maxAgeSeconds= */ 7200));
+    checkState(table.mutateRow(SERVER, "a", createDelete(2000)) == Code.OK);
+
+    cluster.getNodeNames().forEach(name -> cluster.getProcess(name).crash());
+    runForSeconds(180);
+    cluster.startStoppedNodes();
+    runForSeconds(60);
+    checkState(table.readPresence(SERVER, "a").isPresent());
+
+    assertThat(table.mutateRow(SERVER, "a", createDelete(2000))).isEqualTo(Code.OK);
+  }
+
   private static GcRule.Builder createIntersection(long maxAgeSeconds) {
     GcRule.Builder rule = GcRule.newBuilder();
     rule.getIntersectionBuilder().addRulesBuilder().setMaxNumVersions(1);
