@@ -289,6 +289,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [`catalog restore` lost the writes of a range that had just been assigned](bug-restore-loses-assigned-range.md)
 - [`catalog restore` lost a confirmed family and its writes, and reported no loss](bug-restore-loses-family-unlisted.md)
 - [`catalog restore` reported `keeps_all_edits: true` although files had no replica](bug-restore-report-omits-unreadable-files.md)
+- [`catalog restore` did not keep a partly unreadable log](bug-restore-drops-unreadable-log.md)
+- [A second `catalog restore` with a newer copy lacked data files](bug-repeated-restore-lacks-files.md)
+- [A second `catalog restore` from one copy reused terms and IDs](bug-second-restore-reuses-ids.md)
 - [After a coordinator outage, a restore returned overwritten values](bug-restore-returns-overwritten-value.md)
 - [Retired servers still counted in the clock quorum](bug-retired-servers-block-cluster-time.md)
 - [A flush committed a data file that did not exist](bug-retried-create-reuses-inode.md)

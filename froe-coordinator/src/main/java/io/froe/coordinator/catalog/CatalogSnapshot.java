@@ -44,21 +44,26 @@ public record CatalogSnapshot(
   /**
    * Returns the state from which a cluster continues if the records after this snapshot are lost.
    * It reuses no identifier that they may have assigned (I4), and fences every server, because the
-   * servers may have acted on them. The arguments are the highest values that other files show.
+   * servers may have acted on them. The {@code last} arguments are the highest values that other
+   * files show.
+   *
+   * @param restoreCount the restores since this snapshot, including the present one
    */
   public CatalogSnapshot skipLostRecords(
-      long lastIndex, long lastIncarnation, long lastEpoch, long nowMicros) {
-    long index = lastIndex + SKIPPED_ID_COUNT;
+      long restoreCount, long lastIndex, long lastIncarnation, long lastEpoch, long nowMicros) {
+    long skipCount = restoreCount * SKIPPED_ID_COUNT;
+    long index = Math.max(header.getVersion().getIndex() + skipCount, lastIndex + SKIPPED_ID_COUNT);
     SnapshotHeader.Builder newHeader =
         header.toBuilder()
             .setVersion(CatalogVersion.newBuilder().setIndex(index))
             .setRoutingIndex(index)
             .clearAllocatedIncarnations()
             .setNextIncarnation(
-                Math.max(header.getNextIncarnation(), lastIncarnation) + SKIPPED_ID_COUNT)
-            .setNextEpoch(Math.max(header.getNextEpoch(), lastEpoch) + SKIPPED_ID_COUNT)
-            .setNextRangeId(header.getNextRangeId() + SKIPPED_ID_COUNT)
-            .setNextTableId(header.getNextTableId() + SKIPPED_ID_COUNT);
+                Math.max(
+                    header.getNextIncarnation() + skipCount, lastIncarnation + SKIPPED_ID_COUNT))
+            .setNextEpoch(Math.max(header.getNextEpoch() + skipCount, lastEpoch + SKIPPED_ID_COUNT))
+            .setNextRangeId(header.getNextRangeId() + skipCount)
+            .setNextTableId(header.getNextTableId() + skipCount);
     ServerFencing fencing =
         ServerFencing.newBuilder()
             .setReason("the catalog was restored")
@@ -77,9 +82,7 @@ public record CatalogSnapshot(
                                     .setIncarnation(server.getAddress().getIncarnation()))
                             .build())
             .toList(),
-        tables.stream()
-            .map(table -> FamilyEditor.skipIdentifiers(table, SKIPPED_ID_COUNT))
-            .toList(),
+        tables.stream().map(table -> FamilyEditor.skipIdentifiers(table, restoreCount)).toList(),
         ranges,
         savedTables,
         savedRanges);

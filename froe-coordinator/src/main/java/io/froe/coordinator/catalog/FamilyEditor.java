@@ -48,10 +48,12 @@ final class FamilyEditor {
   }
 
   /** Skips the family ids and schema versions that lost catalog records may have used. */
-  static TableDescriptor skipIdentifiers(TableDescriptor table, long versionCount) {
+  static TableDescriptor skipIdentifiers(TableDescriptor table, long restoreCount) {
+    long lastFamilyId = table.getLastFamilyId() + restoreCount * MAX_FAMILY_COUNT;
     return table.toBuilder()
-        .setSchemaVersion(table.getSchemaVersion() + versionCount)
-        .setLastFamilyId(Math.min(MAX_FAMILY_ID, table.getLastFamilyId() + MAX_FAMILY_COUNT))
+        .setSchemaVersion(
+            table.getSchemaVersion() + restoreCount * CatalogSnapshot.SKIPPED_ID_COUNT)
+        .setLastFamilyId((int) Math.min(MAX_FAMILY_ID, lastFamilyId))
         .build();
   }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogListener;
 import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.coordinator.catalog.CatalogSnapshot;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.coordinator.store.EventLoop;
 import io.froe.protocol.FileId;
@@ -55,6 +56,7 @@ public final class FileCollector implements CatalogListener {
   private final Executor executor;
   private final Duration deleteDelay;
   private final Duration scanInterval;
+  private final boolean isCatalogRestored;
   private final AtomicInteger queuedTaskCount = new AtomicInteger();
 
   public FileCollector(
@@ -68,6 +70,7 @@ public final class FileCollector implements CatalogListener {
     this.log = log;
     this.executor = executor;
     catalog = log.getCatalog();
+    isCatalogRestored = catalog.getNextIncarnation() > CatalogSnapshot.SKIPPED_ID_COUNT;
     loop = log.getLoop();
     deleteDelay = settings.get(GcSettings.DELETE_DELAY);
     scanInterval = settings.get(GcSettings.SCAN_INTERVAL);
@@ -95,7 +98,7 @@ public final class FileCollector implements CatalogListener {
     queueTask(
         Duration.ZERO,
         () -> {
-          fileStore.delete(StorePaths.getSealedLogDirectory(incarnation));
+          removeLogDirectory(StorePaths.getSealedLogDirectory(incarnation));
           environment.reachProbe("gc.sealed-log-deleted");
           logger.info("Deleted the log of {}", server);
         });
@@ -128,8 +131,8 @@ public final class FileCollector implements CatalogListener {
           Duration.ZERO,
           () -> {
             environment.reachProbe("gc.orphan-log-deleted");
-            fileStore.delete(StorePaths.getLogDirectory(incarnation));
-            fileStore.delete(StorePaths.getSealedLogDirectory(incarnation));
+            removeLogDirectory(StorePaths.getLogDirectory(incarnation));
+            removeLogDirectory(StorePaths.getSealedLogDirectory(incarnation));
           });
       return;
     }
@@ -141,6 +144,16 @@ public final class FileCollector implements CatalogListener {
             });
     if (firstFileNumber > 0) {
       queueTask(Duration.ZERO, () -> trimLog(incarnation, firstFileNumber));
+    }
+  }
+
+  /** Deletes {@code directory}, unless a restore could not copy all of its lost edits. */
+  private void removeLogDirectory(String directory) throws IOException {
+    if (isCatalogRestored && fileStore.exists(directory + "/" + StorePaths.KEEP_MARKER_NAME)) {
+      fileStore.createDirectories(StorePaths.EVIDENCE_ROOT + StorePaths.LOG_ROOT);
+      fileStore.rename(directory, StorePaths.EVIDENCE_ROOT + directory);
+    } else {
+      fileStore.delete(directory);
     }
   }
 

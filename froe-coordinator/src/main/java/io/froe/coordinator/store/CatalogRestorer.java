@@ -1,6 +1,5 @@
 package io.froe.coordinator.store;
 
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
@@ -13,6 +12,7 @@ import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.storage.wal.LogFileNames;
+import io.froe.storage.wal.format.Chunks;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +29,12 @@ import java.util.stream.Stream;
  * after a power loss, so a lost record of a flush or a compaction loses nothing. Blocks.
  */
 public final class CatalogRestorer {
-  private static final String EVIDENCE_ROOT = "/lost+found";
+  private static final String RESTORE_ROOT = "/restores";
   private static final int SCAN_THREAD_COUNT = 16;
+  private static final int COPY_BUFFER_BYTES = 4 << 20;
+
+  /** Shortens the reads after each failure. Large, because a failed read takes seconds. */
+  private static final int READ_LENGTH_DIVISOR = 128;
 
   /** Below the size of the HDFS blocks of data files. */
   private static final long SAMPLE_INTERVAL_BYTES = 16 << 20;
@@ -40,8 +44,10 @@ public final class CatalogRestorer {
    *
    * @param lastKnownIndex the highest index that is known to have been durable
    * @param problems the missing and unreadable files
-   * @param lostEditFiles the log files that hold the edits of {@code lostEpochs}
+   * @param lostEditFiles the log files that hold lost edits, or may in an unreadable part
    * @param unreferencedFiles the data files that the mirror does not know
+   * @param movedFilesByPath the current paths of needed data files that an earlier restore has
+   *     moved
    */
   public record Plan(
       CatalogSnapshot mirror,
@@ -49,7 +55,8 @@ public final class CatalogRestorer {
       List<LostEdits.Epoch> lostEpochs,
       List<String> problems,
       List<String> lostEditFiles,
-      List<String> unreferencedFiles) {
+      List<String> unreferencedFiles,
+      Map<String, String> movedFilesByPath) {
     /** Returns whether every edit that any server has logged is proved to survive. */
     public boolean keepsAllEdits() {
       return lostEpochs.isEmpty() && problems.isEmpty();
@@ -77,7 +84,7 @@ public final class CatalogRestorer {
     LostEdits lostEdits = new LostEdits(fileStore, snapshot.header().getNextEpoch(), problems::add);
     lostEdits.scanLogs(environment, executor, catalog);
     checkLogStarts(catalog, problems);
-    Set<String> storedFiles = listDataFiles();
+    Set<String> storedFiles = listDataFiles("");
     Map<String, Long> lengthsByPath = new TreeMap<>();
     Set<String> referencedFiles = lengthsByPath.keySet();
     for (RangeDescriptor range : snapshot.listAllRanges()) {
@@ -90,17 +97,26 @@ public final class CatalogRestorer {
                           file.getId().getIncarnation(), file.getId().getNumber()),
                       file.getLength()));
     }
-    Sets.difference(referencedFiles, storedFiles)
-        .forEach(
-            path -> problems.add("file=" + path + " is missing, so reads of its ranges will fail"));
-    checkDataFiles(Maps.filterKeys(lengthsByPath, storedFiles::contains), problems);
+    Map<String, String> movedFilesByPath =
+        findMovedFiles(Sets.difference(referencedFiles, storedFiles));
+    Map<String, Long> lengthsByCurrentPath = new TreeMap<>();
+    lengthsByPath.forEach(
+        (path, length) -> {
+          if (storedFiles.contains(path) || movedFilesByPath.containsKey(path)) {
+            lengthsByCurrentPath.put(movedFilesByPath.getOrDefault(path, path), length);
+          } else {
+            problems.add("file=" + path + " is missing, so reads of its ranges will fail");
+          }
+        });
+    checkDataFiles(lengthsByCurrentPath, problems);
     return new Plan(
         snapshot,
         mirror.findLastIndex(),
         List.copyOf(lostEdits.epochsByNumber.values()),
         List.copyOf(problems),
         List.copyOf(lostEdits.filePaths),
-        List.copyOf(Sets.difference(storedFiles, referencedFiles)));
+        List.copyOf(Sets.difference(storedFiles, referencedFiles)),
+        movedFilesByPath);
   }
 
   /**
@@ -117,12 +133,15 @@ public final class CatalogRestorer {
     }
     Plan plan = planRestore();
     for (String path : plan.lostEditFiles) {
-      copyFile(path, createParent(evidenceDirectory + path));
+      copyLogFile(path, createParent(evidenceDirectory + path));
     }
     if (!plan.keepsAllEdits()) {
       for (String path : plan.unreferencedFiles) {
         fileStore.rename(path, createParent(evidenceDirectory + path));
       }
+    }
+    for (Map.Entry<String, String> file : plan.movedFilesByPath.entrySet()) {
+      fileStore.rename(file.getValue(), createParent(file.getKey()));
     }
     writeCatalog(plan);
     return plan;
@@ -130,17 +149,23 @@ public final class CatalogRestorer {
 
   /** Returns a new path for {@link #restoreCatalog}. */
   public String createEvidencePath() {
-    return EVIDENCE_ROOT + "/" + environment.getWallMicros();
+    return StorePaths.EVIDENCE_ROOT + "/" + environment.getWallMicros();
   }
 
   private void writeCatalog(Plan plan) throws IOException {
+    long mirrorTerm = plan.mirror.header().getVersion().getTerm();
+    long lastIncarnation = mirror.findLastIncarnation();
+    long restoreCount =
+        allocateRestoreNumber(Math.max(mirrorTerm, lastIncarnation))
+            - mirrorTerm / CatalogSnapshot.SKIPPED_ID_COUNT;
     CatalogSnapshot snapshot =
         plan.mirror.skipLostRecords(
+            restoreCount,
             plan.lastKnownIndex,
-            mirror.findLastIncarnation(),
+            lastIncarnation,
             plan.lostEpochs.stream().mapToLong(LostEdits.Epoch::epoch).reduce(0, Math::max),
             environment.getWallMicros());
-    long term = plan.mirror.header().getVersion().getTerm() + CatalogSnapshot.SKIPPED_ID_COUNT;
+    long term = mirrorTerm + restoreCount * CatalogSnapshot.SKIPPED_ID_COUNT;
     long attemptId = environment.nextRandomLong();
     String stagedRoot = CatalogDirectory.STAGING_ROOT + "/" + Long.toHexString(attemptId);
     CatalogDirectory directory =
@@ -150,6 +175,18 @@ public final class CatalogRestorer {
         createParent(directory.getSnapshotFile(snapshot.header().getVersion().getIndex())),
         snapshot);
     fileStore.rename(stagedRoot, CatalogDirectory.ROOT);
+  }
+
+  /**
+   * Records a number above those of all earlier restores, which the mirror may predate. Release
+   * 6caa28a3 recorded none, so {@code lastId}, a term or an incarnation, counts as proof too.
+   */
+  private long allocateRestoreNumber(long lastId) throws IOException {
+    long lastNumber =
+        CatalogDirectory.parseNumbers(fileStore.listIfPresent(RESTORE_ROOT), "").stream()
+            .reduce(lastId / CatalogSnapshot.SKIPPED_ID_COUNT, Math::max);
+    fileStore.createDirectories(RESTORE_ROOT + "/" + (lastNumber + 1));
+    return lastNumber + 1;
   }
 
   /** A log that was trimmed or retired beyond {@code catalog} proves that a flush is lost. */
@@ -223,11 +260,27 @@ public final class CatalogRestorer {
     }
   }
 
-  private Set<String> listDataFiles() throws IOException {
+  /** A path names one content forever (I4), so a file of any earlier restore is the right one. */
+  private Map<String, String> findMovedFiles(Set<String> missingFiles) throws IOException {
+    Map<String, String> movedFilesByPath = new TreeMap<>();
+    for (FileEntry entry : fileStore.listIfPresent(StorePaths.EVIDENCE_ROOT)) {
+      if (entry.isDirectory() && !missingFiles.isEmpty()) {
+        String root = StorePaths.EVIDENCE_ROOT + "/" + entry.name();
+        Sets.intersection(listDataFiles(root), missingFiles)
+            .forEach(path -> movedFilesByPath.put(path, root + path));
+      }
+    }
+    return movedFilesByPath;
+  }
+
+  /** Returns the paths without the prefix {@code root}. */
+  private Set<String> listDataFiles(String root) throws IOException {
     Set<String> paths = new TreeSet<>();
-    for (FileEntry entry : fileStore.listIfPresent(StorePaths.DATA_ROOT)) {
+    for (FileEntry entry : fileStore.listIfPresent(root + StorePaths.DATA_ROOT)) {
       String directory = StorePaths.DATA_ROOT + "/" + entry.name();
-      fileStore.listIfPresent(directory).forEach(file -> paths.add(directory + "/" + file.name()));
+      fileStore
+          .listIfPresent(root + directory)
+          .forEach(file -> paths.add(directory + "/" + file.name()));
     }
     return paths;
   }
@@ -237,14 +290,50 @@ public final class CatalogRestorer {
     return path;
   }
 
-  private void copyFile(String sourcePath, String targetPath) throws IOException {
+  /** Copies the readable prefix. The collector keeps the log if that is not the whole file. */
+  private void copyLogFile(String sourcePath, String targetPath) throws IOException {
     WritableFile target = fileStore.createDataFile(targetPath);
-    try (ReadableFile source = fileStore.openFile(sourcePath)) {
-      source.readChunks(target::write);
+    boolean isComplete;
+    try {
+      isComplete = copyReadablePrefix(sourcePath, target);
       target.close();
     } catch (IOException e) {
       target.abort();
       throw e;
+    }
+    String markerPath =
+        sourcePath.substring(0, sourcePath.lastIndexOf('/') + 1) + StorePaths.KEEP_MARKER_NAME;
+    if (!isComplete && !fileStore.confirmDurable(markerPath)) {
+      fileStore.createDataFile(markerPath).close();
+    }
+  }
+
+  /** Returns whether the whole file was readable. Throws only for a failure of {@code target}. */
+  private boolean copyReadablePrefix(String sourcePath, WritableFile target) throws IOException {
+    ReadableFile source;
+    try {
+      source = fileStore.openFile(sourcePath);
+    } catch (IOException e) {
+      return false;
+    }
+    try (source) {
+      byte[] buffer = new byte[COPY_BUFFER_BYTES];
+      int maxLength = buffer.length;
+      for (long position = 0; position < source.getLength(); ) {
+        int length = (int) Math.min(maxLength, source.getLength() - position);
+        try {
+          source.readFully(position, buffer, 0, length);
+        } catch (IOException e) {
+          if (length <= Chunks.LENGTH) {
+            return false;
+          }
+          maxLength = (int) Chunks.roundUpToChunk(length / READ_LENGTH_DIVISOR);
+          continue;
+        }
+        target.write(buffer, 0, length);
+        position += length;
+      }
+      return true;
     }
   }
 }

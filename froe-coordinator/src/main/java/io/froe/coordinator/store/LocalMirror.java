@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
+import io.froe.coordinator.catalog.CatalogSnapshot;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReadableFile;
@@ -88,10 +89,24 @@ public final class LocalMirror {
       copiedNames.removeIf(name -> MirrorDirectory.parseIndex(name) < stateIndex);
       for (String name : listNames()) {
         if (!copiedNames.contains(name)) {
-          Files.delete(directory.resolve(name));
+          removeFile(name, stateIndex);
         }
       }
     }
+  }
+
+  /** Keeps a file from before a restore, which may have records that the restore lacked. */
+  private void removeFile(String name, long stateIndex) throws IOException {
+    if (stateIndex - MirrorDirectory.parseIndex(name) < CatalogSnapshot.SKIPPED_ID_COUNT / 2) {
+      Files.delete(directory.resolve(name));
+      return;
+    }
+    Path subdirectory = Files.createDirectories(directory.resolve("before-restore"));
+    Optional<String> clusterId = readClusterId();
+    if (clusterId.isPresent()) {
+      writeClusterId(subdirectory, clusterId.get());
+    }
+    Files.move(directory.resolve(name), subdirectory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Returns the names of the complete files. */

@@ -133,6 +133,7 @@ public final class LostEdits {
             }
           });
     } catch (IOException e) {
+      filePaths.add(path);
       onProblem.accept(
           "file="
               + path

@@ -16,6 +16,12 @@ public final class StorePaths {
   public static final String IMPORT_MANIFEST_NAME = "manifest";
   public static final String SEALED_SUFFIX = "-sealed";
 
+  /** Holds the files that a restore of the catalog keeps from deletion. */
+  public static final String EVIDENCE_ROOT = "/lost+found";
+
+  /** An empty file in a log directory, which then moves to {@link #EVIDENCE_ROOT} as garbage. */
+  public static final String KEEP_MARKER_NAME = "keep";
+
   private static final Pattern DATA_FILE_NAME = Pattern.compile("([0-9]{1,18})\\.sst");
 
   private static final Pattern SERVER_DIRECTORY_NAME =

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.protobuf.ByteString;
+import io.froe.coordinator.catalog.CatalogSnapshot;
 import io.froe.coordinator.store.CatalogRestorer;
 import io.froe.coordinator.store.LocalMirror;
 import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.SnapshotHeader;
 import io.froe.runtime.Cancellable;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileEntry;
@@ -20,11 +22,14 @@ import io.froe.simulation.FileOperation;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.Simulation;
 import io.froe.simulation.StorageNode;
+import io.froe.storage.wal.format.Chunks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +44,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class CatalogRestoreTest {
   private static final String EVIDENCE = "/evidence";
 
+  private interface RestorerCall {
+    CatalogRestorer.Plan callRestorer(CatalogRestorer restorer) throws IOException;
+  }
+
   private final SimulatedCluster cluster =
       SimulatedCluster.createBuilder(1)
           .putSetting("log.file-size", "4KB")
@@ -47,6 +56,7 @@ final class CatalogRestoreTest {
   private final Simulation simulation = cluster.getSimulation();
   private final FileStore store = cluster.getHdfs().connectDirectly();
   private SimulatedTable table;
+  private int toolCount;
 
   @BeforeEach
   void writeTable() throws IOException {
@@ -538,6 +548,145 @@ final class CatalogRestoreTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsALossyRestoreWithANewerCopy(boolean restoresTwice, @TempDir Path directory)
+      throws IOException {
+    List<String> earlierFiles = cluster.getHdfs().listFiles("/mirror/");
+    table.compactRanges("");
+    simulation.runFor(Duration.ofSeconds(20));
+    LocalMirror copy = new LocalMirror(directory);
+    copy.updateFrom(store);
+    stopNodes();
+    deleteMirrorFilesExcept(earlierFiles);
+    assertThat(runRestore("/lost+found/1").keepsAllEdits()).isFalse();
+    if (restoresTwice) {
+      assertThat(runRestore("/lost+found/2").keepsAllEdits()).isFalse();
+    }
+    List<String> files = cluster.getHdfs().listFiles("/");
+
+    assertThat(runRestorer(CatalogRestorer::planRestore, copy).problems()).isEmpty();
+    assertThat(cluster.getHdfs().listFiles("/")).isEqualTo(files);
+    assertThat(restoreCatalog(copy).problems()).isEmpty();
+    table.verifyRowsAcrossPowerLoss();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsALogWhoseLostEditsArePartlyUnreadable(boolean hasReadablePrefix) throws IOException {
+    SimulatedTable survivingRows = table.copyModel(table.getName());
+    List<String> earlierFiles = cluster.getHdfs().listFiles("/mirror/");
+    String newServer = cluster.addServer();
+    cluster.getAdmin().awaitServing();
+    table.moveRange("a", newServer);
+    table.putRows("b", 20);
+    stopNodes();
+    deleteMirrorFilesExcept(earlierFiles);
+    String path = cluster.getHdfs().listFiles("/logs/4/").get(0);
+    byte[] content = cluster.getHdfs().getFileBytes(path);
+    int readableLength = hasReadablePrefix ? content.length - Chunks.LENGTH : 0;
+    for (int index = 0; index < FileStore.REPLICA_COUNT; index++) {
+      cluster.getHdfs().corruptReplica(path, index, readableLength, /* isSilent= */ false);
+    }
+
+    CatalogRestorer.Plan plan = restoreCatalog();
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(plan.problems()).anyMatch(problem -> problem.contains(path));
+    assertThat(cluster.getHdfs().getFileBytes(EVIDENCE + path))
+        .isEqualTo(Arrays.copyOf(content, readableLength));
+    assertThat(cluster.getHdfs().listFiles("/logs/4")).isEmpty();
+    assertThat(cluster.getHdfs().getFileBytes("/lost+found" + path)).hasSameSizeAs(content);
+    survivingRows.verifyRows();
+  }
+
+  @Test
+  void keepsTheRecoveredLogOfAKnownServerThatTheRestoreCouldNotRead() throws IOException {
+    long owner = cluster.getAdmin().findIncarnation(table.findOwner("a"));
+    stopNodes();
+    cluster
+        .getHdfs()
+        .addFaultInjector(
+            (process, operation, path) ->
+                process.getName().startsWith("tool") && path.startsWith("/logs/" + owner + "/0")
+                    ? FileFault.FAIL_BEFORE
+                    : null);
+
+    assertThat(restoreCatalog().keepsAllEdits()).isFalse();
+    table.verifyRows();
+    table.flushRanges("");
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.getHdfs().listFiles("/logs/" + owner + "-sealed/")).isEmpty();
+    assertThat(cluster.getHdfs().listFiles("/lost+found/logs/" + owner + "-sealed/")).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondRestoreFromOneCopyReusesNoIdentifier(boolean hasRecord, @TempDir Path directory)
+      throws IOException {
+    LocalMirror copy = new LocalMirror(directory);
+    copy.updateFrom(store);
+    List<CatalogSnapshot> snapshots = new ArrayList<>();
+    for (int count = 0; count < 2; count++) {
+      stopNodes();
+      store.delete("/mirror");
+      if (!hasRecord) {
+        // As after a restore by release 6caa28a3.
+        store.delete("/restores");
+      }
+      runRestore("/lost+found/" + count, copy);
+      cluster.startStoppedNodes();
+      simulation.runFor(Duration.ofSeconds(10));
+      snapshots.add(runRestorer(CatalogRestorer::planRestore).mirror());
+    }
+
+    SnapshotHeader first = snapshots.get(0).header();
+    SnapshotHeader second = snapshots.get(1).header();
+    long minSkip = CatalogSnapshot.SKIPPED_ID_COUNT / 2;
+    assertThat(second.getVersion().getTerm()).isGreaterThan(first.getVersion().getTerm() + minSkip);
+    assertThat(second.getVersion().getIndex())
+        .isGreaterThan(first.getVersion().getIndex() + minSkip);
+    assertThat(second.getNextTableId()).isGreaterThan(first.getNextTableId() + minSkip);
+    assertThat(second.getNextRangeId()).isGreaterThan(first.getNextRangeId() + minSkip);
+    assertThat(second.getNextEpoch()).isGreaterThan(first.getNextEpoch() + minSkip);
+    assertThat(second.getNextIncarnation()).isGreaterThan(first.getNextIncarnation() + minSkip);
+  }
+
+  @Test
+  void secondRestoreReusesNoTermOfAClusterWithoutServers(@TempDir Path directory)
+      throws IOException {
+    LocalMirror copy = new LocalMirror(directory);
+    copy.updateFrom(store);
+    stopNodes();
+    runRestore("/lost+found/1", copy);
+    String firstName = store.listDirectory("/catalog").get(0).name();
+
+    runRestore("/lost+found/2", copy);
+
+    assertThat(firstName).startsWith("term-1000000");
+    assertThat(store.listDirectory("/catalog").get(0).name()).startsWith("term-2000000");
+  }
+
+  @Test
+  void localCopyKeepsTheFilesFromBeforeARestore(@TempDir Path directory) throws IOException {
+    List<String> earlierFiles = cluster.getHdfs().listFiles("/mirror/");
+    cluster.createTable();
+    LocalMirror copy = new LocalMirror(directory);
+    copy.updateFrom(store);
+    List<String> previousNames = copy.listNames();
+    stopNodes();
+    deleteMirrorFilesExcept(earlierFiles);
+    restoreCatalog();
+
+    copy.updateFrom(store);
+
+    assertThat(copy.listNames()).isNotEmpty().doesNotContainAnyElementsOf(previousNames);
+    assertThat(directory.resolve("before-restore")).isDirectory();
+    assertThat(new LocalMirror(directory.resolve("before-restore")).listNames())
+        .containsExactlyInAnyOrderElementsOf(previousNames);
+  }
+
   private void replaceClusterId() throws IOException {
     store.delete(StorePaths.CLUSTER_ID_ROOT);
     store.createDirectories(StorePaths.CLUSTER_ID_ROOT + "/v1-0");
@@ -574,14 +723,22 @@ final class CatalogRestoreTest {
     cluster.getNodeNames().forEach(name -> cluster.getProcess(name).crash());
   }
 
-  private CatalogRestorer.Plan restoreCatalog(LocalMirror... copies) throws IOException {
-    SimulatedProcess tool = simulation.createProcess("tool");
+  private CatalogRestorer.Plan runRestorer(RestorerCall call, LocalMirror... copies)
+      throws IOException {
+    SimulatedProcess tool = simulation.createProcess("tool-" + toolCount++);
     CatalogRestorer restorer =
         new CatalogRestorer(tool, cluster.getHdfs().connect(tool), List.of(copies));
-    CatalogRestorer.Plan plan =
-        simulation.await(
-            Environment.submitTask(
-                tool.createExecutor("main", 1), () -> restorer.restoreCatalog(EVIDENCE)));
+    return simulation.await(
+        Environment.submitTask(tool.createExecutor("main", 1), () -> call.callRestorer(restorer)));
+  }
+
+  private CatalogRestorer.Plan runRestore(String evidenceDirectory, LocalMirror... copies)
+      throws IOException {
+    return runRestorer(restorer -> restorer.restoreCatalog(evidenceDirectory), copies);
+  }
+
+  private CatalogRestorer.Plan restoreCatalog(LocalMirror... copies) throws IOException {
+    CatalogRestorer.Plan plan = runRestore(EVIDENCE, copies);
     cluster.startStoppedNodes();
     // Servers that still ran are fenced, and exit.
     simulation.runFor(Duration.ofSeconds(10));
