@@ -248,6 +248,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [`--max-age 6M` meant six minutes](bug-max-age-uppercase-m.md)
 - [Under a stalled mirror, coordinators replaced each other every 20 s](bug-mirror-stall-replaces-coordinators.md)
 - [A DataNode that had once changed its address blocked the seal after a rollback](bug-moved-datanode-blocks-seal.md)
+- [A DataNode reported intact replicas as lost after a second rollback, or as a clone](bug-cloned-datanode-reports-loss.md)
 - [A range that moved during a rule change read with the old rule](bug-moved-range-uses-old-rule.md)
 - [A link that drops only large packets makes the NameNodes replace each other](bug-mtu-fault-repeats-failovers.md)
 - [An active NameNode that was cut off from the workers was never replaced](bug-namenode-cut-off-from-workers.md)

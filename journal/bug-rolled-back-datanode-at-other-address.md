@@ -12,4 +12,4 @@
 
 **Cost.** The directory `froe-former-identities-1` and the attribute `user.moved-1`. Reasoned: a cloned disk no longer declares the loss of the node that it replaces. A moved node that is restored twice from one image does not know its identity in between. A seal without a noted length then waits for the operator.
 
-**Not run.** The independent check read two further cases. That record is stored under the disk's ID, which a repair replaces, so a rollback, a move and a second rollback to the first image may hide the move. A clone that starts at the former address of its moved source may report the source's replicas as lost.
+A second rollback and a clone needed [another fix](bug-cloned-datanode-reports-loss.md).

@@ -244,7 +244,8 @@ public final class HdfsDaemons {
     awaitPeers("NameNodes", nameNodes, Ports::isListening, 1);
     configureAccess("datanode", configuration.get("dfs.datanode.hostname"));
     DataDirectories blockDirectories = DataDirectories.openDirectories(configuration);
-    DiskRollbackGuard.protectDirectories(settings, blockDirectories.paths());
+    DiskRollbackGuard.protectDirectories(
+        settings, blockDirectories.paths(), DataDirectories.resolveAddress(configuration));
     new MetadataSyncer(blockDirectories.paths()).startSyncing();
     DataNode dataNode = DataNode.instantiateDataNode(new String[0], configuration);
     if (FsDatasetSpi.Factory.getFactory(configuration) instanceof GuardedDatasetFactory) {

@@ -75,14 +75,21 @@ public record DataDirectories(List<Path> paths, boolean hasFailedVolume) {
     return new DataDirectories(List.copyOf(pathsByLocation.values()), failedCount > 0);
   }
 
-  /** Returns whether these disks have had another address. Follows the check for a rollback. */
-  boolean recordAddress(Configuration configuration) throws IOException {
+  /** Returns the DataNode's IP address and IPC port, as a file name. */
+  public static String resolveAddress(Configuration configuration) throws IOException {
     InetSocketAddress address =
         NetUtils.createSocketAddr(configuration.get(DFS_DATANODE_IPC_ADDRESS_KEY));
+    return InetAddress.getByName(address.getHostString()).getHostAddress()
+        + "_"
+        + address.getPort();
+  }
+
+  /** Returns whether these disks have had another address. Follows the check for a rollback. */
+  boolean recordAddress(Configuration configuration) throws IOException {
     boolean hasChangedAddress = false;
     for (Path path : paths) {
       try {
-        hasChangedAddress |= addAddress(path, address) > 1;
+        hasChangedAddress |= addAddress(path, resolveAddress(configuration)) > 1;
       } catch (IOException e) {
         logger.warn(
             "Cannot record the address in dataDirectory={}, so it counts as changed", path, e);
@@ -105,11 +112,10 @@ public record DataDirectories(List<Path> paths, boolean hasFailedVolume) {
   }
 
   /** Returns the number of addresses at which {@code dataDirectory} has been served. */
-  private static int addAddress(Path dataDirectory, InetSocketAddress address) throws IOException {
+  private static int addAddress(Path dataDirectory, String address) throws IOException {
     Path directory =
         Files.createDirectories(dataDirectory.resolve(DiskRollbackGuard.ADDRESS_DIRECTORY_NAME));
-    String ipAddress = InetAddress.getByName(address.getHostString()).getHostAddress();
-    MoreFiles.touch(directory.resolve(ipAddress + "_" + address.getPort()));
+    MoreFiles.touch(directory.resolve(address));
     IOUtils.fsync(directory.toFile());
     IOUtils.fsync(dataDirectory.toFile());
     return MoreFiles.listFiles(directory).size();

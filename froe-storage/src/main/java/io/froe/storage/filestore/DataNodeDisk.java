@@ -24,11 +24,13 @@ final class DataNodeDisk {
   private static final String FORMAT_VERSION = "1";
 
   private final Path directory;
+  private final String originalId;
   private String id;
   private long counter;
 
-  private DataNodeDisk(Path directory, String id, long counter) {
+  private DataNodeDisk(Path directory, String originalId, String id, long counter) {
     this.directory = directory;
+    this.originalId = originalId;
     this.id = id;
     this.counter = counter;
   }
@@ -37,17 +39,20 @@ final class DataNodeDisk {
   static DataNodeDisk openDirectory(Path directory) throws IOException {
     Path file = Files.createDirectories(directory).resolve(COUNTER_FILE_NAME);
     if (!Files.exists(file)) {
-      return new DataNodeDisk(directory, UUID.randomUUID().toString(), 0);
+      String newId = UUID.randomUUID().toString();
+      return new DataNodeDisk(directory, newId, newId, 0);
     }
     Properties values = readProperties(file);
     String id = values.getProperty("id", "");
+    String originalId = values.getProperty("originalId", id);
     String counter = values.getProperty("counter", "");
     if (!FORMAT_VERSION.equals(values.getProperty("version"))
         || !id.matches("[0-9a-f-]{36}")
+        || !originalId.matches("[0-9a-f-]{36}")
         || !counter.matches("[0-9]{1,18}")) {
       throw new IOException("counterFile=" + file + " is damaged, so its disk cannot be trusted");
     }
-    return new DataNodeDisk(directory, id, Long.parseLong(counter));
+    return new DataNodeDisk(directory, originalId, id, Long.parseLong(counter));
   }
 
   Path getDirectory() {
@@ -56,6 +61,11 @@ final class DataNodeDisk {
 
   String getId() {
     return id;
+  }
+
+  /** Returns the id from before the first {@link #restartCounter}, which all images share. */
+  String getOriginalId() {
+    return originalId;
   }
 
   long getCounter() {
@@ -73,6 +83,7 @@ final class DataNodeDisk {
     Properties values = new Properties();
     values.setProperty("version", FORMAT_VERSION);
     values.setProperty("id", id);
+    values.setProperty("originalId", originalId);
     values.setProperty("counter", Long.toString(value));
     replaceProperties(directory.resolve(COUNTER_FILE_NAME), values);
     counter = value;
@@ -99,13 +110,17 @@ final class DataNodeDisk {
     }
   }
 
-  /** Makes this directory a new storage of the DataNode {@code dataNodeUuid}. */
-  void replaceIdentity(String dataNodeUuid) throws IOException {
+  /**
+   * Makes this directory a new storage of the DataNode {@code dataNodeUuid}.
+   *
+   * @param recordsFormerIdentity whether it may report the former identity's replicas as lost
+   */
+  void replaceIdentity(String dataNodeUuid, boolean recordsFormerIdentity) throws IOException {
     Path file = directory.resolve("current").resolve("VERSION");
     if (Files.exists(file)) {
       Properties values = readProperties(file);
       String formerUuid = values.getProperty("datanodeUuid");
-      if (formerUuid != null) {
+      if (formerUuid != null && recordsFormerIdentity) {
         addEmptyFile(DiskRollbackGuard.FORMER_IDENTITY_DIRECTORY_NAME, formerUuid);
       }
       values.setProperty("datanodeUuid", dataNodeUuid);

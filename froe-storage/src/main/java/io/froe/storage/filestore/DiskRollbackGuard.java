@@ -1,5 +1,6 @@
 package io.froe.storage.filestore;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.primitives.Longs;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -45,19 +47,28 @@ public final class DiskRollbackGuard {
   /** Has one empty file for each DataNode UUID that the repair of a rollback has replaced. */
   public static final String FORMER_IDENTITY_DIRECTORY_NAME = "froe-former-identities-1";
 
-  /** Present once the disk has had two addresses, which an old image of it does not show. */
+  /**
+   * Present under the disk's original id once it has had two addresses, which an old image of it
+   * does not show.
+   */
   private static final String MOVED_ATTRIBUTE = "user.moved-1";
+
+  /** The address from which the counter was last published. */
+  private static final String ADDRESS_ATTRIBUTE = "user.address-1";
 
   private static final String COUNTER_ATTRIBUTE = "user.counter";
   private static final Duration READ_RETRY_DELAY = Duration.ofSeconds(1);
 
   private final DFSClient client;
   private final DataNodeDisk disk;
+  private final byte[] address;
   private boolean isFailing;
+  private boolean isAddressPublished;
   private boolean isMovePublished;
 
-  private DiskRollbackGuard(DFSClient client, DataNodeDisk disk) {
+  private DiskRollbackGuard(DFSClient client, DataNodeDisk disk, String address) {
     this.client = client;
+    this.address = address.getBytes(UTF_8);
     this.disk = disk;
   }
 
@@ -65,13 +76,13 @@ public final class DiskRollbackGuard {
    * Checks and repairs {@code dataDirectories}, then advances their counters for the life of the
    * process. Blocks until the active NameNode answers. The DataNode must start afterwards.
    */
-  public static void protectDirectories(Settings settings, List<Path> dataDirectories)
-      throws IOException {
+  public static void protectDirectories(
+      Settings settings, List<Path> dataDirectories, String address) throws IOException {
     Configuration configuration = HdfsDefaults.createClientConfiguration(settings);
     DFSClient client = new DFSClient(FileSystem.getDefaultUri(configuration), configuration);
     List<DiskRollbackGuard> guards = new ArrayList<>();
     for (Path directory : dataDirectories) {
-      guards.add(new DiskRollbackGuard(client, DataNodeDisk.openDirectory(directory)));
+      guards.add(new DiskRollbackGuard(client, DataNodeDisk.openDirectory(directory), address));
     }
     for (DiskRollbackGuard guard : guards) {
       guard.repairIfRolledBack(guards);
@@ -88,8 +99,9 @@ public final class DiskRollbackGuard {
 
   /** The counter is corrected last, so a crash in between repeats the repair. */
   private void repairIfRolledBack(List<DiskRollbackGuard> allGuards) throws IOException {
-    Map<String, byte[]> attributes = readAttributes();
-    if (attributes.containsKey(MOVED_ATTRIBUTE) && !disk.hasSeveralAddresses()) {
+    Map<String, byte[]> attributes = readAttributes(disk.getId());
+    if (!disk.hasSeveralAddresses()
+        && readAttributes(disk.getOriginalId()).containsKey(MOVED_ATTRIBUTE)) {
       disk.addUnknownAddress();
     }
     byte[] value = attributes.get(COUNTER_ATTRIBUTE);
@@ -105,16 +117,19 @@ public final class DiskRollbackGuard {
         publishedCounter);
     disk.quarantineOpenReplicas();
     String dataNodeUuid = UUID.randomUUID().toString();
+    // At another address this may be a clone, whose source still has the replicas.
+    boolean isAtLastAddress =
+        Arrays.equals(attributes.getOrDefault(ADDRESS_ATTRIBUTE, address), address);
     for (DiskRollbackGuard guard : allGuards) {
-      guard.disk.replaceIdentity(dataNodeUuid);
+      guard.disk.replaceIdentity(dataNodeUuid, isAtLastAddress);
     }
     disk.restartCounter();
   }
 
-  private Map<String, byte[]> readAttributes() {
+  private Map<String, byte[]> readAttributes(String diskId) {
     while (true) {
       try {
-        return client.getXAttrs(getCounterPath());
+        return client.getXAttrs(getCounterPath(diskId));
       } catch (FileNotFoundException e) {
         return Map.of();
       } catch (IOException e) {
@@ -127,14 +142,13 @@ public final class DiskRollbackGuard {
   private void advanceCounter() {
     try {
       disk.storeCounter(disk.getCounter() + 1);
-      try {
-        publishCounter();
-      } catch (FileNotFoundException e) {
-        client.mkdirs(getCounterPath(), /* permission= */ null, /* createParent= */ true);
-        publishCounter();
+      setAttribute(disk.getId(), COUNTER_ATTRIBUTE, Longs.toByteArray(disk.getCounter()));
+      if (!isAddressPublished) {
+        setAttribute(disk.getId(), ADDRESS_ATTRIBUTE, address);
+        isAddressPublished = true;
       }
       if (!isMovePublished && disk.hasSeveralAddresses()) {
-        setAttribute(MOVED_ATTRIBUTE, new byte[] {1});
+        setAttribute(disk.getOriginalId(), MOVED_ATTRIBUTE, new byte[] {1});
         isMovePublished = true;
       }
       isFailing = false;
@@ -146,16 +160,18 @@ public final class DiskRollbackGuard {
     }
   }
 
-  private String getCounterPath() {
-    return COUNTER_DIRECTORY + "/" + disk.getId();
+  private static String getCounterPath(String diskId) {
+    return COUNTER_DIRECTORY + "/" + diskId;
   }
 
-  private void publishCounter() throws IOException {
-    setAttribute(COUNTER_ATTRIBUTE, Longs.toByteArray(disk.getCounter()));
-  }
-
-  private void setAttribute(String name, byte[] value) throws IOException {
-    client.setXAttr(
-        getCounterPath(), name, value, EnumSet.of(XAttrSetFlag.CREATE, XAttrSetFlag.REPLACE));
+  private void setAttribute(String diskId, String name, byte[] value) throws IOException {
+    String path = getCounterPath(diskId);
+    EnumSet<XAttrSetFlag> flags = EnumSet.of(XAttrSetFlag.CREATE, XAttrSetFlag.REPLACE);
+    try {
+      client.setXAttr(path, name, value, flags);
+    } catch (FileNotFoundException e) {
+      client.mkdirs(path, /* permission= */ null, /* createParent= */ true);
+      client.setXAttr(path, name, value, flags);
+    }
   }
 }

@@ -124,6 +124,52 @@ class DataNodeChangesIT {
     assertNoLossReported(replica, "has moved here");
   }
 
+  /** The first rollback replaces the disk's ID, and the second one restores it. */
+  @Test
+  void reportsNoLossAfterASecondRollbackThatUndoesAMove(@TempDir Path image) throws IOException {
+    List<Node> holders = hdfs.findReplicaNodes(PATH);
+    Node absent = holders.get(0);
+    Node restored = holders.get(1);
+    copyDisk(restored, image);
+    hdfs.startNodes(List.of(restored));
+    restoreDisk(restored, image);
+    hdfs.killNodes(List.of(absent));
+    startAtAddress(restored, absent);
+    startAtAddress(absent, restored);
+    Polling.waitUntil(
+        "the NameNode lists the intact replica at its new address",
+        TIMEOUT,
+        () -> catchThrowable(() -> findReplica(restored).fenceReplica()) == null);
+    assertThat(hdfs.cluster.awaitListening(restored.name(), TIMEOUT)).isTrue();
+    LogReplica replica = findReplica(restored);
+    restoreDisk(restored, image);
+    hdfs.killNodes(List.of(absent));
+
+    startAtAddress(restored, restored);
+
+    assertNoLossReported(replica, "has moved here");
+  }
+
+  /** The file's attribute, and any earlier listing, have the former address of the source. */
+  @Test
+  void cloneReportsNoLossAtTheFormerAddressOfItsSource() throws IOException {
+    List<Node> holders = hdfs.findReplicaNodes(PATH);
+    List<Node> others = new ArrayList<>(hdfs.cluster.getNodes(Role.DATANODE));
+    others.removeAll(holders);
+    Node source = holders.get(0);
+    Node clone = others.get(0);
+    LogReplica replica = findReplica(source);
+    hdfs.cluster.destroyNode(clone.name());
+    copyDisk(source, clone.dataDirectory());
+    startAtAddress(source, clone);
+    awaitPublishedCounter(source);
+    hdfs.killNodes(List.of(source));
+
+    startAtAddress(clone, source);
+
+    assertNoLossReported(replica, "has moved here");
+  }
+
   @Test
   void startsWithAFailedVolumeAndReportsNoLossOfItsReplicas() throws IOException {
     Node node = hdfs.findReplicaNodes(PATH).get(0);
@@ -179,12 +225,16 @@ class DataNodeChangesIT {
 
   /** Stops {@code node} once it has published a counter that exposes the rollback. */
   private void restoreDisk(Node node, Path image) throws IOException {
-    long firstCounter = readCounter(node);
-    Polling.waitUntil(
-        "a counter is published", TIMEOUT, () -> readCounter(node) > firstCounter + 2);
+    awaitPublishedCounter(node);
     hdfs.killNodes(List.of(node));
     FileUtils.cleanDirectory(node.dataDirectory().toFile());
     FileUtils.copyDirectory(image.toFile(), node.dataDirectory().toFile());
+  }
+
+  private static void awaitPublishedCounter(Node node) throws IOException {
+    long firstCounter = readCounter(node);
+    Polling.waitUntil(
+        "a counter is published", TIMEOUT, () -> readCounter(node) > firstCounter + 2);
   }
 
   private static long readCounter(Node node) throws IOException {

@@ -413,7 +413,8 @@ class HdfsMetadataFaultsIT {
 
     DiskRollbackGuard.protectDirectories(
         hdfs.settings.withValue(HdfsSettings.DISK_COUNTER_INTERVAL, "24h"),
-        List.of(clone.getParent()));
+        List.of(clone.getParent()),
+        OTHER_HOST);
 
     assertThat(ConfigFiles.readProperties(clone).get("id")).isNotEqualTo(values.get("id"));
   }
