@@ -262,6 +262,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A binary key that a filter removed broke a scan of Google's Node client](bug-node-scan-after-binary-key.md)
 - [A scan of Google's Node client that reached its timeout ended successfully with rows missing](bug-node-scan-truncated-at-timeout.md)
 - [A scan of Google's Node client ended successfully with rows missing under memory pressure](bug-node-scan-truncated.md)
+- [A corrupt open segment on one JournalNode lost an acknowledged edit in a failover](bug-corrupt-open-segment-loses-edit.md)
 - [A JournalNode with an old disk voted, and the file system went back in time](bug-old-journalnode-disk.md)
 - [A single NameNode started on an old disk](bug-old-namenode-disk.md)
 - [After ZooKeeper had restarted from older disks, a hung NameNode was not replaced](bug-old-zookeeper-disk.md)

@@ -76,6 +76,14 @@ final class JournalDirectory implements JournalSource {
     return ByteString.copyFrom(bytes);
   }
 
+  /** Returns whether the file of {@code segment} exists, and its intact edits end too early. */
+  boolean lacksEdits(JournalSegment segment) {
+    Path file = getFile(segment);
+    return scanSegment(file, segment.getFirstTransactionId()).getLastTransactionId()
+            < segment.getLastTransactionId()
+        && Files.exists(file);
+  }
+
   synchronized void writeVersionFile(ByteString content) throws IOException {
     Files.createDirectories(current);
     Files.write(getTemporaryFile(), content.toByteArray());

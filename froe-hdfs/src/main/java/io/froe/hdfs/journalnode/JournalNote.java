@@ -23,6 +23,7 @@ final class JournalNote implements GatedJournalNode.ChangeListener {
   private final VolatileNotes notes;
   private String clusterId = "";
   private volatile long notedEpoch;
+  private JournalSegment notedSegment = JournalSegment.getDefaultInstance();
 
   JournalNote(Path noteDirectory, JournalDirectory directory) throws IOException {
     this.directory = directory;
@@ -66,8 +67,14 @@ final class JournalNote implements GatedJournalNode.ChangeListener {
     storeState(state.getPromisedEpoch(), JournalStates.getLastSegment(state));
   }
 
+  @Override
+  public boolean isOpenSegmentCorrupt() {
+    return !notedSegment.getIsFinalized() && directory.lacksEdits(notedSegment);
+  }
+
   private void storeState(long promisedEpoch, JournalSegment lastSegment) throws IOException {
     notedEpoch = promisedEpoch;
+    notedSegment = lastSegment;
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     JournalState.newBuilder()
         .setClusterId(clusterId)

@@ -34,6 +34,22 @@ class JournalNoteTest {
     assertThat(new JournalNote(root, files.directory).isDiskCurrent()).isEqualTo(isCurrent);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, true", "9, true", "10, false", "11, false"})
+  void detectsAnOpenSegmentWithoutAnAcknowledgedEdit(long lastTransactionId, boolean isCorrupt)
+      throws IOException {
+    JournalFiles files = new JournalFiles(root.resolve("journal"));
+    files.formatJournal("cluster", 2);
+    JournalNote note = new JournalNote(root, files.directory);
+    note.recordChange();
+    assertThat(note.isOpenSegmentCorrupt()).isFalse();
+    note.recordAppend(2, 1, 10);
+
+    files.writeOpenSegment(1, lastTransactionId);
+
+    assertThat(note.isOpenSegmentCorrupt()).isEqualTo(isCorrupt);
+  }
+
   @Test
   void acceptsNoDiskWithoutANote() throws IOException {
     JournalFiles files = new JournalFiles(root.resolve("journal"));

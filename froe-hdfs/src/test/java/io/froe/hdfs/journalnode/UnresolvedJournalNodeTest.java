@@ -115,6 +115,11 @@ class UnresolvedJournalNodeTest {
     public void recordChange() {}
 
     @Override
+    public boolean isOpenSegmentCorrupt() {
+      return false;
+    }
+
+    @Override
     public void recordEpoch(long epoch) {}
 
     @Override

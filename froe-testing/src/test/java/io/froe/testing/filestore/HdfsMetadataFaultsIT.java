@@ -1,6 +1,7 @@
 package io.froe.testing.filestore;
 
 import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -23,6 +24,7 @@ import io.froe.testing.cluster.StalledEditLogPlugin;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
@@ -264,6 +266,46 @@ class HdfsMetadataFaultsIT {
     hdfs.killNodes(List.of(late));
     hdfs.startNodes(hdfs.cluster.getNodes(Role.NAMENODE));
     assertThat(hdfs.store.exists(path)).isTrue();
+  }
+
+  @Test
+  void keepsAnEditThatIsCorruptOnARunningJournalNode() throws Exception {
+    Node damaged = journalNodes.get(0);
+    Node late = journalNodes.get(1);
+    Node stale = journalNodes.get(2);
+    List<Node> nameNodes = hdfs.cluster.getNodes(Role.NAMENODE);
+    awaitFullJournalQuorum();
+    hdfs.store.createDirectories("/rename-source");
+    // Without their disk counters, the rename is the last edit.
+    hdfs.killNodes(hdfs.cluster.getNodes(Role.DATANODE));
+    hdfs.killNodes(List.of(stale));
+    hdfs.store.rename("/rename-source", "/corrupt-edit");
+    hdfs.killNodesSimultaneously(nameNodes);
+    hdfs.killNodes(List.of(late));
+    Path segment =
+        damaged
+            .dataDirectory()
+            .resolve("journal/froe/current")
+            .resolve(findOpenSegment(damaged).orElseThrow());
+    try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
+      file.seek(Files.readString(segment, ISO_8859_1).lastIndexOf("/corrupt-edit"));
+      file.write(0);
+    }
+
+    hdfs.cluster.startNode(stale.name());
+    Polling.waitUntil(stale.name() + " votes", TIMEOUT, () -> isAnsweringNameNodes(stale));
+    hdfs.cluster.startNode(nameNodes.get(0).name());
+    Polling.waitUntil(
+        "the failover has ended, or the damaged JournalNode has exited",
+        TIMEOUT,
+        () ->
+            !hdfs.cluster.isRunning(damaged.name())
+                || !hdfs.cluster.isRunning(nameNodes.get(0).name())
+                || hdfs.cluster.findActiveNameNode().isPresent());
+    hdfs.killNodes(nameNodes);
+    hdfs.startNodes(hdfs.cluster.getNodes());
+
+    assertThat(hdfs.store.exists("/corrupt-edit")).isTrue();
   }
 
   @Test

@@ -33,6 +33,9 @@ public final class GatedJournalNode extends JournalNode {
 
     /** Follows every other change of the journal's files. */
     void recordChange() throws IOException;
+
+    /** Returns whether an acknowledged edit of the open segment has become unreadable. */
+    boolean isOpenSegmentCorrupt();
   }
 
   private volatile @Nullable Journal journal;
@@ -123,6 +126,7 @@ public final class GatedJournalNode extends JournalNode {
     @Override
     synchronized NewEpochResponseProto newEpoch(NamespaceInfo namespace, long epoch)
         throws IOException {
+      checkOpenSegment();
       NewEpochResponseProto response = super.newEpoch(namespace, epoch);
       listener.recordChange();
       return response;
@@ -155,6 +159,7 @@ public final class GatedJournalNode extends JournalNode {
     @Override
     public synchronized PrepareRecoveryResponseProto prepareRecovery(
         RequestInfo request, long segmentId) throws IOException {
+      checkOpenSegment();
       PrepareRecoveryResponseProto response = super.prepareRecovery(request, segmentId);
       listener.recordChange();
       return response;
@@ -165,6 +170,16 @@ public final class GatedJournalNode extends JournalNode {
         RequestInfo request, SegmentStateProto segment, URL source) throws IOException {
       super.acceptRecovery(request, segment, source);
       listener.recordChange();
+    }
+
+    /** HDFS would report the readable edits as all. The next start copies a peer's segment. */
+    private void checkOpenSegment() throws IOException {
+      if (listener.isOpenSegmentCorrupt()) {
+        String message = "an acknowledged edit in the open segment is unreadable";
+        LOG.error("The JournalNode stops, because {}; a restart repairs it", message);
+        GatedJournalNode.this.stop(1);
+        throw new IOException(message);
+      }
     }
   }
 }
