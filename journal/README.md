@@ -154,6 +154,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Under a locale that is not installed, `set` merged different keys](bug-arguments-garbled-by-locale.md)
 - [`await-replicas` ignored the files of the catalog's mirror](bug-await-replicas-ignores-mirror.md)
 - [A family drop or a stricter rule removed earlier writes from a backup that was being created](bug-backup-follows-later-schema-change.md)
+- [A complete backup was empty after a restore of the catalog](bug-backup-ready-before-mirror.md)
 - [A backup that began while all clocks were ahead restored without unexpired cells](bug-backup-records-unconfirmed-time.md)
 - [Entries of one MutateRows call for one row were applied out of order](bug-batch-entries-reordered.md)
 - [Batches that waited for a missing table had no memory limit](bug-batches-await-missing-table.md)
@@ -167,6 +168,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [After a cluster was replaced, an open client reported an existing table as missing](bug-client-keeps-old-routes.md)
 - [The correction of clocks that were behind deleted backups at once](bug-clock-correction-deletes-backups.md)
 - [The clone of a DataNode's disk shared its rollback counter](bug-cloned-datanode-disk.md)
+- [A DataNode reported intact replicas as lost after a second rollback, or as a clone](bug-cloned-datanode-reports-loss.md)
 - [A close or a cancellation skipped entries in the middle of a row's batch](bug-close-skips-batch-entries.md)
 - [A cluster in a directory with a space or a non-ASCII letter failed, and wrote outside it](bug-cluster-directory-not-ascii.md)
 - [`cluster down` in a moved directory reported success, and stopped nothing](bug-cluster-down-in-moved-directory.md)
@@ -178,6 +180,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A silent DataNode could become the source of a copy while its peer was declared dead](bug-copy-from-silent-datanode.md)
 - [A local copy of the catalog did not know its cluster](bug-copy-of-another-cluster.md)
 - [A coordinator with a wrong `store.root` deleted the catalog copy of an earlier release](bug-copy-without-cluster-id-deleted.md)
+- [A corrupt open segment on one JournalNode lost an acknowledged edit in a failover](bug-corrupt-open-segment-loses-edit.md)
 - [Corrupt replicas were not replaced on three or four DataNodes](bug-corrupt-replicas-stay.md)
 - [The retry of a write with many cells blocked its row, or failed with `FAILED_PRECONDITION`](bug-costly-retry-blocks-row.md)
 - [A large deferred batch failed unrelated writes](bug-deferred-batch-fails-other-writes.md)
@@ -248,7 +251,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [`--max-age 6M` meant six minutes](bug-max-age-uppercase-m.md)
 - [Under a stalled mirror, coordinators replaced each other every 20 s](bug-mirror-stall-replaces-coordinators.md)
 - [A DataNode that had once changed its address blocked the seal after a rollback](bug-moved-datanode-blocks-seal.md)
-- [A DataNode reported intact replicas as lost after a second rollback, or as a clone](bug-cloned-datanode-reports-loss.md)
 - [A range that moved during a rule change read with the old rule](bug-moved-range-uses-old-rule.md)
 - [A link that drops only large packets makes the NameNodes replace each other](bug-mtu-fault-repeats-failovers.md)
 - [An active NameNode that was cut off from the workers was never replaced](bug-namenode-cut-off-from-workers.md)
@@ -262,7 +264,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A binary key that a filter removed broke a scan of Google's Node client](bug-node-scan-after-binary-key.md)
 - [A scan of Google's Node client that reached its timeout ended successfully with rows missing](bug-node-scan-truncated-at-timeout.md)
 - [A scan of Google's Node client ended successfully with rows missing under memory pressure](bug-node-scan-truncated.md)
-- [A corrupt open segment on one JournalNode lost an acknowledged edit in a failover](bug-corrupt-open-segment-loses-edit.md)
 - [A JournalNode with an old disk voted, and the file system went back in time](bug-old-journalnode-disk.md)
 - [A single NameNode started on an old disk](bug-old-namenode-disk.md)
 - [After ZooKeeper had restarted from older disks, a hung NameNode was not replaced](bug-old-zookeeper-disk.md)
@@ -286,14 +287,13 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The repair of corrupt replicas deleted the last intact one](bug-remover-deletes-last-intact-replica.md)
 - [The runbook's repair let an empty JournalNode vote](bug-repaired-journalnode-votes.md)
 - [Servers with the same `node.name` were taken for one](bug-repeated-node-names.md)
+- [A second `catalog restore` with a newer copy lacked data files](bug-repeated-restore-lacks-files.md)
 - [A replay loaded every expired token of the backlog, and the new owner ran out of memory](bug-replayed-expired-tokens.md)
 - [The internal call ReportNode was open to the admin role](bug-report-node-role.md)
+- [`catalog restore` did not keep a partly unreadable log](bug-restore-drops-unreadable-log.md)
 - [`catalog restore` lost the writes of a range that had just been assigned](bug-restore-loses-assigned-range.md)
 - [`catalog restore` lost a confirmed family and its writes, and reported no loss](bug-restore-loses-family-unlisted.md)
 - [`catalog restore` reported `keeps_all_edits: true` although files had no replica](bug-restore-report-omits-unreadable-files.md)
-- [`catalog restore` did not keep a partly unreadable log](bug-restore-drops-unreadable-log.md)
-- [A second `catalog restore` with a newer copy lacked data files](bug-repeated-restore-lacks-files.md)
-- [A second `catalog restore` from one copy reused terms and IDs](bug-second-restore-reuses-ids.md)
 - [After a coordinator outage, a restore returned overwritten values](bug-restore-returns-overwritten-value.md)
 - [Retired servers still counted in the clock quorum](bug-retired-servers-block-cluster-time.md)
 - [A flush committed a data file that did not exist](bug-retried-create-reuses-inode.md)
@@ -314,6 +314,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A scanner that was called again after a failure skipped rows](bug-scanner-retry-skips-rows.md)
 - [A sealer listed a log on a replaced NameNode, and sealed it short](bug-seal-lists-replaced-namenode.md)
 - [A second DataNode process in the same directory removed the running one's open replicas](bug-second-datanode-process.md)
+- [A second `catalog restore` from one copy reused terms and IDs](bug-second-restore-reuses-ids.md)
 - [A slow server was never evicted while another served a long probation](bug-second-slow-server.md)
 - [A server with another `store.root` acknowledged writes that could not be recovered](bug-server-with-wrong-root.md)
 - [A delete on a slow link was applied after its timeout](bug-slow-link-late-delete.md)

@@ -150,12 +150,12 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
   @Override
   public void getBackup(GetBackupRequest request, StreamObserver<SavedTable> observer) {
-    runQuery(observer, term -> term.backups().getBackup(request));
+    runOperation(observer, term -> term.backups().getBackup(request));
   }
 
   @Override
   public void listSavedTables(TableQuery request, StreamObserver<SavedTableList> observer) {
-    runQuery(observer, term -> term.backups().listSavedTables());
+    runOperation(observer, term -> term.backups().listSavedTables());
   }
 
   @Override

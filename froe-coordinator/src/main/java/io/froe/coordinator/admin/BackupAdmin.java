@@ -96,14 +96,27 @@ public final class BackupAdmin {
     return backup;
   }
 
-  SavedTable getBackup(GetBackupRequest request) {
+  CompletableFuture<SavedTable> getBackup(GetBackupRequest request) {
     log.appendBarrier();
-    return BackupDecisions.resolveBackup(catalog, request.getName());
+    return awaitMirroredBackups(BackupDecisions.resolveBackup(catalog, request.getName()));
   }
 
-  SavedTableList listSavedTables() {
+  CompletableFuture<SavedTableList> listSavedTables() {
     log.appendBarrier();
-    return SavedTableList.newBuilder().addAllTables(catalog.getSavedTables().getTables()).build();
+    return awaitMirroredBackups(
+        SavedTableList.newBuilder().addAllTables(catalog.getSavedTables().getTables()).build());
+  }
+
+  /** A restored catalog that lacked a backup's completion would take it again, of later data. */
+  private <T> CompletableFuture<T> awaitMirroredBackups(T response) {
+    if (log.hasMirroredAllBackups()) {
+      return CompletableFuture.completedFuture(response);
+    }
+    checkRequest(
+        !log.isMirrorStalled(),
+        Status.UNAVAILABLE,
+        "the state of the backups is unconfirmed, because the catalog's mirror cannot be written");
+    return log.awaitMirror().thenApply(unused -> response);
   }
 
   BackupManifest exportBackup(GetBackupRequest request) {
@@ -121,17 +134,19 @@ public final class BackupAdmin {
    */
   CompletableFuture<SavedTable> importBackup(ImportBackupRequest request) {
     return Environment.submitTask(
-        executor,
-        () -> {
-          try {
-            return adoptUpload(request);
-          } catch (IOException e) {
-            throw createError(
-                Status.FAILED_PRECONDITION,
-                "cannot adopt the uploaded files; unless the backup exists, repeat the import: %s",
-                e);
-          }
-        });
+            executor,
+            () -> {
+              try {
+                return adoptUpload(request);
+              } catch (IOException e) {
+                throw createError(
+                    Status.FAILED_PRECONDITION,
+                    "cannot adopt the uploaded files; unless the backup exists, repeat the import: %s",
+                    e);
+              }
+            })
+        .thenCompose(
+            backup -> log.submitOperation(() -> log.awaitMirror().thenApply(unused -> backup)));
   }
 
   /** Blocks. */
@@ -201,6 +216,10 @@ public final class BackupAdmin {
   }
 
   private long startImport(BackupManifest manifest) {
+    checkRequest(
+        !log.isMirrorStalled(),
+        Status.UNAVAILABLE,
+        "nothing was imported, because the catalog's mirror cannot be written");
     long incarnation = catalog.getNextIncarnation();
     BackupDecisions.decideImport(
         catalog, manifest, incarnation, time.requireNonDecreasingMicros(), maxEntryCount);

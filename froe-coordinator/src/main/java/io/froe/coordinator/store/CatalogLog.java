@@ -154,6 +154,11 @@ public final class CatalogLog {
     appendBarrier();
   }
 
+  /** Returns whether a restore of the catalog would keep every complete backup as it is. */
+  public boolean hasMirroredAllBackups() {
+    return mirror.hasAllCompleteBackups();
+  }
+
   /** Updates the mirror at once, and completes when that is done. */
   public CompletableFuture<Void> awaitMirror() {
     CompletableFuture<Void> end = new CompletableFuture<>();

@@ -77,6 +77,8 @@ final class MirrorWriter {
   private final Queue<CatalogLog.Waiter> publications = new ArrayDeque<>();
   private long mirroredIndex;
   private long requiredIndex;
+  // The last record that completed a backup. Until the first write, an earlier term may have one.
+  private long backupIndex = 1;
   // No pause precedes a write until the mirror has this index.
   private long urgentIndex;
   private long progressNanos;
@@ -108,6 +110,9 @@ final class MirrorWriter {
       requiredIndex = record.getIndex();
       urgentIndex = record.getIndex();
     }
+    if (record.hasSaveFinished() || record.hasBackupImported()) {
+      backupIndex = record.getIndex();
+    }
     needsState |= pendingRecords.size() >= MAX_PENDING_RECORD_COUNT;
     if (!needsState) {
       pendingRecords.add(record);
@@ -117,6 +122,10 @@ final class MirrorWriter {
   void runWhenMirrored(long index, Runnable action) {
     waiters.add(new CatalogLog.Waiter(index, action));
     CatalogLog.runWaiters(waiters, mirroredIndex);
+  }
+
+  boolean hasAllCompleteBackups() {
+    return mirroredIndex >= backupIndex;
   }
 
   /** Returns the index of the last assignment or schema. */

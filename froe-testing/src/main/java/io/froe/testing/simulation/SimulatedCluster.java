@@ -8,9 +8,11 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.client.FroeClient;
 import io.froe.coordinator.Coordinator;
 import io.froe.daemon.config.SettingsCatalog;
+import io.froe.runtime.Cancellable;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.server.TableServer;
+import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
 import io.froe.simulation.SimulatedHdfs;
 import io.froe.simulation.SimulatedLockService;
@@ -330,6 +332,15 @@ public final class SimulatedCluster implements AutoCloseable {
               node.restart();
             });
     startStoppedNodes();
+  }
+
+  /** Fails each write of the catalog's mirror, until the result is cancelled. */
+  public Cancellable stallMirror() {
+    return hdfs.addFaultInjector(
+        (process, operation, path) ->
+            operation == FileOperation.CREATE_FILE && path.startsWith("/mirror/")
+                ? FileFault.FAIL_BEFORE
+                : null);
   }
 
   /** Creates a table with one range more than {@code splitKeys}, and waits until it serves. */

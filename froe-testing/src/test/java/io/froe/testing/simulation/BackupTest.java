@@ -22,12 +22,17 @@ import com.google.longrunning.Operation;
 import com.google.protobuf.ByteString;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.DeletedTableSelection;
+import io.froe.protocol.ImportBackupRequest;
 import io.froe.protocol.MaintenanceRequest;
 import io.froe.protocol.MaintenanceServiceGrpc;
 import io.froe.protocol.RangeSelection;
 import io.froe.protocol.SavedTable;
 import io.froe.protocol.ServerState;
+import io.froe.protocol.TableQuery;
+import io.froe.runtime.Cancellable;
+import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
+import io.froe.runtime.filestore.WritableFile;
 import io.froe.server.admin.OperationsService;
 import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileFault;
@@ -114,6 +119,67 @@ final class BackupTest {
     restoreTable("b", "restored");
 
     restored.verifyRows();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void isReportedCompleteOnlyWhenTheMirrorHasThat(boolean hasTakeover) {
+    Breakpoint flush = suspendFlush(table.findOwner("a"));
+    createBackup("b", table.getName());
+    Cancellable stall = cluster.stallMirror();
+    flush.resume();
+    simulation.runFor(Duration.ofSeconds(2));
+    if (hasTakeover) {
+      cluster.awaitActiveCoordinator().crash();
+      cluster.awaitActiveCoordinator();
+    }
+
+    List<CompletableFuture<?>> queries =
+        List.of(
+            admin.startCall(
+                AdminServiceGrpc.getGetBackupMethod(),
+                GetBackupRequest.newBuilder().setName("b").build()),
+            admin.startCall(
+                AdminServiceGrpc.getListSavedTablesMethod(), TableQuery.getDefaultInstance()));
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(queries).noneMatch(query -> query.isDone() && !query.isCompletedExceptionally());
+    stall.cancel();
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(getBackup("b").getPendingTableId()).isZero();
+  }
+
+  @Test
+  void confirmsAnImportOnlyWhenTheMirrorHasIt() throws IOException {
+    createBackup("empty", cluster.createTable().getName());
+    byte[] manifest =
+        admin
+            .call(
+                AdminServiceGrpc.getExportBackupMethod(),
+                GetBackupRequest.newBuilder().setName("empty").build())
+            .toByteArray();
+    String uploadId = "1";
+    String directory = StorePaths.IMPORT_ROOT + "/" + uploadId;
+    FileStore store = cluster.getHdfs().connectDirectly();
+    store.createDirectories(directory);
+    WritableFile file = store.createDataFile(directory + "/" + StorePaths.IMPORT_MANIFEST_NAME);
+    file.write(manifest, 0, manifest.length);
+    file.close();
+    Cancellable stall = cluster.stallMirror();
+
+    CompletableFuture<SavedTable> imported =
+        admin.startCall(
+            AdminServiceGrpc.getImportBackupMethod(),
+            ImportBackupRequest.newBuilder()
+                .setUploadId(uploadId)
+                .setBackupName(BACKUP_PREFIX + "imported")
+                .setExpireMicros(getBackup("empty").getExpireMicros())
+                .build());
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(imported).isNotDone();
+    stall.cancel();
+    assertThat(simulation.await(imported).getBackupName()).endsWith("/imported");
   }
 
   @Test

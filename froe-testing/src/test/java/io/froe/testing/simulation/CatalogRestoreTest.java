@@ -238,7 +238,7 @@ final class CatalogRestoreTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsAWriteThatDirectlyFollowsAnAssignment(boolean isMirrorStalled) throws IOException {
-    Cancellable stall = isMirrorStalled ? stallMirror() : () -> {};
+    Cancellable stall = isMirrorStalled ? cluster.stallMirror() : () -> {};
     cluster.getProcess(table.findOwner("a")).crash();
     simulation.runFor(Duration.ofSeconds(isMirrorStalled ? 10 : 0));
     stall.cancel();
@@ -252,7 +252,7 @@ final class CatalogRestoreTest {
 
   @Test
   void newTermPublishesAnInheritedAssignmentOnlyAfterTheMirrorHasIt() throws IOException {
-    Cancellable stall = stallMirror();
+    Cancellable stall = cluster.stallMirror();
     cluster.getProcess(table.findOwner("a")).crash();
     simulation.runFor(Duration.ofSeconds(3));
     cluster.awaitActiveCoordinator().crash();
@@ -280,7 +280,7 @@ final class CatalogRestoreTest {
 
   @Test
   void confirmsAFamilyOnlyWhenTheMirrorHasIt() throws IOException {
-    Cancellable stall = stallMirror();
+    Cancellable stall = cluster.stallMirror();
 
     CompletableFuture<?> first = startFamilyCreation("first");
     simulation.runFor(Duration.ofSeconds(10));
@@ -330,7 +330,7 @@ final class CatalogRestoreTest {
 
   @Test
   void closesNoRangeForAMoveWhileTheMirrorIsStalled() throws IOException {
-    stallMirror();
+    cluster.stallMirror();
     table.flushRanges("");
     simulation.runFor(Duration.ofSeconds(7));
 
@@ -343,7 +343,7 @@ final class CatalogRestoreTest {
 
   @Test
   void servesATableWhoseChangeWaitsForTheMirror() {
-    stallMirror();
+    cluster.stallMirror();
     startFamilyCreation("new");
     simulation.runFor(Duration.ofSeconds(1));
 
@@ -357,7 +357,7 @@ final class CatalogRestoreTest {
   @ValueSource(booleans = {false, true})
   void servesARangeWhoseOperationStartsWithAMirrorStall(boolean isSplit) {
     simulation.runFor(Duration.ofSeconds(2));
-    stallMirror();
+    cluster.stallMirror();
     CompletableFuture<?> operation =
         isSplit
             ? cluster
@@ -377,7 +377,7 @@ final class CatalogRestoreTest {
 
   @Test
   void keepsTheNewCoordinatorAndItsServersWhileAnAssignmentWaitsForTheMirror() throws IOException {
-    stallMirror();
+    cluster.stallMirror();
     cluster.getProcess(table.findOwner("a")).crash();
     simulation.runFor(Duration.ofSeconds(3));
     cluster.awaitActiveCoordinator().crash();
@@ -398,7 +398,7 @@ final class CatalogRestoreTest {
   void servesATableIfTheMirrorStallsDuringItsSuspension() {
     startFamilyCreation("new");
     cluster.runUntilProbe("schema.suspending");
-    stallMirror();
+    cluster.stallMirror();
     simulation.runFor(Duration.ofSeconds(1));
 
     CompletableFuture<Void> put = table.startPut("b", "value");
@@ -690,16 +690,6 @@ final class CatalogRestoreTest {
   private void replaceClusterId() throws IOException {
     store.delete(StorePaths.CLUSTER_ID_ROOT);
     store.createDirectories(StorePaths.CLUSTER_ID_ROOT + "/v1-0");
-  }
-
-  private Cancellable stallMirror() {
-    return cluster
-        .getHdfs()
-        .addFaultInjector(
-            (process, operation, path) ->
-                operation == FileOperation.CREATE_FILE && path.startsWith("/mirror/")
-                    ? FileFault.FAIL_BEFORE
-                    : null);
   }
 
   private CompletableFuture<?> startFamilyCreation(String family) {

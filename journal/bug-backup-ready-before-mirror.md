@@ -1,0 +1,13 @@
+# A complete backup was empty after a restore of the catalog
+
+**Found by.** The independent test of the operator's tools.
+
+**Symptom.** The mirror stalled during a backup's flush. `backup create` printed `READY`, and the table's rows were deleted. After `catalog restore`, with `keeps_all_edits: true`, the backup was pending again, and completed with 0 of 900 rows. An imported backup could vanish in the same way.
+
+**Cause.** Changes are answered once the mirror has them. A long backup's completion is learned from a query instead, and an import did not wait either.
+
+**Fix.** GetBackup and the list of backups wait until the mirror has every completion, which a new coordinator knows after its first write of the mirror. An import waits like any change. Showing such a backup as pending was rejected, because a successor does not know which completions the mirror lacks. An export does not wait: its copy is complete whatever the catalog forgets.
+
+**Test.** `BackupTest`: `isReportedCompleteOnlyWhenTheMirrorHasThat` and `confirmsAnImportOnlyWhenTheMirrorHasIt`.
+
+**Cost.** Reasoned: while a stalled mirror lacks a completion, or after a takeover during a stall, those queries and the list of deleted tables get `UNAVAILABLE`.
