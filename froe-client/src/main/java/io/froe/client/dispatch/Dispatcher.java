@@ -133,6 +133,11 @@ public final class Dispatcher implements AutoCloseable {
     return call.completion;
   }
 
+  /** Returns a {@code sample_seed} for the pages of one scan. */
+  public long drawSampleSeed() {
+    return environment.nextRandomLong();
+  }
+
   /** Writes one row. Unless {@code isCoalesced}, it is sent at once in a request of its own. */
   public CompletableFuture<Void> writeRow(
       MutateRowRequest request,

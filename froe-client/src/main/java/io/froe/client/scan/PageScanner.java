@@ -50,6 +50,7 @@ public final class PageScanner {
 
   private final Dispatcher dispatcher;
   private final ReadRowsRequest request;
+  private final long sampleSeed;
   private final LongSupplier deadlineSupplier;
   private final BooleanSupplier isCallerMemoryLow;
   private final Deque<KeyInterval> unstartedIntervals;
@@ -111,6 +112,7 @@ public final class PageScanner {
     }
     this.dispatcher = dispatcher;
     this.request = request;
+    sampleSeed = request.hasFilter() ? dispatcher.drawSampleSeed() : 0;
     this.deadlineSupplier = deadlineSupplier;
     List<KeyInterval> intervals = KeyIntervals.normalizeRowSet(request.getRows());
     unstartedIntervals =
@@ -311,7 +313,7 @@ public final class PageScanner {
       scan.setRowLimit(remainingRowCount);
     }
     if (request.hasFilter()) {
-      scan.setFilter(request.getFilter());
+      scan.setFilter(request.getFilter()).setSampleSeed(sampleSeed);
     }
     RangeRequest message =
         RangeRequest.newBuilder().setTableName(request.getTableName()).setScan(scan).build();

@@ -26,6 +26,7 @@ public final class CompiledFilter {
   /**
    * Compiles {@code filter}. An unset filter passes every cell.
    *
+   * @param sampleSeed returns the same value in all attempts and pages of one request
    * @param clock returns monotonic nanoseconds
    * @throws IOException from {@code budget}
    * @throws io.grpc.StatusRuntimeException INVALID_ARGUMENT, with a description. Its cause is a
@@ -34,7 +35,7 @@ public final class CompiledFilter {
   public static CompiledFilter compile(
       RowFilter filter,
       TableSchema schema,
-      LongSupplier random,
+      LongSupplier sampleSeed,
       LongSupplier clock,
       ReadBudget budget)
       throws IOException {
@@ -47,7 +48,7 @@ public final class CompiledFilter {
         filter.getSerializedSize(),
         MAX_SERIALIZED_BYTES);
     FilterMeter meter = new FilterMeter(clock, budget);
-    FilterCompiler compiler = new FilterCompiler(schema, random, meter);
+    FilterCompiler compiler = new FilterCompiler(schema, sampleSeed, meter);
     return FilterMeter.runMetered(
         () -> {
           FilterStep root = compiler.compileRoot(filter);

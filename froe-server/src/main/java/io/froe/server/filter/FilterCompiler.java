@@ -4,6 +4,8 @@ import com.google.bigtable.v2.RowFilter;
 import com.google.bigtable.v2.TimestampRange;
 import com.google.common.base.Strings;
 import com.google.common.collect.Range;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.froe.storage.row.Cell;
 import io.froe.storage.row.Family;
@@ -32,9 +34,10 @@ final class FilterCompiler {
   final Comparator<Cell> cellOrder;
   final RowPass pass = new RowPass();
   private final TableSchema schema;
-  private final LongSupplier random;
+  private final LongSupplier sampleSeed;
   private final FilterMeter meter;
   private boolean hasSink;
+  private int sampleCount;
 
   /** The position of a step in its filter. */
   private enum Scope {
@@ -44,9 +47,9 @@ final class FilterCompiler {
     CONDITION
   }
 
-  FilterCompiler(TableSchema schema, LongSupplier random, FilterMeter meter) {
+  FilterCompiler(TableSchema schema, LongSupplier sampleSeed, FilterMeter meter) {
     this.schema = schema;
-    this.random = random;
+    this.sampleSeed = sampleSeed;
     this.meter = meter;
     cellOrder =
         Comparator.comparingInt(this::getFamilyId)
@@ -127,7 +130,7 @@ final class FilterCompiler {
             probability > 0 && probability < 1,
             "row_sample_filter=%s is not between 0 and 1",
             probability);
-        yield selectRows(key -> (random.getAsLong() >>> 11) * 0x1.0p-53 < probability);
+        yield sampleRows(probability);
       }
       case FAMILY_NAME_REGEX_FILTER -> {
         Set<String> names =
@@ -257,6 +260,18 @@ final class FilterCompiler {
           ? List.of()
           : (isMatch ? trueStep : falseStep).applyStep(row, cells, sink);
     };
+  }
+
+  /** A row that passes may be read again, so another draw for it would lower its probability. */
+  private FilterStep sampleRows(double probability) {
+    long seed = sampleSeed.getAsLong();
+    int sampleIndex = sampleCount++;
+    return selectRows(
+        key -> {
+          Hasher hasher = Hashing.murmur3_128().newHasher().putLong(seed).putInt(sampleIndex);
+          long hash = hasher.putBytes(key.asReadOnlyByteBuffer()).hash().asLong();
+          return (hash >>> 11) * 0x1.0p-53 < probability;
+        });
   }
 
   private FilterStep selectRows(Predicate<ByteString> isSelectedKey) {

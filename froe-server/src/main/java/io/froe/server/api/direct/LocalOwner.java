@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.bigtable.v2.CheckAndMutateRowRequest;
 import com.google.bigtable.v2.CheckAndMutateRowResponse;
 import com.google.bigtable.v2.ReadModifyWriteRowRequest;
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import io.froe.client.dispatch.HeapSizes;
@@ -317,6 +318,7 @@ public final class LocalOwner implements OwnerConnection {
       return reject(Rejections.WRONG_OWNER);
     }
     WriteToken token = WriteTokens.findToken(request.getToken(), 0);
+    Supplier<Long> sampleSeed = Suppliers.memoize(environment::nextRandomLong);
     return scheduler.runRequest(
         range,
         request,
@@ -331,7 +333,8 @@ public final class LocalOwner implements OwnerConnection {
           budget.consumeSteps(request.getSerializedSize() / REQUEST_BYTES_PER_STEP);
           CompletableFuture<RangeResponse> response =
               request.hasCheckAndMutate()
-                  ? checkAndMutate(range, request.getCheckAndMutate(), token, budget, condition)
+                  ? checkAndMutate(
+                      range, request.getCheckAndMutate(), sampleSeed, token, budget, condition)
                   : readModifyWrite(range, request.getReadModifyWrite(), token, budget, condition);
           return response.exceptionally(Rejections::createLateResponse);
         });
@@ -340,6 +343,7 @@ public final class LocalOwner implements OwnerConnection {
   private CompletableFuture<RangeResponse> checkAndMutate(
       Range range,
       CheckAndMutateRowRequest request,
+      Supplier<Long> sampleSeed,
       @Nullable WriteToken token,
       ReadBudget budget,
       AttemptCondition condition)
@@ -351,7 +355,7 @@ public final class LocalOwner implements OwnerConnection {
           CompiledFilter.compile(
               request.getPredicateFilter(),
               schema,
-              environment::nextRandomLong,
+              sampleSeed::get,
               environment::getMonotonicNanos,
               budget);
     } catch (StatusRuntimeException e) {

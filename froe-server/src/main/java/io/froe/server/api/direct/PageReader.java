@@ -58,6 +58,7 @@ final class PageReader {
   private final ChunkWriter writer;
 
   private @Nullable CompiledFilter compiledFilter;
+  private long sampleSeed;
   private long filterSchemaVersion;
   private int intervalIndex;
   private @Nullable ByteString lastKey;
@@ -72,6 +73,7 @@ final class PageReader {
     this.limits = limits;
     this.range = range;
     this.request = request;
+    sampleSeed = request.getSampleSeed();
     long expectedRowCount =
         request.getIntervals(0).getIsSingleRow()
             ? request.getIntervalsCount()
@@ -242,11 +244,18 @@ final class PageReader {
           CompiledFilter.compile(
               request.getFilter(),
               schema,
-              environment::nextRandomLong,
+              this::getSampleSeed,
               environment::getMonotonicNanos,
               budget);
     }
     return compiledFilter;
+  }
+
+  private long getSampleSeed() {
+    if (sampleSeed == 0) {
+      sampleSeed = environment.nextRandomLong();
+    }
+    return sampleSeed;
   }
 
   /** Commits the row that was written, or removes it and returns false if it is too large. */
