@@ -34,10 +34,8 @@ final class AnyServerCaller {
   <Q, R> CompletableFuture<R> startCall(
       MethodDescriptor<Q, R> method, Q request, boolean isIdempotent, long deadlineNanos) {
     CompletableFuture<Void> cancellation = new CompletableFuture<>();
-    CompletableFuture<R> result =
-        startAttempt(method, request, isIdempotent, deadlineNanos, cancellation);
-    CancellableFutures.propagateCancellation(result, cancellation);
-    return result;
+    return CancellableFutures.copyResult(
+        startAttempt(method, request, isIdempotent, deadlineNanos, cancellation), cancellation);
   }
 
   private <Q, R> CompletableFuture<R> startAttempt(

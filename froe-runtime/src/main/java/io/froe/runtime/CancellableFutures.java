@@ -11,12 +11,47 @@ import org.jspecify.annotations.Nullable;
 public final class CancellableFutures {
   private CancellableFutures() {}
 
+  /**
+   * Creates a future whose cancellation runs {@code cancelAction} first, so that the work has
+   * stopped when a dependent stage or a waiting thread continues. No other result is accepted from
+   * then on.
+   */
+  public static <T extends @Nullable Object> CompletableFuture<T> createFuture(
+      Runnable cancelAction) {
+    return new CompletableFuture<T>() {
+      private volatile boolean isCancelling;
+
+      @Override
+      public boolean cancel(boolean mayInterruptIfRunning) {
+        isCancelling = true;
+        cancelAction.run();
+        return super.cancel(mayInterruptIfRunning);
+      }
+
+      @Override
+      public boolean complete(T value) {
+        return !isCancelling && super.complete(value);
+      }
+
+      @Override
+      public boolean completeExceptionally(Throwable failure) {
+        return !isCancelling && super.completeExceptionally(failure);
+      }
+    };
+  }
+
+  /** Returns the result of {@code source}. Cancelling it first cancels {@code work}. */
+  public static <T extends @Nullable Object> CompletableFuture<T> copyResult(
+      CompletableFuture<T> source, CompletableFuture<?> work) {
+    CompletableFuture<T> result = createFuture(() -> work.cancel(false));
+    copyOutcome(source, result);
+    return result;
+  }
+
   /** Returns the converted result of {@code source}. Cancelling it cancels {@code source}. */
   public static <T extends @Nullable Object, R extends @Nullable Object>
       CompletableFuture<R> convertResult(CompletableFuture<T> source, Function<T, R> converter) {
-    CompletableFuture<R> result = source.thenApply(converter);
-    propagateCancellation(result, source);
-    return result;
+    return copyResult(source.thenApply(converter), source);
   }
 
   /** Cancels {@code target} when {@code source} is cancelled. */
@@ -37,8 +72,8 @@ public final class CancellableFutures {
   public static <R> CompletableFuture<R> startAfter(
       CompletableFuture<?> prerequisite, Supplier<CompletableFuture<R>> starter) {
     CompletableFuture<R> result = new CompletableFuture<>();
-    prerequisite
-        .thenCompose(
+    copyOutcome(
+        prerequisite.thenCompose(
             unused -> {
               if (result.isDone()) {
                 return result;
@@ -46,15 +81,8 @@ public final class CancellableFutures {
               CompletableFuture<R> call = starter.get();
               propagateFailure(result, call);
               return call;
-            })
-        .whenComplete(
-            (response, failure) -> {
-              if (failure == null) {
-                result.complete(response);
-              } else {
-                result.completeExceptionally(failure);
-              }
-            });
+            }),
+        result);
     return result;
   }
 
@@ -63,6 +91,18 @@ public final class CancellableFutures {
     source.whenComplete(
         (unused, failure) -> {
           if (failure != null) {
+            target.completeExceptionally(failure);
+          }
+        });
+  }
+
+  private static <T extends @Nullable Object> void copyOutcome(
+      CompletableFuture<T> source, CompletableFuture<T> target) {
+    source.whenComplete(
+        (value, failure) -> {
+          if (failure == null) {
+            target.complete(value);
+          } else {
             target.completeExceptionally(failure);
           }
         });

@@ -1,5 +1,6 @@
 package io.froe.client.dispatch;
 
+import io.froe.runtime.CancellableFutures;
 import io.froe.transport.CallerLease;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -22,6 +23,8 @@ abstract class Call {
 
   /** Whether the caller needs the memory that it retains for this read. Set before the start. */
   BooleanSupplier isCallerMemoryLow = () -> false;
+
+  volatile boolean isCancelled;
 
   // The links of DeadlineTracker's list, guarded by its lock.
   @Nullable Call previous;
@@ -46,13 +49,10 @@ abstract class Call {
 
   /** Creates a future whose cancellation prevents further attempts of this call. */
   final <T> CompletableFuture<T> createFuture() {
-    return new CompletableFuture<>() {
-      @Override
-      public boolean cancel(boolean mayInterruptIfRunning) {
-        boolean isCancelled = super.cancel(mayInterruptIfRunning);
-        abortOperations("the call was cancelled");
-        return isCancelled;
-      }
-    };
+    return CancellableFutures.createFuture(
+        () -> {
+          isCancelled = true;
+          abortOperations("the call was cancelled");
+        });
   }
 }

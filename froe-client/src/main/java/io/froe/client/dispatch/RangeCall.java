@@ -37,16 +37,11 @@ final class RangeCall extends Call {
     return requireNonNull(result);
   }
 
-  private boolean isCancelled() {
-    CompletableFuture<RangeResponse> future = result;
-    return future != null && future.isCancelled();
-  }
-
   @Override
   void abortOperations(String cause) {
     operation.abort(cause);
     CompletableFuture<RangeResponse> rpc = activeRpc;
-    if (rpc != null && isCancelled()) {
+    if (rpc != null && isCancelled) {
       rpc.cancel(false);
     }
   }
@@ -94,7 +89,7 @@ final class RangeCall extends Call {
     /** Records the RPC of the current attempt, which is cancelled with the call. */
     CompletableFuture<RangeResponse> setActiveRpc(CompletableFuture<RangeResponse> rpc) {
       activeRpc = rpc;
-      if (isCancelled()) {
+      if (isCancelled) {
         rpc.cancel(false);
       }
       return rpc;
