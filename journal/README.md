@@ -184,6 +184,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A corrupt open segment on one JournalNode lost an acknowledged edit in a failover](bug-corrupt-open-segment-loses-edit.md)
 - [Corrupt replicas were not replaced on three or four DataNodes](bug-corrupt-replicas-stay.md)
 - [The retry of a write with many cells blocked its row, or failed with `FAILED_PRECONDITION`](bug-costly-retry-blocks-row.md)
+- [A cluster whose directory was moved while it ran never served again](bug-counter-advances-off-its-disk.md)
 - [A large deferred batch failed unrelated writes](bug-deferred-batch-fails-other-writes.md)
 - [A time-range delete removed other cells from a pending backup](bug-delete-expires-backup-cells.md)
 - [Deleted tables exceeded `backup.max-entries`, and then blocked every backup](bug-deleted-tables-exceed-max-entries.md)

@@ -37,7 +37,7 @@ final class DataNodeDisk {
 
   /** Reads the counter. A directory without one gets a new id. */
   static DataNodeDisk openDirectory(Path directory) throws IOException {
-    Path file = Files.createDirectories(directory).resolve(COUNTER_FILE_NAME);
+    Path file = directory.resolve(COUNTER_FILE_NAME);
     if (!Files.exists(file)) {
       String newId = UUID.randomUUID().toString();
       return new DataNodeDisk(directory, newId, newId, 0);
@@ -78,8 +78,22 @@ final class DataNodeDisk {
     storeCounter(0);
   }
 
-  /** Returns after {@code value} is fsynced. */
-  void storeCounter(long value) throws IOException {
+  /**
+   * Returns after the next value is fsynced. Throws if the directory is no longer on this disk, as
+   * after an unmount or a move, because the disk would otherwise count as rolled back.
+   */
+  void advanceCounter() throws IOException {
+    if (counter > 0) {
+      DataNodeDisk stored = openDirectory(directory);
+      if (!stored.id.equals(id) || stored.counter < counter) {
+        throw new IOException(
+            "dataDirectory=" + directory + " no longer has diskId=" + id + " counter=" + counter);
+      }
+    }
+    storeCounter(counter + 1);
+  }
+
+  private void storeCounter(long value) throws IOException {
     Properties values = new Properties();
     values.setProperty("version", FORMAT_VERSION);
     values.setProperty("id", id);

@@ -9,6 +9,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.runtime.Settings;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,7 +83,9 @@ public final class DiskRollbackGuard {
     DFSClient client = new DFSClient(FileSystem.getDefaultUri(configuration), configuration);
     List<DiskRollbackGuard> guards = new ArrayList<>();
     for (Path directory : dataDirectories) {
-      guards.add(new DiskRollbackGuard(client, DataNodeDisk.openDirectory(directory), address));
+      guards.add(
+          new DiskRollbackGuard(
+              client, DataNodeDisk.openDirectory(Files.createDirectories(directory)), address));
     }
     for (DiskRollbackGuard guard : guards) {
       guard.repairIfRolledBack(guards);
@@ -141,7 +144,7 @@ public final class DiskRollbackGuard {
 
   private void advanceCounter() {
     try {
-      disk.storeCounter(disk.getCounter() + 1);
+      disk.advanceCounter();
       setAttribute(disk.getId(), COUNTER_ATTRIBUTE, Longs.toByteArray(disk.getCounter()));
       if (!isAddressPublished) {
         setAttribute(disk.getId(), ADDRESS_ATTRIBUTE, address);
