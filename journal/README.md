@@ -144,6 +144,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 ## Fixed bugs
 
+- [Abandoned writes kept a busy row reserved for as long as the load lasted](bug-abandoned-writes-reserve-row.md)
 - [`accept-loss` discarded edits after its call had ended](bug-accept-loss-after-its-call.md)
 - [`accept-loss` discarded a closed file that HDFS had copied to a stopped DataNode](bug-accept-loss-ignores-copied-replica.md)
 - [With `namenode.accept-old-disk`, safe mode never ended](bug-accept-old-disk-stays-in-safe-mode.md)

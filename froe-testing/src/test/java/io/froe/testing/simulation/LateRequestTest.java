@@ -53,6 +53,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -215,6 +216,66 @@ final class LateRequestTest {
     writerIndexes.clear();
     simulation.runFor(Duration.ofMillis(500));
     assertThat(writerIndexes.entrySet()).hasSize(7).allMatch(writer -> writer.getCount() >= 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 5", "100, 1", "40, 2"})
+  void resumesWritesOfABusyRowAfterCancellations(int timeoutMillis, int intervalMillis) {
+    SimulatedProcess process = simulation.createProcess("canceller");
+    assertWritesResumeAfterSlowLink(
+        Duration.ofMillis(timeoutMillis + 10),
+        Duration.ofMillis(intervalMillis),
+        () -> {
+          CompletableFuture<?> write = cluster.getClient().mutateRow(createPut());
+          var unused =
+              process
+                  .createDelay(Duration.ofMillis(timeoutMillis))
+                  .thenRun(() -> write.cancel(false));
+          return write;
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 5", "100, 1", "40, 2"})
+  void resumesWritesOfABusyRowAfterTimeouts(int timeoutMillis, int intervalMillis) {
+    assertWritesResumeAfterSlowLink(
+        Duration.ofMillis(timeoutMillis * 3 / 10),
+        Duration.ofMillis(intervalMillis),
+        () ->
+            table.startCall(
+                "server-1",
+                BigtableGrpc.getMutateRowMethod(),
+                createPut(),
+                Duration.ofMillis(timeoutMillis)));
+  }
+
+  private void assertWritesResumeAfterSlowLink(
+      Duration linkDelay, Duration interval, Supplier<CompletableFuture<?>> writer) {
+    runWrites(Duration.ofMillis(100), interval, writer);
+    network.setLinkQuality(CLIENT_HOST, LinkQuality.createDelayed(linkDelay));
+    runWrites(Duration.ofMillis(300), interval, writer);
+    network.healAllLinks();
+    assertThat(simulation.getProbeCount("range.write-deferred")).isPositive();
+    runWrites(Duration.ofSeconds(1), interval, writer);
+
+    List<CompletableFuture<?>> writes = runWrites(Duration.ofMillis(500), interval, writer);
+    runWrites(Duration.ofMillis(200), interval, writer);
+    assertThat(writes.stream().filter(write -> write.isDone() && !write.isCompletedExceptionally()))
+        .as("successful writes")
+        .size()
+        .isEqualTo(writes.size());
+  }
+
+  /** Starts a write after each {@code interval}, whether or not the earlier ones have ended. */
+  @CanIgnoreReturnValue
+  private List<CompletableFuture<?>> runWrites(
+      Duration duration, Duration interval, Supplier<CompletableFuture<?>> writer) {
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+    while (writes.size() < duration.dividedBy(interval)) {
+      writes.add(writer.get());
+      simulation.runFor(interval);
+    }
+    return writes;
   }
 
   @Test

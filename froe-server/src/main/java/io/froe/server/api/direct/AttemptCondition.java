@@ -119,6 +119,12 @@ final class AttemptCondition implements CommitCondition {
             : deferral.getArrivalNanos());
   }
 
+  @Override
+  public OptionalLong findDeferralNanos() {
+    Deferral deferral = findDeferral();
+    return deferral == null ? OptionalLong.empty() : OptionalLong.of(deferral.getRejectionNanos());
+  }
+
   /** Returns {@code rejection}, with its times if it is a deferral. */
   Rejection addDeferralTimes(Rejection rejection) {
     if (!rejection.hasDeferral()) {

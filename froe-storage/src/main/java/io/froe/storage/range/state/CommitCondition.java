@@ -36,4 +36,9 @@ public interface CommitCondition {
   default OptionalLong findArrivalNanos() {
     return OptionalLong.empty();
   }
+
+  /** Returns the monotonic time of the write's last deferral, if it has had one. */
+  default OptionalLong findDeferralNanos() {
+    return OptionalLong.empty();
+  }
 }

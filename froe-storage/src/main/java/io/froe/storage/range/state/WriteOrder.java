@@ -15,15 +15,20 @@ import java.util.OptionalLong;
  * <p>Safety: a write is admitted only if its caller still waited when each applied write of its row
  * first arrived. Otherwise it is deferred, and its sender confirms the caller and sends it again.
  *
- * <p>Progress: a deferred write reserves its row against writes that first arrive later, so its
- * next confirmation is recent enough. A drop of rows counts as a write of every row. All times are
- * monotonic. Guarded by the range lock.
+ * <p>Progress: a write that is deferred for safety reserves its row against writes that first
+ * arrive later, so its next confirmation is recent enough. One that only waits for a reservation
+ * has none, so the reservations of abandoned writes cannot cause further ones without end. A drop
+ * of rows counts as a write of every row. All times are monotonic. Guarded by the range lock.
  */
 final class WriteOrder {
   /** The key of a drop of rows. No row has it. */
   static final long ALL_ROWS = 0;
 
   private static final long MIN_RESERVATION_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** The minimum from the second deferral on, when the write's resend time is known. */
+  private static final long MIN_RENEWAL_NANOS = Duration.ofMillis(10).toNanos();
+
   private static final long MAX_RESERVATION_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int MAX_RESERVATION_COUNT = 1024;
 
@@ -65,13 +70,14 @@ final class WriteOrder {
   /** Returns false if the write is deferred. */
   boolean admitWrite(long row, CommitCondition write) {
     tracksRows |= write.hasRemoteCaller();
-    if (!isReservedAgainst(row, write)
-        && (!write.hasRemoteCaller() || wasAwaitedAtLastWrite(row, write))) {
+    boolean needsConfirmation = write.hasRemoteCaller() && !wasAwaitedAtLastWrite(row, write);
+    if (!needsConfirmation && !isReservedAgainst(row, write)) {
       return true;
     }
     environment.reachProbe("range.write-deferred");
-    if (write.hasRemoteCaller()) {
-      addReservation(row, getArrivalNanos(write));
+    removeReservation(row, getArrivalNanos(write));
+    if (needsConfirmation) {
+      addReservation(row, write);
     }
     return false;
   }
@@ -136,15 +142,22 @@ final class WriteOrder {
     return false;
   }
 
-  /** The duration grows with the wait, until it covers the round trip to a distant caller. */
-  private void addReservation(long row, long arrivalNanos) {
-    removeReservation(row, arrivalNanos);
+  /**
+   * The duration is twice the time that the write took to return from its last deferral, so it
+   * covers the round trip to a distant caller. The total wait must not count: an abandoned write
+   * would then reserve its row for longer than its timeout.
+   */
+  private void addReservation(long row, CommitCondition write) {
     sweepReservations();
     if (reservationCount < MAX_RESERVATION_COUNT) {
       long nowNanos = environment.getMonotonicNanos();
+      long arrivalNanos = getArrivalNanos(write);
+      OptionalLong deferralNanos = write.findDeferralNanos();
       long durationNanos =
           Longs.constrainToRange(
-              2 * (nowNanos - arrivalNanos), MIN_RESERVATION_NANOS, MAX_RESERVATION_NANOS);
+              2 * (nowNanos - deferralNanos.orElse(arrivalNanos)),
+              deferralNanos.isPresent() ? MIN_RENEWAL_NANOS : MIN_RESERVATION_NANOS,
+              MAX_RESERVATION_NANOS);
       reservationsByRow
           .computeIfAbsent(row, unused -> new LinkedHashMap<>(2))
           .put(arrivalNanos, new Reservation(nowNanos, nowNanos + durationNanos));
