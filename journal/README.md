@@ -328,6 +328,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A backup lacked unexpired cells after a clock jump of under a minute](bug-small-clock-jump-expires-backup-cells.md)
 - [Thousands of small waiting requests could exceed the heap](bug-small-requests-exceed-heap.md)
 - [The files that a replay had spilled stopped all writes of the new owner](bug-spilled-files-stop-writes.md)
+- [An applied conditional write ended with INVALID_ARGUMENT](bug-stack-overflow-hides-applied-write.md)
 - [An earlier, repaired outage made a coordinator block all recoveries for minutes](bug-stale-yield-count.md)
 - [A coordinator that could create no file kept the election](bug-stalled-coordinator-keeps-election.md)
 - [A stalled disk under a NameNode on a host of its own stopped HDFS](bug-stalled-local-edit-log.md)

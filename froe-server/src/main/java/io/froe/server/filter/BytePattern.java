@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.protobuf.ByteString;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import io.grpc.Status;
 
 /** An RE2 expression that matches a whole byte string, with one character for each byte. */
 final class BytePattern {
@@ -31,7 +32,7 @@ final class BytePattern {
     } catch (PatternSyntaxException e) {
       throw FilterCompiler.createError(field + " is not an RE2 expression: " + e.getMessage());
     } catch (StackOverflowError e) {
-      throw createComplexityError(field);
+      throw createComplexityError(field, e);
     }
   }
 
@@ -46,13 +47,15 @@ final class BytePattern {
       meter.consumeSteps(maxStepCount);
       return pattern.matches(text);
     } catch (StackOverflowError e) {
-      throw createComplexityError(field);
+      throw createComplexityError(field, e);
     }
   }
 
   /** RE2/J recurses for each optional element, and an error on a read thread halts the server. */
-  private static RuntimeException createComplexityError(String field) {
-    return FilterCompiler.createError(
-        field + " is too complex: it has too many alternatives or optional elements in a row");
+  private static RuntimeException createComplexityError(String field, StackOverflowError cause) {
+    RuntimeException error =
+        FilterCompiler.createError(
+            field + " is too complex: it has too many alternatives or optional elements in a row");
+    return Status.fromThrowable(error).withCause(cause).asRuntimeException();
   }
 }

@@ -29,8 +29,8 @@ public final class CompiledFilter {
    * @param sampleSeed returns the same value in all attempts and pages of one request
    * @param clock returns monotonic nanoseconds
    * @throws IOException from {@code budget}
-   * @throws io.grpc.StatusRuntimeException INVALID_ARGUMENT, with a description. Its cause is a
-   *     {@code TimeoutException} if the compilation took too long
+   * @throws io.grpc.StatusRuntimeException INVALID_ARGUMENT, with a description. It has a cause if
+   *     this process lacked the time or the stack, so that another attempt could succeed
    */
   public static CompiledFilter compile(
       RowFilter filter,

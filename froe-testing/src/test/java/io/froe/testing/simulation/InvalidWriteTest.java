@@ -42,13 +42,17 @@ final class InvalidWriteTest {
     SHORT_TOKEN,
     CONDITIONAL_UNKNOWN_FAMILY,
     INVALID_PREDICATE,
+    PREDICATE_THAT_OVERFLOWS_THE_STACK,
     INCREMENT_OF_UNKNOWN_FAMILY,
     INCREMENT_OF_EMPTY_VALUE,
     INCREMENT_WITHOUT_ROW_KEY
   }
 
   private final SimulatedCluster cluster =
-      SimulatedCluster.createBuilder(1).putSetting("balancer.enabled", "false").startCluster();
+      SimulatedCluster.createBuilder(1)
+          .putSetting("balancer.enabled", "false")
+          .putSetting("server.memory", "1GB")
+          .startCluster();
   private final AgedTable table = new AgedTable(cluster);
   private final Map<Integer, Code> codesByIndex = new TreeMap<>();
   private final EntryListener listener =
@@ -98,6 +102,18 @@ final class InvalidWriteTest {
     cluster.getSimulation().await(call);
 
     assertThat(codesByIndex.values()).containsExactly(Code.NOT_FOUND, Code.OK, Code.NOT_FOUND);
+  }
+
+  /** The depth of a stack depends on the JIT compiler, so the first owner may have applied it. */
+  @Test
+  void reportsUnknownOutcomeOfPredicateThatOverflowsTheSuccessorsStack() throws IOException {
+    assertThat(table.awaitCode(startWrite(InvalidWrite.PREDICATE_THAT_OVERFLOWS_THE_STACK)))
+        .isEqualTo(Status.Code.INVALID_ARGUMENT);
+    cluster.getProcess("server-0").pause();
+    CompletableFuture<?> call = startWrite(InvalidWrite.PREDICATE_THAT_OVERFLOWS_THE_STACK);
+    crashOwner();
+
+    assertThat(table.awaitCode(call)).isEqualTo(Status.Code.UNKNOWN);
   }
 
   @Test
@@ -185,6 +201,10 @@ final class InvalidWriteTest {
           startCheck(check.addFalseMutations(createMutation(OTHER_FAMILY)));
       case INVALID_PREDICATE -> {
         check.getPredicateFilterBuilder().setFamilyNameRegexFilter("(");
+        yield startCheck(check);
+      }
+      case PREDICATE_THAT_OVERFLOWS_THE_STACK -> {
+        check.getPredicateFilterBuilder().setFamilyNameRegexFilter("((a?){1000}){45}");
         yield startCheck(check);
       }
       case INCREMENT_OF_UNKNOWN_FAMILY -> {

@@ -47,7 +47,6 @@ import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -359,8 +358,8 @@ public final class LocalOwner implements OwnerConnection {
               environment::getMonotonicNanos,
               budget);
     } catch (StatusRuntimeException e) {
-      if (e.getCause() instanceof TimeoutException) {
-        throw e; // Another attempt may have been faster.
+      if (e.getCause() != null) {
+        throw e; // Another attempt may have been faster, or have needed less stack.
       }
       throw InvalidRequestException.formatInvalidArgument(
               "%s", String.valueOf(e.getStatus().getDescription()))
