@@ -520,6 +520,7 @@ class HdfsMetadataFaultsIT {
       Polling.waitUntil(
           "the active NameNode exits", TIMEOUT, () -> !hdfs.cluster.isRunning(active.name()));
       awaitActiveNameNode(standby);
+      assertThat(hdfs.store.confirmDurable("/")).isTrue();
     } finally {
       hdfs.killNodes(hdfs.cluster.getNodes(Role.DATANODE));
       hdfs.killNodes(nameNodes);
