@@ -225,6 +225,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The import summary miscounted the cells that a max-versions rule hides](bug-import-collected-count-wrong.md)
 - [`import` dropped a first row, as a header or as units](bug-import-drops-first-row.md)
 - [A quoted 8-digit number in `cells` was stored in an aggregate as its bytes](bug-import-json-aggregate-text.md)
+- [A CSV export and import changed an aggregate whose bytes spell a number](bug-csv-export-aggregate-text.md)
 - [`import` refused a Windows file without a final newline](bug-import-refuses-notepad-csv.md)
 - [`import` wrote unchecked lines of a file that changed](bug-import-rereads-changed-file.md)
 - [A column of lists or composite keys was taken for the columns of a CSV file](bug-import-splits-list-column.md)

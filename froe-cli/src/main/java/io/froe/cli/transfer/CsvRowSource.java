@@ -3,12 +3,14 @@ package io.froe.cli.transfer;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.bigtable.v2.Mutation;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.froe.cli.command.ExitCodes;
 import io.froe.cli.command.Report;
 import io.froe.cli.transfer.CsvOptions.SpaceHandling;
+import io.froe.cli.transfer.InputOptions.AggregateText;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -38,17 +40,23 @@ final class CsvRowSource implements RowSource {
   private final String headerDescription;
   private final int minFieldCount;
   private final boolean allowsPaddedKey;
+  private final @Nullable AggregateText aggregateText;
   private final Map<Integer, ColumnNames.Column> columnsByIndex = new HashMap<>();
   private long lineNumber;
   private ByteString previousKey = ByteString.EMPTY;
   private boolean hasAscendingKeys = true;
 
   CsvRowSource(
-      TextInput input, CsvLayout layout, RowMapping mapping, @Nullable SpaceHandling spaces)
+      TextInput input,
+      CsvLayout layout,
+      RowMapping mapping,
+      @Nullable SpaceHandling spaces,
+      @Nullable AggregateText aggregateText)
       throws IOException {
     this.input = input;
     this.layout = layout;
     this.mapping = mapping;
+    this.aggregateText = aggregateText;
     allowsPaddedKey = spaces != null || layout.isExport();
     CSVFormat.Builder format = layout.format().builder();
     if (spaces != null) {
@@ -158,7 +166,7 @@ final class CsvRowSource implements RowSource {
       ColumnNames.Column column = columnsByIndex.get(index);
       if (column != null) {
         entry.addAllMutations(
-            mapping.buildMutations(column, timestamp, CsvText.parseField(record.get(index))));
+            buildMutations(column, timestamp, CsvText.parseField(record.get(index))));
       } else {
         checkArgument(
             !isValueColumn(index),
@@ -169,6 +177,19 @@ final class CsvRowSource implements RowSource {
       }
     }
     return entry.build();
+  }
+
+  /** Earlier releases exported the 8 bytes of an aggregate even if they were printable. */
+  private List<Mutation> buildMutations(ColumnNames.Column column, long timestamp, String value) {
+    if (aggregateText == AggregateText.BYTES) {
+      ByteString bytes = TextInput.encodeText(value);
+      if (bytes.size() == Long.BYTES) {
+        return mapping
+            .cellWriter()
+            .buildMutations(column.family(), column.qualifier(), timestamp, bytes);
+      }
+    }
+    return mapping.buildMutations(column, timestamp, value);
   }
 
   private ByteString parseKeyPart(CSVRecord record, int index) {

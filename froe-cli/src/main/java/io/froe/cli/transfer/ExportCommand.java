@@ -84,7 +84,7 @@ public final class ExportCommand implements Callable<Integer> {
         NEWEST_CELLS,
         ScanOptions.STRIP_VALUES);
     char delimiter = Ascii.toLowerCase(fileName).endsWith(".tsv") ? '\t' : ',';
-    CsvExportWriter csv = new CsvExportWriter(writer, columns, delimiter);
+    CsvExportWriter csv = new CsvExportWriter(writer, connection.getTable(), columns, delimiter);
     long rowCount =
         scanWithProgress(
             connection, "Exporting", row -> csv.writeRow(escaper.apply(row)), NEWEST_CELLS);

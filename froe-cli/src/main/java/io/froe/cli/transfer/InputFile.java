@@ -155,7 +155,8 @@ final class InputFile implements AutoCloseable {
               options.key,
               options.timestamps.columns,
               mapping.columnNames());
-      return new CsvRowSource(input, detector.detectLayout(), mapping, options.csv.spaces);
+      return new CsvRowSource(
+          input, detector.detectLayout(), mapping, options.csv.spaces, options.aggregateText);
     }
   }
 

@@ -14,7 +14,7 @@ final class InputOptions {
     LAST
   }
 
-  /** The meaning of 8 characters in "cells" for an aggregate family. */
+  /** The meaning of 8 characters in a CSV field or in "cells" for an aggregate family. */
   enum AggregateText {
     DECIMAL,
     BYTES
@@ -47,7 +47,7 @@ final class InputOptions {
   @Option(
       names = "--aggregate-text",
       paramLabel = "decimal|bytes",
-      description = "Meaning of a string of 8 bytes in \"cells\" for an aggregate family.")
+      description = "Meaning of a string of 8 bytes in CSV or \"cells\" for an aggregate family.")
   @Nullable AggregateText aggregateText;
 
   @Mixin CsvOptions csv = new CsvOptions();

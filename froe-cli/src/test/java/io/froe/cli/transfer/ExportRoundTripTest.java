@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.bigtable.v2.Row;
+import com.google.common.collect.Iterables;
+import io.froe.cli.data.RowFormats;
 import io.froe.protocol.TableDescriptor;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -141,6 +143,45 @@ class ExportRoundTripTest extends ImportFixture {
     assertThat(readJson(export)).containsExactly("d1 m:a=12345678");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"rows.jsonl", "rows.csv", "rows.tsv"})
+  void importsEveryExportedAggregateUnlessTheExportRefusesIt(String fileName) throws IOException {
+    family.getValueTypeBuilder().getAggregateTypeBuilder().getSumBuilder();
+    for (String prefix : Iterables.concat(TOKENS, List.of("\u0085", "\u2003"))) {
+      for (String suffix : List.of("12345678", "       1", "1\r\n\t    ", "\0".repeat(8))) {
+        String value = prefix + suffix.substring(copyFromUtf8(prefix).size());
+        List<Row> rows = List.of(createRow("d1", "a", value));
+        if (fileName.endsWith(".jsonl") || Character.isISOControl(value.charAt(0))) {
+          assertThat(importCells(fileName, exportRows(fileName, rows).getBytes(UTF_8)))
+              .map(InputCell::value)
+              .containsExactly(copyFromUtf8(value));
+        } else {
+          assertThatIllegalArgumentException()
+              .as("value=%s", value)
+              .isThrownBy(() -> exportRows(fileName, rows))
+              .withMessageContainingAll("row 'd1'", "aggregate family 'm'", "--format jsonl");
+        }
+      }
+    }
+  }
+
+  @Test
+  void exportsAnAggregateThatIsEscapedForATerminal() throws IOException {
+    family.getValueTypeBuilder().getAggregateTypeBuilder().getSumBuilder();
+    Row row = RowFormats.escapeRow(createRow("d1", "a", "\0".repeat(8)));
+
+    assertThat(exportRows("rows.csv", List.of(row))).contains("\\x00".repeat(8));
+  }
+
+  @Test
+  void readsPrintableAggregatesOfAnEarlierCsvExportAsBytesWithTheOption() throws IOException {
+    family.getValueTypeBuilder().getAggregateTypeBuilder().getSumBuilder();
+    String export = "key,m:a\r\nd1,12345678\r\nd2,\"       1\"\r\nd3,'=abcdefg\r\n";
+
+    assertThat(readCsv(export, "--aggregate-text=BYTES"))
+        .containsExactly("d1 m:a=12345678", "d2 m:a=       1", "d3 m:a==abcdefg");
+  }
+
   private String drawText(int minTokenCount) {
     return random
         .ints(minTokenCount + random.nextInt(3), 0, TOKENS.size())
@@ -161,9 +202,9 @@ class ExportRoundTripTest extends ImportFixture {
 
   private String exportRows(String fileName, List<Row> rows) throws IOException {
     StringWriter output = new StringWriter();
+    TableDescriptor table = TableDescriptor.newBuilder().addFamilies(family).build();
     if (fileName.endsWith(".jsonl")) {
-      JsonExportWriter writer =
-          new JsonExportWriter(output, TableDescriptor.newBuilder().addFamilies(family).build());
+      JsonExportWriter writer = new JsonExportWriter(output, table);
       for (Row row : rows) {
         writer.writeRow(row);
       }
@@ -172,7 +213,7 @@ class ExportRoundTripTest extends ImportFixture {
       CsvColumns columns = new CsvColumns();
       rows.forEach(columns::addColumns);
       CsvExportWriter writer =
-          new CsvExportWriter(output, columns, fileName.endsWith(".tsv") ? '\t' : ',');
+          new CsvExportWriter(output, table, columns, fileName.endsWith(".tsv") ? '\t' : ',');
       for (Row row : rows) {
         writer.writeRow(row);
       }
