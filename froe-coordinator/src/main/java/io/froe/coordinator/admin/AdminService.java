@@ -179,7 +179,12 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
   @Override
   public void exportBackup(GetBackupRequest request, StreamObserver<BackupManifest> observer) {
-    runQuery(observer, term -> term.backups().exportBackup(request));
+    runAsyncQuery(
+        observer,
+        term ->
+            term.log()
+                .submitOperation(() -> term.backups().exportBackup(request))
+                .thenApply(Suppliers::ofInstance));
   }
 
   @Override
@@ -285,11 +290,16 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
     runDeferredQuery(observer, term -> Suppliers.ofInstance(query.apply(term)));
   }
 
+  private <R> void runDeferredQuery(
+      StreamObserver<R> observer, Function<AdminHandlers, Supplier<R>> query) {
+    runAsyncQuery(observer, term -> term.log().submitRequest(() -> query.apply(term)));
+  }
+
   /**
    * Finishes and serializes the answer off the event thread, so that polling delays no recovery.
    */
-  private <R> void runDeferredQuery(
-      StreamObserver<R> observer, Function<AdminHandlers, Supplier<R>> query) {
+  private <R> void runAsyncQuery(
+      StreamObserver<R> observer, Function<AdminHandlers, CompletableFuture<Supplier<R>>> query) {
     answerCall(
         observer,
         term -> {
@@ -300,7 +310,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
                     "%s status queries await their answers",
                     MAX_OPEN_QUERY_COUNT));
           }
-          return term.log().submitRequest(() -> query.apply(term)).thenCompose(this::buildAnswer);
+          return query.apply(term).thenCompose(this::buildAnswer);
         });
   }
 

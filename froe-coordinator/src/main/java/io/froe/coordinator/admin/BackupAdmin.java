@@ -119,13 +119,14 @@ public final class BackupAdmin {
     return log.awaitMirror().thenApply(unused -> response);
   }
 
-  BackupManifest exportBackup(GetBackupRequest request) {
+  CompletableFuture<BackupManifest> exportBackup(GetBackupRequest request) {
     log.appendBarrier();
     SavedTable backup = BackupDecisions.resolveCompleteBackup(catalog, request.getName());
-    return BackupManifest.newBuilder()
-        .setBackup(backup)
-        .addAllRanges(catalog.getSavedTables().listRanges(backup.getTable().getId()))
-        .build();
+    return awaitMirroredBackups(
+        BackupManifest.newBuilder()
+            .setBackup(backup)
+            .addAllRanges(catalog.getSavedTables().listRanges(backup.getTable().getId()))
+            .build());
   }
 
   /**

@@ -140,6 +140,9 @@ final class BackupTest {
                 AdminServiceGrpc.getGetBackupMethod(),
                 GetBackupRequest.newBuilder().setName("b").build()),
             admin.startCall(
+                AdminServiceGrpc.getExportBackupMethod(),
+                GetBackupRequest.newBuilder().setName("b").build()),
+            admin.startCall(
                 AdminServiceGrpc.getListSavedTablesMethod(), TableQuery.getDefaultInstance()));
     simulation.runFor(Duration.ofSeconds(10));
 
