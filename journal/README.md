@@ -292,8 +292,10 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The runbook's repair let an empty JournalNode vote](bug-repaired-journalnode-votes.md)
 - [Servers with the same `node.name` were taken for one](bug-repeated-node-names.md)
 - [A second `catalog restore` with a newer copy lacked data files](bug-repeated-restore-lacks-files.md)
+- [A repeated `catalog restore` reported no loss where the first had](bug-repeated-restore-reports-no-loss.md)
 - [A replay loaded every expired token of the backlog, and the new owner ran out of memory](bug-replayed-expired-tokens.md)
 - [The internal call ReportNode was open to the admin role](bug-report-node-role.md)
+- [`catalog restore` did not keep the unreadable log of a dead server](bug-restore-drops-sealed-log.md)
 - [`catalog restore` did not keep a partly unreadable log](bug-restore-drops-unreadable-log.md)
 - [`catalog restore` lost the writes of a range that had just been assigned](bug-restore-loses-assigned-range.md)
 - [`catalog restore` lost a confirmed family and its writes, and reported no loss](bug-restore-loses-family-unlisted.md)

@@ -1,5 +1,6 @@
 package io.froe.coordinator.store;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
@@ -192,12 +193,17 @@ public final class CatalogRestorer {
   /** A log that was trimmed or retired beyond {@code catalog} proves that a flush is lost. */
   private void checkLogStarts(Catalog catalog, Set<String> problems) throws IOException {
     Map<Long, Long> firstNumbersByIncarnation = new TreeMap<>();
-    for (FileEntry entry : fileStore.listIfPresent(StorePaths.DATA_ROOT)) {
-      long incarnation = StorePaths.parseIncarnation(entry.name()).orElse(0);
-      if (incarnation >= catalog.getNextIncarnation()
-          || (catalog.getAllocatedIncarnations().contains(incarnation)
-              && !fileStore.listIfPresent(StorePaths.getDataDirectory(incarnation)).isEmpty())) {
-        firstNumbersByIncarnation.put(incarnation, LogFileNames.FIRST_FILE_NUMBER);
+    // An earlier restore has moved the data files that catalog does not know.
+    for (String root : Iterables.concat(List.of(""), listEvidenceDirectories())) {
+      for (FileEntry entry : fileStore.listIfPresent(root + StorePaths.DATA_ROOT)) {
+        long incarnation = StorePaths.parseIncarnation(entry.name()).orElse(0);
+        if (incarnation >= catalog.getNextIncarnation()
+            || (catalog.getAllocatedIncarnations().contains(incarnation)
+                && !fileStore
+                    .listIfPresent(root + StorePaths.getDataDirectory(incarnation))
+                    .isEmpty())) {
+          firstNumbersByIncarnation.put(incarnation, LogFileNames.FIRST_FILE_NUMBER);
+        }
       }
     }
     for (CatalogServer server : catalog.getServers()) {
@@ -263,14 +269,20 @@ public final class CatalogRestorer {
   /** A path names one content forever (I4), so a file of any earlier restore is the right one. */
   private Map<String, String> findMovedFiles(Set<String> missingFiles) throws IOException {
     Map<String, String> movedFilesByPath = new TreeMap<>();
-    for (FileEntry entry : fileStore.listIfPresent(StorePaths.EVIDENCE_ROOT)) {
-      if (entry.isDirectory() && !missingFiles.isEmpty()) {
-        String root = StorePaths.EVIDENCE_ROOT + "/" + entry.name();
+    if (!missingFiles.isEmpty()) {
+      for (String root : listEvidenceDirectories()) {
         Sets.intersection(listDataFiles(root), missingFiles)
             .forEach(path -> movedFilesByPath.put(path, root + path));
       }
     }
     return movedFilesByPath;
+  }
+
+  private List<String> listEvidenceDirectories() throws IOException {
+    return fileStore.listIfPresent(StorePaths.EVIDENCE_ROOT).stream()
+        .filter(FileEntry::isDirectory)
+        .map(entry -> StorePaths.EVIDENCE_ROOT + "/" + entry.name())
+        .toList();
   }
 
   /** Returns the paths without the prefix {@code root}. */

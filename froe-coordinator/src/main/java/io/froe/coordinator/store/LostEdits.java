@@ -14,6 +14,7 @@ import io.froe.runtime.filestore.StorePaths;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.wal.copy.PrefixCopy;
 import io.froe.storage.wal.read.LogReader;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -93,6 +94,9 @@ public final class LostEdits {
     try {
       LogReader.read(fileStore, extent, 0, extent.getLength(), (bytes, offset, length) -> {});
     } catch (IOException e) {
+      if (!(e instanceof FileNotFoundException)) {
+        filePaths.add(extent.getPath());
+      }
       onProblem.accept(
           "file=%s of a sealed log is unreadable, so its recovery will block: %s"
               .formatted(extent.getPath(), e.getMessage()));

@@ -460,6 +460,26 @@ final class CatalogRestoreTest {
   @Test
   void reportsTheFlushesOfAServerThatRegisteredAfterAnOutdatedCopy(@TempDir Path directory)
       throws IOException {
+    LocalMirror copy = createCopyThatLacksARetiredServer(directory);
+
+    assertThat(restoreCatalog(copy).problems())
+        .singleElement()
+        .asString()
+        .contains("incarnation=4");
+    assertThat(cluster.getHdfs().listFiles(EVIDENCE + "/data/4/")).isNotEmpty();
+  }
+
+  @Test
+  void repeatedRestoreReportsTheFlushesWhoseFilesTheFirstMoved(@TempDir Path directory)
+      throws IOException {
+    LocalMirror copy = createCopyThatLacksARetiredServer(directory);
+    List<String> problems = runRestore("/lost+found/1", copy).problems();
+
+    assertThat(runRestore("/lost+found/2", copy).problems()).isNotEmpty().isEqualTo(problems);
+  }
+
+  /** The copy has incarnation 4 as allocated. Stops the nodes and deletes the mirror. */
+  private LocalMirror createCopyThatLacksARetiredServer(Path directory) throws IOException {
     table.flushRanges("");
     // No trim of another log reveals that the copy is outdated.
     cluster
@@ -486,12 +506,7 @@ final class CatalogRestoreTest {
     simulation.runFor(Duration.ofSeconds(20));
     stopNodes();
     store.delete("/mirror");
-
-    assertThat(restoreCatalog(copy).problems())
-        .singleElement()
-        .asString()
-        .contains("incarnation=4");
-    assertThat(cluster.getHdfs().listFiles(EVIDENCE + "/data/4/")).isNotEmpty();
+    return copy;
   }
 
   @Test
@@ -619,6 +634,57 @@ final class CatalogRestoreTest {
 
     assertThat(cluster.getHdfs().listFiles("/logs/" + owner + "-sealed/")).isEmpty();
     assertThat(cluster.getHdfs().listFiles("/lost+found/logs/" + owner + "-sealed/")).isNotEmpty();
+  }
+
+  @Test
+  void keepsTheSealedLogOfADeadServerThatTheRestoreCouldNotRead() throws IOException {
+    String directory = stopNodesDuringRecovery();
+    cluster
+        .getHdfs()
+        .addFaultInjector(
+            (process, operation, path) ->
+                process.getName().startsWith("tool") && path.startsWith(directory + "/0")
+                    ? FileFault.FAIL_BEFORE
+                    : null);
+
+    assertThat(restoreCatalog().problems())
+        .anyMatch(problem -> problem.contains("of a sealed log is unreadable"));
+    table.verifyRows();
+    table.flushRanges("");
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.getHdfs().listFiles(directory + "/")).isEmpty();
+    assertThat(cluster.getHdfs().listFiles("/lost+found" + directory + "/")).isNotEmpty();
+  }
+
+  @Test
+  void reportsASealedLogThatIsMissing() throws IOException {
+    String directory = stopNodesDuringRecovery();
+    store.delete(directory);
+
+    assertThat(runRestore(EVIDENCE).problems())
+        .anyMatch(problem -> problem.contains("of a sealed log is unreadable"));
+    assertThat(store.exists(directory)).isFalse();
+    assertThat(store.exists(EVIDENCE + directory)).isFalse();
+  }
+
+  /** Returns the directory of a log that the mirror has as sealed, but not as retired. */
+  private String stopNodesDuringRecovery() {
+    String owner = table.findOwner("a");
+    String directory = StorePaths.getSealedLogDirectory(cluster.getAdmin().findIncarnation(owner));
+    Cancellable flushFault =
+        cluster
+            .getHdfs()
+            .addFaultInjector(
+                (process, operation, path) ->
+                    operation == FileOperation.CREATE_FILE && path.startsWith("/data/")
+                        ? FileFault.FAIL_BEFORE
+                        : null);
+    cluster.getProcess(owner).crash();
+    simulation.runFor(Duration.ofSeconds(5));
+    stopNodes();
+    flushFault.cancel();
+    return directory;
   }
 
   @ParameterizedTest
