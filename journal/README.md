@@ -126,6 +126,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A client that is partitioned from one server cannot use its ranges](bug-client-partition-blocks-ranges.md)
 - [A CSV export that has lost whole lines imports as complete](bug-csv-export-lacks-row-count.md)
 - [A write of the Bigtable API can appear after a read that followed its call](bug-delayed-write-follows-read.md)
+- [`backup export --verify` replaced a good export after a restore of the catalog](bug-export-replaced-by-retaken-backup.md)
 - [Five unrelated kills during one range's recovery closed it for 5 minutes](bug-five-kills-isolate-range.md)
 - [After a power loss and two lost disks, a recovery waited for an operator](bug-k29-lone-rebooted-replica.md)
 - [The numbered retry of a very large batch is partly refused as overload](bug-large-retry-refused.md)

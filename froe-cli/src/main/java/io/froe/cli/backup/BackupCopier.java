@@ -70,8 +70,10 @@ final class BackupCopier {
     String manifestName = getManifestName(backupId);
     BackupManifest previous = findIntactManifest(backupId, verifiesCopies);
     if (previous != null) {
+      // A catalog from an outdated copy completes a backup again, with later data and end_micros.
       checkArgument(
-          previous.getBackup().getStartMicros() == backup.getBackup().getStartMicros(),
+          previous.getBackup().getStartMicros() == backup.getBackup().getStartMicros()
+              && previous.getBackup().getEndMicros() == backup.getBackup().getEndMicros(),
           "%s belongs to another backup of that name",
           directory.describeFile(manifestName));
     }

@@ -1,6 +1,7 @@
 package io.froe.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.froe.protocol.BackupManifest;
 import io.froe.runtime.Settings;
@@ -111,6 +112,18 @@ final class BackupCopierTest {
 
     copier.exportBackup(backup.build(), "monday", /* verifiesCopies= */ false);
 
+    assertThat(copier.readManifest("monday")).isEqualTo(originalManifest);
+  }
+
+  @Test
+  void keepsTheManifestOfABackupThatARestoredCatalogCompletedAgain() throws IOException {
+    BackupManifest originalManifest = copier.readManifest("monday");
+    backup.getRangesBuilder(0).clearFiles();
+    backup.getBackupBuilder().setEndMicros(1);
+
+    assertThatThrownBy(
+            () -> copier.exportBackup(backup.build(), "monday", /* verifiesCopies= */ true))
+        .hasMessageContaining("belongs to another backup of that name");
     assertThat(copier.readManifest("monday")).isEqualTo(originalManifest);
   }
 
