@@ -122,7 +122,7 @@ final class ActivePeerProbe implements AutoCloseable {
     try {
       if (nameNode.isStandbyState()) {
         cutOffSampleCount = isPeerCutOff() ? cutOffSampleCount + 1 : 0;
-        hangTimer.restartTimer();
+        hangTimer.recordResponse();
         return cutOffSampleCount < REQUIRED_SAMPLE_COUNT
             ? Optional.empty()
             : Optional.of("it gets no heartbeats from the DataNodes that reach this one");
@@ -189,6 +189,7 @@ final class ActivePeerProbe implements AutoCloseable {
     private final Stopwatch sinceProgress;
     private final Duration timeout;
     private long lastTransactionId;
+    private int successiveResponseCount;
 
     HangTimer(Ticker ticker, Duration timeout) {
       this.timeout = timeout;
@@ -197,11 +198,20 @@ final class ActivePeerProbe implements AutoCloseable {
 
     void restartTimer() {
       sinceProgress.reset().start();
+      successiveResponseCount = 0;
     }
 
-    /** Returns whether a probe's timeout means a hang, and not a lost response. */
+    void recordResponse() {
+      sinceProgress.reset().start();
+      successiveResponseCount = Math.min(successiveResponseCount + 1, REQUIRED_SAMPLE_COUNT);
+    }
+
+    /**
+     * Returns whether a probe's timeout means a hang, and not a lost response. A peer that stops
+     * answering over a link that has worked may not answer its clients either, despite progress.
+     */
     boolean confirmsHang(boolean wasPeerActive, boolean hasProgress, long transactionId) {
-      if (hasProgress) {
+      if (hasProgress && successiveResponseCount < REQUIRED_SAMPLE_COUNT) {
         restartTimer();
         return false;
       }

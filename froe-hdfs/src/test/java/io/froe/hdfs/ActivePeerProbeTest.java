@@ -45,6 +45,21 @@ class ActivePeerProbeTest {
     assertThat(timer.confirmsHang(/* wasPeerActive= */ true, /* hasProgress= */ false, 0)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void reportsAHangDespiteHeartbeatsOnlyAfterSuccessiveResponses(int responseCount) {
+    ActivePeerProbe.HangTimer timer =
+        new ActivePeerProbe.HangTimer(Ticker.systemTicker(), Duration.ofDays(1));
+    for (int index = 0; index < responseCount; index++) {
+      timer.recordResponse();
+    }
+
+    for (int probeIndex = 0; probeIndex < 2; probeIndex++) {
+      assertThat(timer.confirmsHang(/* wasPeerActive= */ true, /* hasProgress= */ true, 0))
+          .isEqualTo(responseCount == 6);
+    }
+  }
+
   @Test
   void prefersAtMostOneOfTwoNameNodes() {
     assertThat(HeartbeatComparison.isMoreReachable(3, 2)).isTrue();
