@@ -8,8 +8,10 @@
 
 The hazard was known: renames, directories and closes were confirmed by a second write, and `addBlock` by the NameNode. A lost creation had been assumed to fail its stream.
 
-**Fix.** `ConfirmingRpcServer` withholds the result of a retried write until a later edit is synced, with one NameNode too. That now also covers creations, deletions, renames and extended attributes, which hold the disk counters and the logs' pipelines.
+**Fix.** `ConfirmingRpcServer` withholds the result of every creation, new block and extended attribute until a later edit is synced, with one NameNode too. The attributes hold the disk counters and the logs' pipelines.
 
-**Test.** `HdfsMetadataFaultsIT.answersNoRetryBeforeItsEditIsSynced`.
+The first version did so only for a call that was numbered as a retry. The independent check noticed that a retry can overtake its first attempt, whose response from memory the client then accepts.
 
-**Cost.** Reasoned: one more edit for each retried write. It waits while the journal stalls, as its first attempt does.
+**Test.** `HdfsMetadataFaultsIT.answersNoRetryBeforeItsEditIsSynced`, in both orders.
+
+**Cost.** Reasoned: one more edit for each such write, and at most one more sync of the journal.

@@ -36,15 +36,14 @@ import org.apache.hadoop.hdfs.server.protocol.StorageBlockReport;
 import org.apache.hadoop.hdfs.server.protocol.StorageReport;
 import org.apache.hadoop.hdfs.server.protocol.VolumeFailureSummary;
 import org.apache.hadoop.io.EnumSetWritable;
-import org.apache.hadoop.ipc.Server;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
 import org.apache.hadoop.util.functional.InvocationRaisingIOE;
 
 /**
  * Sends each response that decides something through a {@link JournalBarrier}, because a NameNode
  * learns of its replacement only from a failed write. These are deletions of replicas, listings,
- * the state of open files, every "not found" or "already exists", and the results of retried
- * writes.
+ * the state of open files, every "not found" or "already exists", and the writes that HDFS may
+ * answer from memory.
  *
  * <p>Two frequent responses need no edit: that a path exists, and the blocks of a closed file.
  * Thread-safe.
@@ -95,7 +94,7 @@ final class ConfirmingRpcServer extends NameNodeRpcServer {
       throws IOException {
     LocatedBlock block =
         super.addBlock(path, clientName, previousBlock, excludedNodes, fileId, favoredNodes, flags);
-    confirmRetry();
+    barrier.confirmResponse();
     return block;
   }
 
@@ -164,7 +163,7 @@ final class ConfirmingRpcServer extends NameNodeRpcServer {
   /** HDFS logs no edit for a missing path, or for a retry. */
   @Override
   public boolean delete(String path, boolean isRecursive) throws IOException {
-    return confirmWrite(() -> super.delete(path, isRecursive), result -> true);
+    return confirmCall(() -> super.delete(path, isRecursive), result -> true);
   }
 
   /** A successor would give the inode ID of an unsynced creation to another file. */
@@ -193,8 +192,7 @@ final class ConfirmingRpcServer extends NameNodeRpcServer {
                 blockSize,
                 cryptoVersions,
                 erasureCodingPolicy,
-                storagePolicy),
-        result -> false);
+                storagePolicy));
   }
 
   @Override
@@ -211,12 +209,16 @@ final class ConfirmingRpcServer extends NameNodeRpcServer {
   @Override
   public void setXAttr(String path, XAttr attribute, EnumSet<XAttrSetFlag> flags)
       throws IOException {
-    confirmRefusal(() -> super.setXAttr(path, attribute, flags));
+    confirmWrite(
+        () -> {
+          super.setXAttr(path, attribute, flags);
+          return true;
+        });
   }
 
-  /** Runs a write that logs its own edit if its first attempt succeeds. */
+  /** Runs a write that logs its own edit if it succeeds, or that its caller confirms. */
   private void confirmRefusal(InvocationRaisingIOE write) throws IOException {
-    confirmWrite(
+    confirmCall(
         () -> {
           write.apply();
           return true;
@@ -224,18 +226,14 @@ final class ConfirmingRpcServer extends NameNodeRpcServer {
         result -> false);
   }
 
-  private <T> T confirmWrite(CallableRaisingIOE<T> write, Predicate<T> needsConfirmation)
-      throws IOException {
-    T result = confirmCall(write, needsConfirmation);
-    confirmRetry();
+  /**
+   * HDFS answers the later of two attempts from memory, before the edit is synced. That can be the
+   * first attempt, whose response the client takes for that of its retry.
+   */
+  private <T> T confirmWrite(CallableRaisingIOE<T> write) throws IOException {
+    T result = confirmCall(write, unused -> false);
+    barrier.confirmResponse();
     return result;
-  }
-
-  /** HDFS answers a retry from memory, before the first attempt's edit is synced. */
-  private void confirmRetry() throws IOException {
-    if (Server.getCallRetryCount() > 0) {
-      barrier.confirmResponse();
-    }
   }
 
   private <T> T confirmCall(CallableRaisingIOE<T> call, Predicate<T> needsConfirmation)
