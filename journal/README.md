@@ -126,7 +126,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A client that is partitioned from one server cannot use its ranges](bug-client-partition-blocks-ranges.md)
 - [A CSV export that has lost whole lines imports as complete](bug-csv-export-lacks-row-count.md)
 - [A write of the Bigtable API can appear after a read that followed its call](bug-delayed-write-follows-read.md)
-- [`backup export --verify` replaced a good export after a restore of the catalog](bug-export-replaced-by-retaken-backup.md)
 - [Five unrelated kills during one range's recovery closed it for 5 minutes](bug-five-kills-isolate-range.md)
 - [After a power loss and two lost disks, a recovery waited for an operator](bug-k29-lone-rebooted-replica.md)
 - [The numbered retry of a very large batch is partly refused as overload](bug-large-retry-refused.md)
@@ -187,6 +186,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Corrupt replicas were not replaced on three or four DataNodes](bug-corrupt-replicas-stay.md)
 - [The retry of a write with many cells blocked its row, or failed with `FAILED_PRECONDITION`](bug-costly-retry-blocks-row.md)
 - [A cluster whose directory was moved while it ran never served again](bug-counter-advances-off-its-disk.md)
+- [A CSV export and import changed an aggregate whose bytes spell a number](bug-csv-export-aggregate-text.md)
 - [A large deferred batch failed unrelated writes](bug-deferred-batch-fails-other-writes.md)
 - [A time-range delete removed other cells from a pending backup](bug-delete-expires-backup-cells.md)
 - [Deleted tables exceeded `backup.max-entries`, and then blocked every backup](bug-deleted-tables-exceed-max-entries.md)
@@ -207,6 +207,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A finished export was empty after a power loss](bug-export-not-synced.md)
 - [Overlapping exports published a corrupt file](bug-export-overlap-corrupts-file.md)
 - [`backup export` archived another cluster's file](bug-export-reads-other-cluster.md)
+- [`backup export --verify` replaced a good export after a restore of the catalog](bug-export-replaced-by-retaken-backup.md)
 - [An export replaced a symbolic link whose target did not exist](bug-export-replaces-dangling-link.md)
 - [`export` erased a file that it should append to, and widened a file's mode](bug-export-replaces-destination.md)
 - [Stored text reached the terminal as control sequences](bug-export-text-not-inert.md)
@@ -226,7 +227,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The import summary miscounted the cells that a max-versions rule hides](bug-import-collected-count-wrong.md)
 - [`import` dropped a first row, as a header or as units](bug-import-drops-first-row.md)
 - [A quoted 8-digit number in `cells` was stored in an aggregate as its bytes](bug-import-json-aggregate-text.md)
-- [A CSV export and import changed an aggregate whose bytes spell a number](bug-csv-export-aggregate-text.md)
 - [`import` refused a Windows file without a final newline](bug-import-refuses-notepad-csv.md)
 - [`import` wrote unchecked lines of a file that changed](bug-import-rereads-changed-file.md)
 - [A column of lists or composite keys was taken for the columns of a CSV file](bug-import-splits-list-column.md)
@@ -337,6 +337,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A coordinator that could create no file kept the election](bug-stalled-coordinator-keeps-election.md)
 - [A stalled disk under a NameNode on a host of its own stopped HDFS](bug-stalled-local-edit-log.md)
 - [Stalled reads of many keys kept the whole request budget](bug-stalled-multi-gets.md)
+- [A standby NameNode applied edits that were never committed](bug-standby-applies-uncommitted-edits.md)
 - [A stock HDFS was a documented deployment, and could lose writes and miss the heal limit](bug-stock-hdfs.md)
 - [The JournalNodes refused the journal of a stock HDFS](bug-stock-journal-id-refused.md)
 - [`froe stress` and the fault `extreme-requests` could not start their clients](bug-stress-lacks-class-path.md)

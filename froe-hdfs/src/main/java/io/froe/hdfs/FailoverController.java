@@ -109,9 +109,10 @@ final class FailoverController {
         // A reader of a segment then tries the next JournalNode.
         .put("dfs.qjournal.http.open.timeout.ms", "2000")
         .put("dfs.ha.zkfc.nn.http.timeout.ms", "0")
-        // The standby follows the open segment, so that a failover has few edits to load.
-        .put("dfs.ha.tail-edits.in-progress", "true")
-        .put("dfs.ha.tail-edits.period", "200ms")
+        // A JournalNode that has missed a failover serves uncommitted edits of its open segment.
+        .put("dfs.ha.tail-edits.in-progress", "false")
+        // The standby loads each finalized segment soon, so that a failover loads only the last.
+        .put("dfs.ha.tail-edits.period", "1s")
         .buildOrThrow();
   }
 

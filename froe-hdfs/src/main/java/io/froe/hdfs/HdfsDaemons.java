@@ -275,7 +275,6 @@ public final class HdfsDaemons {
     setDefault("dfs.journalnode.edits.dir", directory.resolve("journal").toString());
     setDefault("dfs.journalnode.rpc-address", formatAddress(0));
     setDefault("dfs.journalnode.http-address", formatAddress(RuntimeSettings.HTTP_PORT_OFFSET));
-    setDefault("dfs.ha.tail-edits.in-progress", "true");
     if (nameNodes.size() > 1) {
       // The other JournalNodes supply the segments that this one missed.
       setDefault(

@@ -64,6 +64,7 @@ import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.qjournal.protocolPB.QJournalProtocolPB;
 import org.apache.hadoop.hdfs.qjournal.protocolPB.QJournalProtocolTranslatorPB;
 import org.apache.hadoop.hdfs.server.namenode.ha.proto.HAZKInfoProtos.ActiveNodeInfo;
+import org.apache.hadoop.hdfs.server.protocol.NamenodeProtocol;
 import org.apache.hadoop.io.EnumSetWritable;
 import org.apache.hadoop.ipc.Client;
 import org.apache.hadoop.ipc.ProtobufRpcEngine2;
@@ -172,8 +173,9 @@ class HdfsMetadataFaultsIT {
   }
 
   /** A successor would give the inode ID of an unsynced creation to another file. */
-  @Test
-  void answersNoRetryBeforeItsEditIsSynced() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1}) // With 0, the retry has overtaken the first attempt.
+  void answersNoRetryBeforeItsEditIsSynced(int lateRetryCount) throws Exception {
     awaitFullJournalQuorum();
     hdfs.store.createDirectories("/retried");
     String directory = hdfs.settings.get(HdfsSettings.ROOT) + "/retried";
@@ -197,8 +199,9 @@ class HdfsMetadataFaultsIT {
                     directory,
                     XAttrHelper.buildXAttr("user.test", new byte[1]),
                     EnumSet.of(XAttrSetFlag.CREATE)));
-    ClientProtocol firstProxy = connectToNameNode(active, Duration.ofMillis(500));
-    ClientProtocol retryProxy = connectToNameNode(active, TIMEOUT);
+    ClientProtocol firstProxy =
+        connectToNameNode(active, ClientProtocol.class, Duration.ofMillis(500));
+    ClientProtocol retryProxy = connectToNameNode(active, ClientProtocol.class, TIMEOUT);
     List<Future<Boolean>> retries = new ArrayList<>();
     for (Node node : journalNodes) {
       hdfs.cluster.pauseNode(node.name());
@@ -206,13 +209,13 @@ class HdfsMetadataFaultsIT {
     try {
       for (ConsumerRaisingIOE<ClientProtocol> write : writes) {
         int callId = Client.nextCallId();
-        Client.setCallIdAndRetryCount(callId, 0, null);
+        Client.setCallIdAndRetryCount(callId, 1 - lateRetryCount, null);
         assertThat(catchThrowable(() -> write.accept(firstProxy)))
             .isInstanceOf(SocketTimeoutException.class);
         retries.add(
             startCall(
                 () -> {
-                  Client.setCallIdAndRetryCount(callId, 1, null);
+                  Client.setCallIdAndRetryCount(callId, lateRetryCount, null);
                   write.accept(retryProxy);
                   return true;
                 }));
@@ -230,6 +233,26 @@ class HdfsMetadataFaultsIT {
     RPC.stopProxy(firstProxy);
     RPC.stopProxy(retryProxy);
     hdfs.store.delete("/retried");
+  }
+
+  /** A JournalNode that has missed a failover has other edits there, with the same IDs. */
+  @Test
+  void standbyAppliesNoEditOfAnOpenSegment() throws Exception {
+    awaitFullJournalQuorum();
+    Node active = hdfs.cluster.findActiveNameNode().orElseThrow();
+    List<Node> nameNodes = hdfs.cluster.getNodes(Role.NAMENODE);
+    Node standby = nameNodes.get(1 - nameNodes.indexOf(active));
+    awaitStandbyController(standby);
+    hdfs.store.createDirectories("/open-segment");
+    Thread.sleep(2000);
+
+    NamenodeProtocol proxy = connectToNameNode(standby, NamenodeProtocol.class, TIMEOUT);
+    long appliedId = proxy.getTransactionID();
+    RPC.stopProxy(proxy);
+
+    awaitFullJournalQuorum();
+    String segment = findOpenSegment(journalNodes.get(0)).orElseThrow();
+    assertThat(appliedId).isLessThan(Long.parseLong(segment.replace("edits_inprogress_", "")));
   }
 
   @ParameterizedTest
@@ -812,14 +835,14 @@ class HdfsMetadataFaultsIT {
   }
 
   /** Returns a proxy that neither retries nor fails over. */
-  private static ClientProtocol connectToNameNode(Node nameNode, Duration callTimeout)
+  private static <T> T connectToNameNode(Node nameNode, Class<T> protocol, Duration callTimeout)
       throws IOException {
     Configuration configuration = new Configuration();
     configuration.setLong("ipc.client.rpc-timeout.ms", callTimeout.toMillis());
     return NameNodeProxies.createNonHAProxy(
             configuration,
             NetUtils.createSocketAddr(nameNode.getEndpoint()),
-            ClientProtocol.class,
+            protocol,
             UserGroupInformation.getLoginUser(),
             /* withRetries= */ false)
         .getProxy();
