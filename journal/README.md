@@ -216,6 +216,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [One failed volume kept a DataNode with several from starting](bug-failed-volume-stops-datanode.md)
 - [A node warned that ZooKeeper had granted `sessionTimeout=0ms`](bug-false-session-timeout-warning.md)
 - [One truncated, finalized replica overruled two intact ones](bug-finalized-replica-truncated.md)
+- [A write whose token was forgotten was repeated until its deadline](bug-forgotten-token-retried.md)
 - [When HDFS was full, nothing could be deleted](bug-full-store-blocks-deletions.md)
 - [One call of Google's Java, HBase or Node client counted twice, or restored a deleted value](bug-google-retry-applies-twice.md)
 - [An HA cluster never served again after a NameNode's port had changed](bug-ha-cluster-changed-options.md)

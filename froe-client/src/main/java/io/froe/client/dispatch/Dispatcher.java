@@ -432,7 +432,9 @@ public final class Dispatcher implements AutoCloseable {
           && (operation.resolveUnknownAttempts(rejection.getRefusingSchemaVersion())
               || operation.hasRowSequence())) {
         operation.fail(rejection.getCode(), rejection.getMessage());
-      } else if (operation.hasUnknownAttempt() && !operation.canResend()) {
+      } else if (operation.hasUnknownAttempt()
+          && (!operation.canResend() || rejection.getMinTokenTimeMillis() > 0)) {
+        // The write would keep its token, which an owner that has forgotten it never accepts.
         operation.fail(Code.UNKNOWN_VALUE, rejection.getMessage());
       } else {
         operation.setDelayCause(rejection.getMessage());

@@ -66,6 +66,30 @@ final class TokenHorizonTest {
     }
   }
 
+  @Test
+  void reportsAnUnknownOutcomeAsSoonAsTheOwnerHasForgottenTheToken() throws IOException {
+    try (ApiCluster cluster = new ApiCluster(Map.of("token.memory-fraction", "0.001"))) {
+      FroeClient client = createClient(cluster, cluster.simulation.createProcess("client"));
+      cluster.simulation.await(client.readModifyWriteRow(createAppend("h")));
+      ReadModifyWriteRowRequest.Builder append = createAppend("i").toBuilder();
+      append.getRulesBuilder(0).setAppendValue(ByteString.copyFrom(new byte[200_000]));
+      cluster.network.blockLink("server-1", "client");
+      CompletableFuture<?> write = client.readModifyWriteRow(append.build());
+      cluster.simulation.runFor(Duration.ofSeconds(40));
+      assertThat(cluster.simulation.getProbeCount("token.expire-idle-clients")).isPositive();
+      assertThat(write).isNotDone();
+
+      cluster.network.healAllLinks();
+      cluster.simulation.runFor(Duration.ofSeconds(15));
+
+      assertThat(write)
+          .failsWithin(Duration.ZERO)
+          .withThrowableThat()
+          .havingCause()
+          .withMessageContainingAll("may have been applied", "status=EXPIRED");
+    }
+  }
+
   private static FroeClient createClient(ApiCluster cluster, SimulatedProcess process) {
     return FroeClient.create(
         process,
