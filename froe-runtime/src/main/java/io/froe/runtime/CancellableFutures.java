@@ -14,7 +14,7 @@ public final class CancellableFutures {
   /**
    * Creates a future whose cancellation runs {@code cancelAction} first, so that the work has
    * stopped when a dependent stage or a waiting thread continues. No other result is accepted from
-   * then on.
+   * then on. Every {@code cancel} runs {@code cancelAction}, also a re-entrant or concurrent one.
    */
   public static <T extends @Nullable Object> CompletableFuture<T> createFuture(
       Runnable cancelAction) {
@@ -24,8 +24,12 @@ public final class CancellableFutures {
       @Override
       public boolean cancel(boolean mayInterruptIfRunning) {
         isCancelling = true;
-        cancelAction.run();
-        return super.cancel(mayInterruptIfRunning);
+        try {
+          cancelAction.run();
+        } finally {
+          super.cancel(mayInterruptIfRunning);
+        }
+        return isCancelled();
       }
 
       @Override

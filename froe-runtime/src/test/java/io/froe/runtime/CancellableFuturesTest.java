@@ -1,6 +1,7 @@
 package io.froe.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,19 @@ final class CancellableFuturesTest {
 
     assertThat(result).isCancelled();
     assertThat(wasSourceCancelled).isCompletedWithValue(true);
+  }
+
+  @Test
+  void cancelsTheFutureIfTheCancelActionThrows() {
+    CompletableFuture<String> future =
+        CancellableFutures.createFuture(
+            () -> {
+              throw new IllegalStateException("cancelAction failed");
+            });
+
+    assertThatIllegalStateException().isThrownBy(() -> future.cancel(false));
+
+    assertThat(future).isCancelled();
   }
 
   @Test

@@ -62,7 +62,8 @@ final class AttemptValidities {
       }
       int timeoutMillis = startAttempt(entry, nowNanos);
       // Checked last, because the lease says nothing about a call that is cancelled by now.
-      validity.addTimeoutsMillis(entry.isCompleted() ? 0 : timeoutMillis);
+      boolean hasEnded = entry.isCompleted() || entry.getCall().isCancelled;
+      validity.addTimeoutsMillis(hasEnded ? 0 : timeoutMillis);
     }
     return validity.build();
   }

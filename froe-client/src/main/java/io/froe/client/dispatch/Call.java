@@ -24,6 +24,7 @@ abstract class Call {
   /** Whether the caller needs the memory that it retains for this read. Set before the start. */
   BooleanSupplier isCallerMemoryLow = () -> false;
 
+  /** Set before the operations are aborted. No attempt of a write is valid if it starts later. */
   volatile boolean isCancelled;
 
   // The links of DeadlineTracker's list, guarded by its lock.
@@ -51,8 +52,12 @@ abstract class Call {
   final <T> CompletableFuture<T> createFuture() {
     return CancellableFutures.createFuture(
         () -> {
-          isCancelled = true;
-          abortOperations("the call was cancelled");
+          // abortOperations runs the caller's listener, which may cancel again for each entry.
+          // Concurrent cancellations may both abort, which is harmless.
+          if (!isCancelled) {
+            isCancelled = true;
+            abortOperations("the call was cancelled");
+          }
         });
   }
 }

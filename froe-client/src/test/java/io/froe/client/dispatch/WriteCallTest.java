@@ -1,0 +1,72 @@
+package io.froe.client.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.rpc.Status;
+import io.froe.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+final class WriteCallTest {
+  private static final long TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private final Simulation simulation = new Simulation(1);
+  private final List<Integer> endedIndexes = new ArrayList<>();
+  private final CompletableFuture<WriteCall> createdCall = new CompletableFuture<>();
+
+  @AfterEach
+  void closeSimulation() {
+    simulation.close();
+  }
+
+  @Test
+  void endsEachEntryOnceIfTheListenerCancelsForEveryStatus() {
+    int entryCount = 20_000;
+    WriteCall call = createCall(entryCount);
+
+    assertThat(call.completion.cancel(false)).isTrue();
+
+    assertThat(call.completion).isCancelled();
+    assertThat(endedIndexes).hasSize(entryCount).doesNotHaveDuplicates();
+  }
+
+  /** The listener's cancellation runs the stage while the first one has entries left to abort. */
+  @Test
+  void startsNoValidAttemptOnceADependentStageRuns() {
+    WriteCall call = createCall(3);
+    List<WriteCall.Entry> entries = call.listPendingEntries();
+    AttemptValidities validities = new AttemptValidities(/* ownerIncarnation= */ 1, TIMEOUT_NANOS);
+    assertThat(validities.startBatch(entries, 0).getTimeoutsMillisList()).doesNotContain(0);
+    CompletableFuture<List<Integer>> timeoutsMillis =
+        call.completion.handle(
+            (value, failure) -> validities.startBatch(entries, 0).getTimeoutsMillisList());
+
+    call.completion.cancel(false);
+
+    assertThat(timeoutsMillis).isCompletedWithValue(List.of(0, 0, 0));
+  }
+
+  private void recordStatusAndCancel(int index, Status status) {
+    endedIndexes.add(index);
+    createdCall.join().completion.cancel(false);
+  }
+
+  private WriteCall createCall(int entryCount) {
+    createdCall.complete(
+        new WriteCall(
+            new DeadlineTracker(simulation.createProcess("client")),
+            "t",
+            Collections.nCopies(entryCount, MutateRowsRequest.Entry.getDefaultInstance()),
+            /* deadlineNanos= */ TIMEOUT_NANOS,
+            /* callerLease= */ null,
+            /* isCoalesced= */ true,
+            this::recordStatusAndCancel));
+    return createdCall.join();
+  }
+}
