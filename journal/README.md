@@ -316,6 +316,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A rolled-back DataNode at the address of another reported that node's replicas as lost](bug-rolled-back-datanode-at-other-address.md)
 - [The root indexes and key samples of files with long keys had no limit](bug-root-indexes-exceed-heap.md)
 - [Valid tables together exceeded the size of the routes message](bug-route-limit.md)
+- [`readRow` sampled too few large rows](bug-read-row-lacks-sample-seed.md)
 - [A row sample selected too few costly rows](bug-row-sample-drawn-twice.md)
 - [Reads of a family with many changes of its max-age rule stayed on the network threads](bug-rule-history-steps-uncounted.md)
 - [Overlong keys of reads got INTERNAL, and were retained until the heap was exhausted](bug-sampled-read-keys-heap.md)

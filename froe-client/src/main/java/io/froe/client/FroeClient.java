@@ -202,7 +202,10 @@ public final class FroeClient implements AutoCloseable {
   /** Returns the cells that pass {@code filter}, or an empty result if there are none. */
   public CompletableFuture<Optional<Row>> readRow(
       String tableName, ByteString rowKey, RowFilter filter) {
-    return readRow(tableName, rowKey, ScanRequest.newBuilder().setFilter(filter));
+    return readRow(
+        tableName,
+        rowKey,
+        ScanRequest.newBuilder().setFilter(filter).setSampleSeed(dispatcher.drawSampleSeed()));
   }
 
   private CompletableFuture<Optional<Row>> readRow(

@@ -133,7 +133,7 @@ public final class Dispatcher implements AutoCloseable {
     return call.completion;
   }
 
-  /** Returns a {@code sample_seed} for the pages of one scan. */
+  /** Returns a {@code sample_seed} for all attempts and pages of one read. */
   public long drawSampleSeed() {
     return environment.nextRandomLong();
   }

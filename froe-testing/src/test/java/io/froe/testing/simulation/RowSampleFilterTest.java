@@ -7,6 +7,7 @@ import com.google.bigtable.v2.RowFilter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import java.io.IOException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,6 +44,27 @@ final class RowSampleFilterTest {
                             .getClient()
                             .readRow(table.getName(), key, filter)
                             .thenApply(row -> row.isPresent() ? 1 : 0));
+      }
+
+      // The mean is 200, and the standard deviation 10.
+      assertThat(selectedCount).isBetween(170, 230);
+    }
+  }
+
+  /** A selected row over 1 MiB is requested again on the connection for large rows. */
+  @Test
+  void selectsALargeRowWithTheRequestedProbability() throws IOException {
+    RowFilter filter = RowFilter.newBuilder().setRowSampleFilter(0.5).build();
+    ByteString key = ByteString.copyFromUtf8("row");
+    try (SimulatedCluster cluster =
+        SimulatedCluster.createBuilder(1).putSetting("server.memory", "1GB").startCluster()) {
+      SimulatedTable table = cluster.createTable();
+      table.putRow("row", "x".repeat(1_200_000));
+
+      int selectedCount = 0;
+      for (int index = 0; index < 400; index++) {
+        var read = cluster.getClient().readRow(table.getName(), key, filter);
+        selectedCount += cluster.getSimulation().await(read).isPresent() ? 1 : 0;
       }
 
       // The mean is 200, and the standard deviation 10.
