@@ -1,6 +1,6 @@
 # `catalog restore` did not keep the unreadable log of a dead server
 
-**Found by.** The independent check of [an earlier fix](bug-restore-drops-unreadable-log.md), by reading; the simulation shows it.
+**Found by.** The independent check of [an earlier fix](bug-restore-drops-unreadable-log.md), on real processes.
 
 **Symptom.** The restore reported a file of a sealed log as unreadable, but the log never reached `lost+found`. The cluster deleted it after its recovery.
 
