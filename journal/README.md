@@ -162,6 +162,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A finalized replica that lacked its last byte dropped an acknowledged batch](bug-block-file-lacks-last-byte.md)
 - [A cancelled batch replaced a write that followed the cancellation](bug-cancellation-precedes-abort.md)
 - [A batch whose listener cancelled it never completed](bug-reentrant-cancellation.md)
+- [A cancelled `callServer` erased a later write](bug-ping-ack-precedes-reset.md)
 - [A cancelled DropRowRange deleted rows after a recovery](bug-cancelled-drop-row-range.md)
 - [A cancelled SampleRowKeys kept its requests to the ranges](bug-cancelled-sample-row-keys.md)
 - [Cancelled reads of `froe-client` delayed or failed later ones](bug-cancelled-scanner-calls-stay-queued.md)

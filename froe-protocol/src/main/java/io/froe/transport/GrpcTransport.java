@@ -268,7 +268,9 @@ public final class GrpcTransport implements Transport, AutoCloseable {
     HostAndPort address = HostAndPort.fromString(key.endpoint);
     NettyChannelBuilder builder =
         NettyChannelBuilder.forAddress(
-                address.getHost(), address.getPort(), credentials.createChannelCredentials())
+                address.getHost(),
+                address.getPort(),
+                WriteQueueDrainer.wrapCredentials(credentials.createChannelCredentials()))
             .intercept(credentials.createClientInterceptors())
             .directExecutor()
             .disableRetry()
