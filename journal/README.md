@@ -163,6 +163,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A cancelled batch replaced a write that followed the cancellation](bug-cancellation-precedes-abort.md)
 - [A batch whose listener cancelled it never completed](bug-reentrant-cancellation.md)
 - [A cancelled `callServer` erased a later write](bug-ping-ack-precedes-reset.md)
+- [A cancelled write of Google's Java client can erase a later write (open)](bug-google-java-cancel-follows-ping.md)
 - [A cancelled DropRowRange deleted rows after a recovery](bug-cancelled-drop-row-range.md)
 - [A cancelled SampleRowKeys kept its requests to the ranges](bug-cancelled-sample-row-keys.md)
 - [Cancelled reads of `froe-client` delayed or failed later ones](bug-cancelled-scanner-calls-stay-queued.md)

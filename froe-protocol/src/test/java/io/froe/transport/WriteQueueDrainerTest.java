@@ -8,8 +8,11 @@ import io.froe.protocol.DirectServiceGrpc;
 import io.froe.protocol.RangeRequest;
 import io.froe.runtime.Settings;
 import io.grpc.CallOptions;
+import io.grpc.Channel;
 import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2CodecUtil;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Flags;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2FrameTypes;
@@ -21,22 +24,56 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class WriteQueueDrainerTest {
   private static final int TIMEOUT_MILLIS = 30_000;
 
   private record FrameHeader(byte type, int streamId) {}
 
-  /** The headers and the ping arrive together, so the connection's thread runs no task between. */
   @Test
   void sendsTheResetOfACancelledCallBeforeThePingAcknowledgement() throws IOException {
-    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        GrpcTransport transport = GrpcTransport.create(Settings.DEFAULTS, 1)) {
+    try (GrpcTransport transport = GrpcTransport.create(Settings.DEFAULTS, 1)) {
+      assertResetPrecedesAcknowledgement(transport::getChannel);
+    }
+  }
+
+  /** Google's Java clients use such a channel. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-google-java-cancel-follows-ping.md",
+      withExceptions = AssertionError.class)
+  void sendsTheResetFirstOnAChannelWithoutADrainer() throws IOException {
+    List<ManagedChannel> channels = new ArrayList<>();
+    try {
+      assertResetPrecedesAcknowledgement(
+          endpoint -> {
+            channels.add(
+                NettyChannelBuilder.forTarget(endpoint)
+                    .usePlaintext()
+                    .directExecutor()
+                    .disableRetry()
+                    .proxyDetector(target -> null)
+                    .build());
+            return channels.get(0);
+          });
+    } finally {
+      channels.forEach(ManagedChannel::shutdownNow);
+    }
+  }
+
+  /** The headers and the ping arrive together, so the connection's thread runs no task between. */
+  private static void assertResetPrecedesAcknowledgement(Function<String, Channel> channelFactory)
+      throws IOException {
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       listener.setSoTimeout(TIMEOUT_MILLIS);
       startCallThatCancelsOnHeaders(
-          transport
-              .getChannel("127.0.0.1:" + listener.getLocalPort())
+          channelFactory
+              .apply("127.0.0.1:" + listener.getLocalPort())
               .newCall(DirectServiceGrpc.getReadPageMethod(), CallOptions.DEFAULT));
       try (Socket socket = listener.accept()) {
         socket.setSoTimeout(TIMEOUT_MILLIS);
