@@ -6,6 +6,10 @@
 
 **Cause.** gRPC for Java can [acknowledge a ping before a queued reset](bug-ping-ack-precedes-reset.md), so the caller lease confirms a cancelled call.
 
-**Tried.** Draining the write queue fixes the order, but only on Froe's own channels. The server could require a second ping, sent after the first acknowledgement, because the client's thread normally runs its tasks in between. That was not built: it changes the lease's protocol, adds a round trip to each deferral, and relies on the client's scheduling. Await a write instead of cancelling it if its row is written next.
+**Fix.** In part. Draining the write queue fixes the order only on Froe's own channels. So the server now confirms a caller with two pings in succession. The client's thread writes its queue between two reads, so the reset precedes the second acknowledgment.
 
-**Test.** `WriteQueueDrainerTest.sendsTheResetFirstOnAChannelWithoutADrainer`, expected to fail. It shows the order of the frames on a plain gRPC channel, and not the lost write.
+**Open.** That relies on the client's scheduling: another thread can have claimed the queue's flush, and be descheduled for a round trip before it submits it. No frame tells the server of that. Await a write instead of cancelling it if its row is written next.
+
+**Test.** `Http2PingerTest`. `WriteQueueDrainerTest.sendsTheResetFirstOnAChannelWithoutADrainer` is expected to fail. It shows the order of the frames on a plain gRPC channel, and not the lost write.
+
+**Cost.** Reasoned: each confirmation takes two round trips instead of one. A write of the Bigtable API waits for that on an idle connection and after each deferral.

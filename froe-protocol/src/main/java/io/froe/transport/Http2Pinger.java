@@ -46,8 +46,16 @@ final class Http2Pinger extends Http2FrameListenerDecorator implements CallerLea
     context.executor().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
   }
 
+  /**
+   * Sends two pings in succession. gRPC for Java acknowledges the first as soon as it reads it, but
+   * writes its queued cancellations only afterwards, before it reads again.
+   */
   @Override
   public void sendPing(Runnable newAckListener) {
+    writePing(() -> writePing(newAckListener));
+  }
+
+  private void writePing(Runnable newAckListener) {
     context
         .executor()
         .execute(
