@@ -126,11 +126,14 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A client that is partitioned from one server cannot use its ranges](bug-client-partition-blocks-ranges.md)
 - [A CSV export that has lost whole lines imports as complete](bug-csv-export-lacks-row-count.md)
 - [A write of the Bigtable API can appear after a read that followed its call](bug-delayed-write-follows-read.md)
+- [An aggregate in an earlier version's CSV export is misread if its bytes spell a number](bug-earlier-csv-aggregate-read-as-decimal.md)
 - [Five unrelated kills during one range's recovery closed it for 5 minutes](bug-five-kills-isolate-range.md)
+- [A cancelled write of Google's Java client can erase a later write (open)](bug-google-java-cancel-follows-ping.md)
 - [After a power loss and two lost disks, a recovery waited for an operator](bug-k29-lone-rebooted-replica.md)
 - [The numbered retry of a very large batch is partly refused as overload](bug-large-retry-refused.md)
 - [Logs kept replacing their files while all DataNodes were slow](bug-logs-sustain-overload.md)
 - [A change at the start of a mirror stall closed its table or range until the stall ended](bug-mirror-stall-suspends-table.md)
+- [A moved DataNode that is restored twice from one image keeps the cluster waiting](bug-moved-datanode-restored-twice.md)
 - [One call of Google's Node client can store its value as two versions](bug-node-retry-adds-version.md)
 - [Retries of the Node client restore deleted rows if its calls share one options object](bug-node-shared-options-restore-deleted.md)
 - [After an outage of over a minute, some deletes wait for the operator](bug-outage-needs-accept-time.md)
@@ -161,9 +164,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Batches that waited for a missing table had no memory limit](bug-batches-await-missing-table.md)
 - [A finalized replica that lacked its last byte dropped an acknowledged batch](bug-block-file-lacks-last-byte.md)
 - [A cancelled batch replaced a write that followed the cancellation](bug-cancellation-precedes-abort.md)
-- [A batch whose listener cancelled it never completed](bug-reentrant-cancellation.md)
-- [A cancelled `callServer` erased a later write](bug-ping-ack-precedes-reset.md)
-- [A cancelled write of Google's Java client can erase a later write (open)](bug-google-java-cancel-follows-ping.md)
 - [A cancelled DropRowRange deleted rows after a recovery](bug-cancelled-drop-row-range.md)
 - [A cancelled SampleRowKeys kept its requests to the ranges](bug-cancelled-sample-row-keys.md)
 - [Cancelled reads of `froe-client` delayed or failed later ones](bug-cancelled-scanner-calls-stay-queued.md)
@@ -282,14 +282,17 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Partitions or unrelated kills closed a healthy range until an operator acted](bug-partitions-isolate-range.md)
 - [A paused server held threads of the piece port without limit](bug-paused-peer-holds-piece-thread.md)
 - [A backup lacked the cells that expired while it was being created](bug-pending-backup-loses-expiring-cells.md)
+- [A cancelled `callServer` erased a later write](bug-ping-ack-precedes-reset.md)
 - [After a delete of other rows, plain puts fail with UNKNOWN at a server's death](bug-puts-fail-after-unrelated-delete.md)
 - [The classic Python client's batch failed when its server was killed after a partial response](bug-python-batch-fails-on-kill.md)
 - [A broken rack link left a NameNode with two DataNodes active](bug-rack-link-keeps-unusable-namenode.md)
 - [A partition between two racks caused no verdict](bug-rack-partition-without-verdict.md)
 - [Reads of unopened files failed in the first seconds of a NameNode outage](bug-read-during-namenode-outage.md)
 - [The overlong start key of a read became a range bound, which scans, replays and compactions could not handle](bug-read-key-becomes-split-key.md)
+- [`readRow` sampled too few large rows](bug-read-row-lacks-sample-seed.md)
 - [A read with a family filter returned half of an atomic write](bug-read-spans-family-change.md)
 - [Reads failed while writes filled the sender's buffer](bug-reads-fail-behind-writes.md)
+- [A batch whose listener cancelled it never completed](bug-reentrant-cancellation.md)
 - [A regular expression lost the case sensitivity of an alternative's first letter](bug-regex-case-alternation.md)
 - [One read with a regular expression of 29 bytes ended each owner in turn](bug-regex-expansion.md)
 - [A valid regular expression that repeats a literal brace was refused](bug-regex-literal-brace.md)
@@ -318,7 +321,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A rolled-back DataNode at the address of another reported that node's replicas as lost](bug-rolled-back-datanode-at-other-address.md)
 - [The root indexes and key samples of files with long keys had no limit](bug-root-indexes-exceed-heap.md)
 - [Valid tables together exceeded the size of the routes message](bug-route-limit.md)
-- [`readRow` sampled too few large rows](bug-read-row-lacks-sample-seed.md)
 - [A row sample selected too few costly rows](bug-row-sample-drawn-twice.md)
 - [Reads of a family with many changes of its max-age rule stayed on the network threads](bug-rule-history-steps-uncounted.md)
 - [Overlong keys of reads got INTERNAL, and were retained until the heap was exhausted](bug-sampled-read-keys-heap.md)

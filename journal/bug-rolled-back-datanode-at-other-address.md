@@ -10,6 +10,6 @@
 
 **Test.** `DataNodeChangesIT.reportsNoLossAfterARollbackAtTheAddressOfAnother` and `reportsNoLossAfterARollbackThatUndoesAMove`.
 
-**Cost.** The directory `froe-former-identities-1` and the attribute `user.moved-1`. Reasoned: a cloned disk no longer declares the loss of the node that it replaces. A moved node that is restored twice from one image does not know its identity in between. A seal without a noted length then waits for the operator.
+**Cost.** The directory `froe-former-identities-1` and the attribute `user.moved-1`. Reasoned: a cloned disk no longer declares the loss of the node that it replaces. A moved node that is restored twice from one image does not know its identity in between. A seal without a noted length then [waits for the operator](bug-moved-datanode-restored-twice.md).
 
 A second rollback and a clone needed [another fix](bug-cloned-datanode-reports-loss.md).

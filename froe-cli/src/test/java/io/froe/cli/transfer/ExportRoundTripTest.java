@@ -182,6 +182,18 @@ class ExportRoundTripTest extends ImportFixture {
         .containsExactly("d1 m:a=12345678", "d2 m:a=       1", "d3 m:a==abcdefg");
   }
 
+  /** A refusal would be a fix too. It throws another exception type, which fails the build. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-earlier-csv-aggregate-read-as-decimal.md",
+      withExceptions = AssertionError.class)
+  void readsDigitsInAnAggregateOfAnEarlierCsvExportAsBytesWithoutTheOption() throws IOException {
+    family.getValueTypeBuilder().getAggregateTypeBuilder().getSumBuilder();
+    String export = "key,m:a\r\nd1,12345678\r\n";
+
+    assertThat(readCsv(export)).containsExactly("d1 m:a=12345678");
+  }
+
   private String drawText(int minTokenCount) {
     return random
         .ints(minTokenCount + random.nextInt(3), 0, TOKENS.size())

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of four DataNodes restarts with another address, other volumes or HDFS's own dataset. */
 @Tag("full")
@@ -150,6 +151,33 @@ class DataNodeChangesIT {
     assertNoLossReported(replica, "has moved here");
   }
 
+  /** The replica belongs to the identity between the two rollbacks, which the image lacks. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-moved-datanode-restored-twice.md",
+      withExceptions = AssertionError.class)
+  void reportsTheLossInASecondRollbackAfterAnEarlierMove(@TempDir Path image) throws IOException {
+    Node node = hdfs.cluster.getNode("datanode-0");
+    Files.createFile(node.dataDirectory().resolve("blocks/froe-addresses-1/127.0.0.2_1"));
+    copyDisk(node, image);
+    hdfs.startNodes(List.of(node));
+    restoreDisk(node, image);
+    hdfs.startNodes(List.of(node));
+    String path = "/between-rollbacks";
+    // Three DataNodes remain, and a new client has no cached report with the former identity.
+    hdfs.killNodes(List.of(hdfs.cluster.getNode("datanode-1")));
+    try (HdfsFileStore store = HdfsFileStore.connect(hdfs.settings)) {
+      syncLogFile(store, path).abort();
+    }
+    LogReplica replica = findReplica(node, path);
+    restoreDisk(node, image);
+
+    hdfs.startNodes(List.of(node));
+
+    awaitLossOrRefusal(replica, "has moved here");
+    assertThatThrownBy(replica::fenceReplica).isInstanceOf(ReplicaLostException.class);
+  }
+
   /** The file's attribute, and any earlier listing, have the former address of the source. */
   @Test
   void cloneReportsNoLossAtTheFormerAddressOfItsSource() throws IOException {
@@ -250,13 +278,22 @@ class DataNodeChangesIT {
   }
 
   private LogReplica findReplica(Node node) throws IOException {
-    return hdfs.store.listLogReplicas(PATH).stream()
+    return findReplica(node, PATH);
+  }
+
+  private LogReplica findReplica(Node node, String path) throws IOException {
+    return hdfs.store.listLogReplicas(path).stream()
         .filter(replica -> replica.getNodeName().equals(node.getEndpoint()))
         .findAny()
         .orElseThrow();
   }
 
   private static void assertNoLossReported(LogReplica replica, String reason) throws IOException {
+    awaitLossOrRefusal(replica, reason);
+    assertThatThrownBy(replica::fenceReplica).isNotInstanceOf(ReplicaLostException.class);
+  }
+
+  private static void awaitLossOrRefusal(LogReplica replica, String reason) throws IOException {
     Polling.waitUntil(
         "the DataNode has started",
         TIMEOUT,
@@ -265,6 +302,5 @@ class DataNodeChangesIT {
           return failure instanceof ReplicaLostException
               || String.valueOf(failure).contains(reason);
         });
-    assertThatThrownBy(replica::fenceReplica).isNotInstanceOf(ReplicaLostException.class);
   }
 }
