@@ -134,6 +134,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Logs kept replacing their files while all DataNodes were slow](bug-logs-sustain-overload.md)
 - [A change at the start of a mirror stall closed its table or range until the stall ended](bug-mirror-stall-suspends-table.md)
 - [A moved DataNode that is restored twice from one image keeps the cluster waiting](bug-moved-datanode-restored-twice.md)
+- [A NameNode whose host drops only full-size packets is not replaced](bug-namenode-host-drops-large-packets.md)
 - [One call of Google's Node client can store its value as two versions](bug-node-retry-adds-version.md)
 - [Retries of the Node client restore deleted rows if its calls share one options object](bug-node-shared-options-restore-deleted.md)
 - [After an outage of over a minute, some deletes wait for the operator](bug-outage-needs-accept-time.md)

@@ -1,5 +1,6 @@
 package io.froe.testing.filestore;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -82,6 +83,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults of NameNodes, JournalNodes and ZooKeeper, on one highly available HDFS. */
 @Tag("full")
@@ -550,6 +552,37 @@ class HdfsMetadataFaultsIT {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-namenode-host-drops-large-packets.md",
+      withExceptions = AssertionError.class)
+  void replacesANameNodeWhoseLargeResponsesAreLost() throws Exception {
+    Node active = hdfs.cluster.findActiveNameNode().orElseThrow();
+    for (int index = 0; index < 50; index++) {
+      hdfs.store.createDirectories("/large/" + index);
+    }
+    Node proxied =
+        new Node(
+            active.name(),
+            active.role(),
+            active.rack(),
+            OTHER_HOST,
+            active.port(),
+            active.dataDirectory());
+    try (SmallPacketProxy unused = new SmallPacketProxy(OTHER_HOST, active.host(), active.port())) {
+      ClientProtocol client =
+          connectToNameNode(proxied, ClientProtocol.class, Duration.ofSeconds(3));
+      String directory = hdfs.settings.get(HdfsSettings.ROOT) + "/large";
+      checkState(client.getFileInfo(directory).isDirectory());
+      checkState(
+          catchThrowable(() -> client.getListing(directory, new byte[0], /* needLocation= */ false))
+              instanceof SocketTimeoutException);
+      RPC.stopProxy(client);
+
+      assertThat(isReplacedByRedirectedStandby(active, Map.of(), Duration.ofSeconds(20))).isTrue();
+    }
+  }
+
   /** As on a link that drops large packets, the standby connects, but gets no response or edit. */
   @Test
   void keepsAServingNameNodeWhoseResponsesAreLost() throws Exception {
@@ -696,6 +729,14 @@ class HdfsMetadataFaultsIT {
   /** Restarts the standby, with {@link #OTHER_HOST} as the host of {@code active}. */
   private static void assertNoFailoverByDisconnectedStandby(
       Node active, Map<String, String> settings, Duration duration) throws Exception {
+    assertThat(isReplacedByRedirectedStandby(active, settings, duration))
+        .as("the active NameNode was replaced")
+        .isFalse();
+  }
+
+  /** Restarts the standby with {@link #OTHER_HOST} as the address of {@code active}. */
+  private static boolean isReplacedByRedirectedStandby(
+      Node active, Map<String, String> settings, Duration duration) throws Exception {
     List<Node> nameNodes = hdfs.cluster.getNodes(Role.NAMENODE);
     Node standby = nameNodes.get(1 - nameNodes.indexOf(active));
     Map<String, String> values = new HashMap<>(settings);
@@ -707,9 +748,7 @@ class HdfsMetadataFaultsIT {
       hdfs.cluster.startNode(standby.name(), values);
       awaitStandbyController(standby);
 
-      assertThat(Polling.pollUntil(duration, () -> !hdfs.cluster.isRunning(active.name())))
-          .as("the active NameNode was replaced")
-          .isFalse();
+      return Polling.pollUntil(duration, () -> !hdfs.cluster.isRunning(active.name()));
     } finally {
       hdfs.killNodes(List.of(standby));
     }
