@@ -59,3 +59,15 @@ A version with a concurrency of 4 passed its one run on four cores. It saturated
 ## Build time
 
 A clean `mvn verify` of `56bc0d28` took 9 min 34 s on two cores of a 32-core machine. That of `4add404e` took 14 min 8 s at a load average of up to 450, with other builds on the same two cores. No test was moved. The 2-core VM that took 13 min 14 s earlier was not available.
+
+## Later changes
+
+Each was checked by someone who had not written it.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `BatchOrderTest`, the slow retry | It failed for another reason than its bug, and was replaced | As strict, and fails for its bug |
+| `HdfsMetadataFaultsIT.replacesAnUnreachableNameNodeThatServesNoDataNode` | It had lost its assertion that a write succeeds | Weaker; the assertion is restored |
+| `DataNodeChangesIT.cloneReportsNoLossAtTheFormerAddressOfItsSource` | It failed once under load, probably because it killed the source before that had moved. It now awaits the move | As strict |
+| `ControlPlaneScaleIT` | Its logs share one unbounded thread pool | Slightly weaker there, and otherwise stricter |
+| Chaos's `PowerLoss` | It trusts no unverified replica, and rewrites the recorded lengths from the notes | Stricter in the first; the second could make an old image easier to detect |

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.io.MoreFiles;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.ConfigFiles;
 import io.froe.daemon.config.Role;
@@ -190,6 +191,11 @@ class DataNodeChangesIT {
     hdfs.cluster.destroyNode(clone.name());
     copyDisk(source, clone.dataDirectory());
     startAtAddress(source, clone);
+    Path addresses = source.dataDirectory().resolve("blocks/froe-addresses-1");
+    Polling.waitUntil(
+        "the source has recorded its move",
+        TIMEOUT,
+        () -> MoreFiles.listFiles(addresses).size() > 1);
     awaitPublishedCounter(source);
     hdfs.killNodes(List.of(source));
 
