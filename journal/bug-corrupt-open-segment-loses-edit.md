@@ -8,6 +8,6 @@
 
 **Fix.** Before a new epoch and before a recovery, a JournalNode verifies its open segment up to the last acknowledged edit. If that fails it exits, as after a disk error. At its next start it copies the segment from a peer before it votes.
 
-**Test.** `HdfsMetadataFaultsIT.keepsAnEditThatIsCorruptOnARunningJournalNode` and `JournalNoteTest.detectsAnOpenSegmentWithoutAnAcknowledgedEdit`.
+**Test.** `HdfsMetadataFaultsIT.keepsAnEditThatIsCorruptOnARunningJournalNode` and `JournalNoteTest.detectsAnOpenSegmentWithoutAnAcknowledgedEdit`. The first once failed by a race of its own: the NameNode exited before the stopping JournalNode, which the test then did not restart. It now also requires that exit.
 
 **Cost.** Two more reads of the open segment in each failover; not measured. If another JournalNode is down, the failover waits for it.

@@ -328,6 +328,8 @@ class HdfsMetadataFaultsIT {
                 || !hdfs.cluster.isRunning(nameNodes.get(0).name())
                 || hdfs.cluster.findActiveNameNode().isPresent());
     hdfs.killNodes(nameNodes);
+    Polling.waitUntil(
+        damaged.name() + " has exited", TIMEOUT, () -> !hdfs.cluster.isRunning(damaged.name()));
     hdfs.startNodes(hdfs.cluster.getNodes());
 
     assertThat(hdfs.store.exists("/corrupt-edit")).isTrue();
