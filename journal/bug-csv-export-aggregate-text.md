@@ -10,4 +10,4 @@
 
 **Test.** `ExportRoundTripTest.importsEveryExportedAggregateUnlessTheExportRefusesIt` and `readsPrintableAggregatesOfAnEarlierCsvExportAsBytesWithTheOption`.
 
-**Cost.** Such an aggregate, whose magnitude is over 10^17, needs JSON Lines. Without the option, `12345678` in an older CSV export is [still read as decimal](bug-earlier-csv-aggregate-read-as-decimal.md): that export equals an ordinary file with this number byte for byte, so a refusal would reject the ordinary file too.
+**Cost.** Such an aggregate, whose magnitude is over 10^17, needs JSON Lines. Older CSV exports have [their own fix](bug-earlier-csv-aggregate-read-as-decimal.md).

@@ -181,9 +181,9 @@ final class CsvRowSource implements RowSource {
 
   /** Earlier releases exported the 8 bytes of an aggregate even if they were printable. */
   private List<Mutation> buildMutations(ColumnNames.Column column, long timestamp, String value) {
-    if (aggregateText == AggregateText.BYTES) {
+    if (aggregateText != null || layout.isExport()) {
       ByteString bytes = TextInput.encodeText(value);
-      if (bytes.size() == Long.BYTES) {
+      if (!mapping.isDecimalString(column.family(), bytes, aggregateText)) {
         return mapping
             .cellWriter()
             .buildMutations(column.family(), column.qualifier(), timestamp, bytes);

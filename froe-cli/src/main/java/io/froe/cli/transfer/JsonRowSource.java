@@ -18,7 +18,6 @@ import com.google.gson.stream.JsonReader;
 import com.google.gson.stream.JsonToken;
 import com.google.gson.stream.MalformedJsonException;
 import com.google.protobuf.ByteString;
-import io.froe.cli.command.ByteText;
 import io.froe.cli.command.Report;
 import io.froe.storage.edit.ApiLimits;
 import java.io.EOFException;
@@ -222,7 +221,7 @@ final class JsonRowSource implements RowSource {
     ByteString value = getBytes(fields, "value");
     boolean isNumber =
         fields.get("value") instanceof JsonPrimitive primitive
-            && (primitive.isNumber() || isDecimalString(family, value));
+            && (primitive.isNumber() || mapping.isDecimalString(family, value, aggregateText));
     return mapping
         .cellWriter()
         .buildMutations(
@@ -232,24 +231,6 @@ final class JsonRowSource implements RowSource {
                 ? mapping.cellWriter().getDefaultTimestamp()
                 : mapping.timestamps().truncateTimestamp(timestamp),
             isNumber ? mapping.cellWriter().parseValue(family, value) : value);
-  }
-
-  /**
-   * Earlier releases exported the 8 bytes of an aggregate as a string, if they were valid UTF-8.
-   */
-  private boolean isDecimalString(String family, ByteString value) {
-    if (!mapping.cellWriter().isAggregateText(family, value)) {
-      return false;
-    }
-    if (value.size() != Long.BYTES) {
-      return true;
-    }
-    checkArgument(
-        aggregateText != null,
-        "the value '%s' of the aggregate family '%s' may be text or the 8 bytes of an integer; pass --aggregate-text decimal or bytes",
-        ByteText.formatBytes(value),
-        family);
-    return aggregateText == InputOptions.AggregateText.DECIMAL;
   }
 
   private static void readField(JsonReader reader, String name, Map<String, JsonElement> fields)

@@ -182,16 +182,17 @@ class ExportRoundTripTest extends ImportFixture {
         .containsExactly("d1 m:a=12345678", "d2 m:a=       1", "d3 m:a==abcdefg");
   }
 
-  /** A refusal would be a fix too. It throws another exception type, which fails the build. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-earlier-csv-aggregate-read-as-decimal.md",
-      withExceptions = AssertionError.class)
-  void readsDigitsInAnAggregateOfAnEarlierCsvExportAsBytesWithoutTheOption() throws IOException {
+  void refusesDigitsInAnAggregateOfAnEarlierCsvExportWithoutTheOption() throws IOException {
     family.getValueTypeBuilder().getAggregateTypeBuilder().getSumBuilder();
     String export = "key,m:a\r\nd1,12345678\r\n";
 
-    assertThat(readCsv(export)).containsExactly("d1 m:a=12345678");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readCsv(export))
+        .withMessageContainingAll("12345678", "--aggregate-text");
+    assertThat(importCells("rows.csv", export.getBytes(UTF_8), "--aggregate-text=DECIMAL"))
+        .map(cell -> cell.value().asReadOnlyByteBuffer().getLong())
+        .containsExactly(12_345_678L);
   }
 
   private String drawText(int minTokenCount) {
