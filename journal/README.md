@@ -126,7 +126,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A client that is partitioned from one server cannot use its ranges](bug-client-partition-blocks-ranges.md)
 - [A CSV export that has lost whole lines imports as complete](bug-csv-export-lacks-row-count.md)
 - [A write of the Bigtable API can appear after a read that followed its call](bug-delayed-write-follows-read.md)
-- [An aggregate in an earlier version's CSV export is misread if its bytes spell a number](bug-earlier-csv-aggregate-read-as-decimal.md)
 - [Five unrelated kills during one range's recovery closed it for 5 minutes](bug-five-kills-isolate-range.md)
 - [A cancelled write of Google's Java client can erase a later write (open)](bug-google-java-cancel-follows-ping.md)
 - [After a power loss and two lost disks, a recovery waited for an operator](bug-k29-lone-rebooted-replica.md)
@@ -199,6 +198,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A ZooKeeper member that returned to a wiped ensemble served its old tree](bug-diverged-zookeeper-member.md)
 - [The documented restart of a drained server evicted it as partitioned](bug-drained-restart-evicts.md)
 - [A partly applied DropRowRange reported NOT_FOUND](bug-drop-rows-not-found-but-applied.md)
+- [An aggregate in an earlier version's CSV export was misread if its bytes spell a number](bug-earlier-csv-aggregate-read-as-decimal.md)
 - [An unchecked exception in the early open of a file halted the server](bug-early-file-open-halts-server.md)
 - [Early writes filled the memtables, and stopped the new owner's healthy ranges](bug-early-writes-fill-memtables.md)
 - [A read of an empty row range succeeded for a missing table](bug-empty-range-hides-missing-table.md)
@@ -330,6 +330,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A scanner that was called again after a failure skipped rows](bug-scanner-retry-skips-rows.md)
 - [A sealer listed a log on a replaced NameNode, and sealed it short](bug-seal-lists-replaced-namenode.md)
 - [A second DataNode process in the same directory removed the running one's open replicas](bug-second-datanode-process.md)
+- [The second ping made writes of distant clients fail](bug-second-ping-fails-distant-writes.md)
 - [A second `catalog restore` from one copy reused terms and IDs](bug-second-restore-reuses-ids.md)
 - [A slow server was never evicted while another served a long probation](bug-second-slow-server.md)
 - [A server with another `store.root` acknowledged writes that could not be recovered](bug-server-with-wrong-root.md)

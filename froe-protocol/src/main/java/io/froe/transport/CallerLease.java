@@ -28,11 +28,17 @@ public final class CallerLease {
 
     /** Sends a ping. {@code ackListener} runs on the thread that delivers the calls' events. */
     void sendPing(Runnable ackListener);
+
+    /** Returns how much longer than one round trip the last acknowledged ping took. */
+    default long getPingOverheadNanos() {
+      return 0;
+    }
   }
 
   private final Connection connection;
 
   private volatile long confirmedNanos;
+  private volatile long ageOriginNanos;
   private volatile long expiryNanos;
 
   // Guarded by this.
@@ -45,6 +51,7 @@ public final class CallerLease {
   public CallerLease(Connection connection) {
     this.connection = connection;
     confirmedNanos = connection.getMonotonicNanos() - DURATION_NANOS;
+    ageOriginNanos = confirmedNanos;
     expiryNanos = confirmedNanos;
   }
 
@@ -53,8 +60,9 @@ public final class CallerLease {
     return confirmedNanos;
   }
 
+  /** Returns the age of the last acknowledged ping, as if it had taken one round trip. */
   long getAgeNanos() {
-    return connection.getMonotonicNanos() - confirmedNanos;
+    return connection.getMonotonicNanos() - ageOriginNanos;
   }
 
   /** Returns the monotonic time from which the client may have repeated its calls elsewhere. */
@@ -136,6 +144,7 @@ public final class CallerLease {
       long roundTripNanos = nowNanos - sendNanos;
       isPingUnanswered = false;
       confirmedNanos = sendNanos;
+      ageOriginNanos = sendNanos + connection.getPingOverheadNanos();
       // A connection that is slow twice in a row needs a longer lease. One outage does not.
       expiryNanos = sendNanos + DURATION_NANOS + 2 * Math.min(roundTripNanos, lastRoundTripNanos);
       lastRoundTripNanos = roundTripNanos;

@@ -19,8 +19,9 @@ final class Http2Pinger extends Http2FrameListenerDecorator implements CallerLea
   private final ChannelHandlerContext context;
   private final Http2ConnectionHandler handler;
 
-  /** Confined to the connection's thread. */
+  // Confined to the connection's thread.
   private @Nullable Runnable ackListener;
+  private long shorterRoundTripNanos;
 
   private Http2Pinger(ChannelHandlerContext context, Http2ConnectionHandler handler) {
     super(handler.decoder().frameListener());
@@ -52,7 +53,23 @@ final class Http2Pinger extends Http2FrameListenerDecorator implements CallerLea
    */
   @Override
   public void sendPing(Runnable newAckListener) {
-    writePing(() -> writePing(newAckListener));
+    long firstSendNanos = getMonotonicNanos();
+    writePing(
+        () -> {
+          long secondSendNanos = getMonotonicNanos();
+          writePing(
+              () -> {
+                shorterRoundTripNanos =
+                    Math.min(
+                        secondSendNanos - firstSendNanos, getMonotonicNanos() - secondSendNanos);
+                newAckListener.run();
+              });
+        });
+  }
+
+  @Override
+  public long getPingOverheadNanos() {
+    return shorterRoundTripNanos;
   }
 
   private void writePing(Runnable newAckListener) {

@@ -278,6 +278,29 @@ final class LateRequestTest {
     return writes;
   }
 
+  /** A deferred write awaits the unanswered ping and a new one, 3 s in all. */
+  @Test
+  void completesWritesOfABusyRowOverALinkWithSlowConfirmations() throws IOException {
+    SimulatedProcess process = simulation.createProcess("writer");
+    FroeClient client =
+        FroeClient.create(
+            process, cluster.getSettings(), network.connect(process), cluster.getServerEndpoints());
+    repeatCall(
+        () -> {
+          var unused = client.mutateRow(createPut());
+          return process.createDelay(Duration.ofMillis(100));
+        });
+    network.setLinkQuality(CLIENT_HOST, LinkQuality.createDelayed(Duration.ofMillis(1500)));
+
+    for (int index = 0; index < 3; index++) {
+      CompletableFuture<?> write =
+          table.startCall(
+              "server-1", BigtableGrpc.getMutateRowMethod(), createPut(), Duration.ofSeconds(20));
+      assertThat(table.awaitCode(write)).isEqualTo(Code.OK);
+    }
+    assertThat(simulation.getProbeCount("range.write-deferred")).isPositive();
+  }
+
   @Test
   void completesDistantDropBesideDropsOfOtherPrefixes() throws IOException {
     Transport transport = network.connect(simulation.createProcess("dropper"));

@@ -29,7 +29,7 @@ final class WriteOrder {
   /** The minimum from the second deferral on, when the write's resend time is known. */
   private static final long MIN_RENEWAL_NANOS = Duration.ofMillis(10).toNanos();
 
-  private static final long MAX_RESERVATION_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long MAX_RESERVATION_NANOS = Duration.ofSeconds(4).toNanos();
   private static final int MAX_RESERVATION_COUNT = 1024;
 
   private record Reservation(long startNanos, long expiryNanos) {}
