@@ -1,4 +1,4 @@
-# A moved DataNode that is restored twice from one image keeps the cluster waiting
+# A moved DataNode that was restored twice from one image kept the cluster waiting
 
 **Found by.** The independent check of the fixes for moved DataNodes, on real processes. The [fix that introduced it](bug-rolled-back-datanode-at-other-address.md) had predicted it as a cost.
 
@@ -6,8 +6,14 @@
 
 **Cause.** The first repair replaces the image's identity A by B, and a log file gets a replica on B. The second restore erases B from the disk, so the next repair records only A in `froe-former-identities-1`. A moved node reports a loss only for identities that it knows as its own, because any other may belong to a stopped node with an intact replica. After a reboot the other two replicas have no noted length, so the seal [needs a response from the third node](bug-k29-lone-rebooted-replica.md).
 
-**Open.** No fix was attempted. The bug was confirmed shortly before a release, the wait is safe, and a wrong "replica lost" can lose writes. The [fix for second rollbacks and clones](bug-cloned-datanode-reports-loss.md) does not cover it. One idea is neither modelled nor built: publish each new identity in HDFS under the disk's original ID. A clone shares that ID, so the record would also need the identity's last address.
+**Fix.** A repair at the image's last address is a rollback and no clone, so the disk keeps the image's ID as its predecessor. Under that ID it publishes its new one (`user.successor-1`), and under the new one its identity and current address (`user.identity-1`). A later repair follows these links, and records each identity that was last published at its own address.
 
-**Workaround.** Step 2 of [the runbook](../docs/runbook.md#a-lost-catalog-file): if the disks of the two responding DataNodes are no old images, restart them with `datanode.trust-unverified-replicas=true`, and remove the setting after the recovery. In one run on real processes, with the setting on all DataNodes but the restored one, the cluster served 23 s later with all 600 rows. By the code, another restart of the restored node does not help, and `admin accept-loss` does not apply to the catalog's log.
+**Why it is safe.** The repair records B only where it already did for an image from just after the first repair: in a detected rollback, of an ancestor of B's disk, at B's last published address. So it reports no loss that a newer image of the same disk would not have reported. A clone that starts elsewhere is nobody's successor. If B has moved away, its address no longer matches. A link that was never published leaves the wait as it was. The models have no addresses, and the sealer's rule is unchanged, so this is argued and tested, but not model-checked.
 
-**Test.** `DataNodeChangesIT.reportsTheLossInASecondRollbackAfterAnEarlierMove`, expected to fail, shows the refused fence request, not the cluster's wait. It simulates the move by a second file in `froe-addresses-1`, and passes without that file.
+**Rejected.** Publishing each identity under the disk's original ID, which all clones share. A rolled-back source at the address of its stopped clone would report the clone's intact replicas as lost. Publishing before the DataNode starts would deadlock: a NameNode in safe mode accepts no write until the DataNodes report.
+
+**Test.** `DataNodeChangesIT.reportsTheLossInASecondRollbackAfterAnEarlierMove` and `reportsTheLossInAThirdRollbackAfterAMoveBetweenRollbacks`. `cloneReportsNoLossAtTheFormerAddressOfItsRestoredSource` and `reportsNoLossAfterARollbackAtTheAddressOfItsClone` guard against a wrong loss.
+
+**Cost.** Two attributes for each repair, and the property `predecessorId` in `froe-disk-counter`. The [limit for clones](bug-cloned-datanode-reports-loss.md) now applies to older images too: one that starts at the last published address of its stopped source counts as its rollback.
+
+**Limit.** An identity that an earlier version created, or that ended before it was published, stays unknown. [The runbook's step 2](../docs/runbook.md#a-lost-catalog-file) ends that wait, and the advice for `recovery_blocked` now covers DataNodes that all run.

@@ -86,7 +86,8 @@ public final class Problems {
           "Find the work with `froe admin check`, remove its cause, and run `froe admin "
               + "release`.";
       case RECOVERY_BLOCKED ->
-          "Bring back the log's DataNodes. If their disks are gone, see docs/runbook.md.";
+          "Bring back the log's DataNodes. If they all run, or their disks are gone, see"
+              + " docs/runbook.md.";
       case RANGES_UNAVAILABLE ->
           "A recovery needs no action. If this lasts a minute, see `froe admin ranges "
               + "--unavailable`.";

@@ -15,6 +15,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.UUID;
 
@@ -26,12 +27,15 @@ final class DataNodeDisk {
   private final Path directory;
   private final String originalId;
   private String id;
+  private String predecessorId;
   private long counter;
 
-  private DataNodeDisk(Path directory, String originalId, String id, long counter) {
+  private DataNodeDisk(
+      Path directory, String originalId, String id, String predecessorId, long counter) {
     this.directory = directory;
     this.originalId = originalId;
     this.id = id;
+    this.predecessorId = predecessorId;
     this.counter = counter;
   }
 
@@ -40,19 +44,21 @@ final class DataNodeDisk {
     Path file = directory.resolve(COUNTER_FILE_NAME);
     if (!Files.exists(file)) {
       String newId = UUID.randomUUID().toString();
-      return new DataNodeDisk(directory, newId, newId, 0);
+      return new DataNodeDisk(directory, newId, newId, "", 0);
     }
     Properties values = readProperties(file);
     String id = values.getProperty("id", "");
     String originalId = values.getProperty("originalId", id);
+    String predecessorId = values.getProperty("predecessorId", "");
     String counter = values.getProperty("counter", "");
     if (!FORMAT_VERSION.equals(values.getProperty("version"))
         || !id.matches("[0-9a-f-]{36}")
         || !originalId.matches("[0-9a-f-]{36}")
+        || !predecessorId.matches("([0-9a-f-]{36})?")
         || !counter.matches("[0-9]{1,18}")) {
       throw new IOException("counterFile=" + file + " is damaged, so its disk cannot be trusted");
     }
-    return new DataNodeDisk(directory, originalId, id, Long.parseLong(counter));
+    return new DataNodeDisk(directory, originalId, id, predecessorId, Long.parseLong(counter));
   }
 
   Path getDirectory() {
@@ -68,12 +74,26 @@ final class DataNodeDisk {
     return originalId;
   }
 
+  /** Returns the id whose rollback the last repair found. A possible clone has none. */
+  Optional<String> getPredecessorId() {
+    return Optional.of(predecessorId).filter(value -> !value.isEmpty());
+  }
+
+  /** Returns the DataNode UUID, unless the directory is not formatted. */
+  Optional<String> readIdentity() throws IOException {
+    Path file = directory.resolve("current").resolve("VERSION");
+    return Files.exists(file)
+        ? Optional.ofNullable(readProperties(file).getProperty("datanodeUuid"))
+        : Optional.empty();
+  }
+
   long getCounter() {
     return counter;
   }
 
   /** Takes a new id, because a clone of this disk may still advance the counter of the old one. */
-  void restartCounter() throws IOException {
+  void restartCounter(Optional<String> newPredecessorId) throws IOException {
+    predecessorId = newPredecessorId.orElse("");
     id = UUID.randomUUID().toString();
     storeCounter(0);
   }
@@ -98,6 +118,7 @@ final class DataNodeDisk {
     values.setProperty("version", FORMAT_VERSION);
     values.setProperty("id", id);
     values.setProperty("originalId", originalId);
+    getPredecessorId().ifPresent(each -> values.setProperty("predecessorId", each));
     values.setProperty("counter", Long.toString(value));
     replaceProperties(directory.resolve(COUNTER_FILE_NAME), values);
     counter = value;
@@ -135,12 +156,16 @@ final class DataNodeDisk {
       Properties values = readProperties(file);
       String formerUuid = values.getProperty("datanodeUuid");
       if (formerUuid != null && recordsFormerIdentity) {
-        addEmptyFile(DiskRollbackGuard.FORMER_IDENTITY_DIRECTORY_NAME, formerUuid);
+        addFormerIdentity(formerUuid);
       }
       values.setProperty("datanodeUuid", dataNodeUuid);
       values.setProperty("storageID", "DS-" + UUID.randomUUID());
       replaceProperties(file, values);
     }
+  }
+
+  void addFormerIdentity(String dataNodeUuid) throws IOException {
+    addEmptyFile(DiskRollbackGuard.FORMER_IDENTITY_DIRECTORY_NAME, dataNodeUuid);
   }
 
   boolean hasSeveralAddresses() throws IOException {

@@ -17,9 +17,12 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.XAttrSetFlag;
@@ -57,6 +60,13 @@ public final class DiskRollbackGuard {
   /** The address from which the counter was last published. */
   private static final String ADDRESS_ATTRIBUTE = "user.address-1";
 
+  /** The id that the disk took in the repair of a rollback, which an older image does not show. */
+  private static final String SUCCESSOR_ATTRIBUTE = "user.successor-1";
+
+  /** A successor's {@code UUID@ADDRESS}. One attribute, so that both change atomically. */
+  private static final String IDENTITY_ATTRIBUTE = "user.identity-1";
+
+  private static final Pattern IDENTITY_PATTERN = Pattern.compile("([0-9a-f-]{36})@(.+)");
   private static final String COUNTER_ATTRIBUTE = "user.counter";
   private static final Duration READ_RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -66,6 +76,7 @@ public final class DiskRollbackGuard {
   private boolean isFailing;
   private boolean isAddressPublished;
   private boolean isMovePublished;
+  private boolean isSuccessionPublished;
 
   private DiskRollbackGuard(DFSClient client, DataNodeDisk disk, String address) {
     this.client = client;
@@ -126,7 +137,40 @@ public final class DiskRollbackGuard {
     for (DiskRollbackGuard guard : allGuards) {
       guard.disk.replaceIdentity(dataNodeUuid, isAtLastAddress);
     }
-    disk.restartCounter();
+    Optional<String> predecessorId = isAtLastAddress ? Optional.of(disk.getId()) : Optional.empty();
+    // An image that was restored before is also an old image of each identity since then.
+    while ((value = attributes.get(SUCCESSOR_ATTRIBUTE)) != null) {
+      String successorId = new String(value, UTF_8);
+      attributes = readAttributes(successorId);
+      Optional<String> formerUuid = findIdentityAtOwnAddress(attributes);
+      if (formerUuid.isPresent()) {
+        disk.addFormerIdentity(formerUuid.get());
+      }
+      predecessorId = formerUuid.map(unused -> successorId);
+    }
+    disk.restartCounter(predecessorId);
+  }
+
+  private Optional<String> findIdentityAtOwnAddress(Map<String, byte[]> attributes) {
+    String identity = new String(attributes.getOrDefault(IDENTITY_ATTRIBUTE, new byte[0]), UTF_8);
+    Matcher matcher = IDENTITY_PATTERN.matcher(identity);
+    return matcher.matches() && matcher.group(2).equals(new String(address, UTF_8))
+        ? Optional.of(matcher.group(1))
+        : Optional.empty();
+  }
+
+  private void publishSuccession() throws IOException {
+    Optional<String> predecessorId = disk.getPredecessorId();
+    if (predecessorId.isEmpty()) {
+      return;
+    }
+    Optional<String> dataNodeUuid = disk.readIdentity();
+    if (dataNodeUuid.isPresent()) {
+      String identity = dataNodeUuid.get() + "@" + new String(address, UTF_8);
+      setAttribute(disk.getId(), IDENTITY_ATTRIBUTE, identity.getBytes(UTF_8));
+      setAttribute(predecessorId.get(), SUCCESSOR_ATTRIBUTE, disk.getId().getBytes(UTF_8));
+      isSuccessionPublished = true;
+    }
   }
 
   private Map<String, byte[]> readAttributes(String diskId) {
@@ -153,6 +197,9 @@ public final class DiskRollbackGuard {
       if (!isMovePublished && disk.hasSeveralAddresses()) {
         setAttribute(disk.getOriginalId(), MOVED_ATTRIBUTE, new byte[] {1});
         isMovePublished = true;
+      }
+      if (!isSuccessionPublished) {
+        publishSuccession();
       }
       isFailing = false;
     } catch (IOException | RuntimeException e) {

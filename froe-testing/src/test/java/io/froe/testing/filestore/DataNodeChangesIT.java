@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.net.HostAndPort;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.ConfigFiles;
 import io.froe.daemon.config.Role;
@@ -13,6 +14,7 @@ import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.ReplicaLostException;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.runtime.process.Polling;
+import io.froe.runtime.process.Ports;
 import io.froe.storage.filestore.HdfsFileStore;
 import io.froe.storage.filestore.HdfsSettings;
 import java.io.IOException;
@@ -30,7 +32,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of four DataNodes restarts with another address, other volumes or HDFS's own dataset. */
 @Tag("full")
@@ -154,9 +155,6 @@ class DataNodeChangesIT {
 
   /** The replica belongs to the identity between the two rollbacks, which the image lacks. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-moved-datanode-restored-twice.md",
-      withExceptions = AssertionError.class)
   void reportsTheLossInASecondRollbackAfterAnEarlierMove(@TempDir Path image) throws IOException {
     Node node = hdfs.cluster.getNode("datanode-0");
     Files.createFile(node.dataDirectory().resolve("blocks/froe-addresses-1/127.0.0.2_1"));
@@ -177,6 +175,72 @@ class DataNodeChangesIT {
 
     awaitLossOrRefusal(replica, "has moved here");
     assertThatThrownBy(replica::fenceReplica).isInstanceOf(ReplicaLostException.class);
+  }
+
+  @Test
+  void reportsTheLossInAThirdRollbackAfterAMoveBetweenRollbacks(@TempDir Path image)
+      throws IOException {
+    Node node = hdfs.cluster.getNode("datanode-0");
+    Node absent = hdfs.cluster.getNode("datanode-1");
+    hdfs.killNodes(List.of(absent));
+    copyDisk(node, image);
+    hdfs.startNodes(List.of(node));
+    restoreDisk(node, image);
+    hdfs.startNodes(List.of(node));
+    awaitPublishedCounter(node);
+    hdfs.killNodes(List.of(node));
+    startAndAwaitAddress(node, absent);
+    restoreDisk(node, image);
+    startAndAwaitAddress(node, absent);
+    LogReplica replica = createReplica(absent);
+    restoreDisk(node, image);
+
+    startAtAddress(node, absent);
+
+    awaitLossOrRefusal(replica, "has moved here");
+    assertThatThrownBy(replica::fenceReplica).isInstanceOf(ReplicaLostException.class);
+  }
+
+  /** The identity from the first rollback has left with its replica, so the image is a clone. */
+  @Test
+  void cloneReportsNoLossAtTheFormerAddressOfItsRestoredSource() throws IOException {
+    Node source = hdfs.cluster.getNode("datanode-0");
+    Node clone = hdfs.cluster.getNode("datanode-1");
+    hdfs.cluster.destroyNode(clone.name());
+    copyDisk(source, clone.dataDirectory());
+    hdfs.startNodes(List.of(source));
+    restoreDisk(source, clone.dataDirectory());
+    hdfs.startNodes(List.of(source));
+    LogReplica replica = createReplica(source);
+    awaitPublishedCounter(source);
+    hdfs.killNodes(List.of(source));
+    startAndAwaitAddress(source, clone);
+    awaitPublishedCounter(source);
+    hdfs.killNodes(List.of(source));
+
+    startAtAddress(clone, source);
+
+    assertNoLossReported(replica, "has moved here");
+  }
+
+  /** Both disks descend from one image, but the clone is no successor of the source. */
+  @Test
+  void reportsNoLossAfterARollbackAtTheAddressOfItsClone(@TempDir Path image) throws IOException {
+    Node source = hdfs.cluster.getNode("datanode-0");
+    Node clone = hdfs.cluster.getNode("datanode-1");
+    hdfs.cluster.destroyNode(clone.name());
+    copyDisk(source, image);
+    FileUtils.copyDirectory(image.toFile(), clone.dataDirectory().toFile());
+    hdfs.startNodes(List.of(source));
+    restoreDisk(source, image);
+    hdfs.startNodes(List.of(clone));
+    LogReplica replica = createReplica(clone);
+    awaitPublishedCounter(clone);
+    hdfs.killNodes(List.of(clone));
+
+    startAtAddress(source, clone);
+
+    assertNoLossReported(replica, "has moved here");
   }
 
   /** The file's attribute, and any earlier listing, have the former address of the source. */
@@ -250,6 +314,35 @@ class DataNodeChangesIT {
 
   private void startAtAddress(Node node, Node addressOwner) throws IOException {
     hdfs.cluster.startNode(node.name(), Map.of("node.port", Integer.toString(addressOwner.port())));
+  }
+
+  private void startAndAwaitAddress(Node node, Node addressOwner) throws IOException {
+    startAtAddress(node, addressOwner);
+    Polling.waitUntil(
+        "the DataNode listens",
+        TIMEOUT,
+        () -> Ports.isListening(HostAndPort.fromString(addressOwner.getEndpoint())));
+  }
+
+  /** Writes log files until one has a replica at the address of {@code node}. */
+  private LogReplica createReplica(Node node) throws IOException {
+    String path = "/between-rollbacks";
+    Polling.waitUntil(
+        "a log file has a replica at endpoint=" + node.getEndpoint(),
+        TIMEOUT,
+        () -> catchThrowable(() -> replaceLogFile(node, path)) == null);
+    return findReplica(node, path);
+  }
+
+  private void replaceLogFile(Node expectedNode, String path) throws IOException {
+    // A new client has no cached report with a former identity.
+    try (HdfsFileStore store = HdfsFileStore.connect(hdfs.settings)) {
+      store.delete(path);
+      WritableFile file = syncLogFile(store, path);
+      boolean hasReplica = file.getPipelineNodes().contains(expectedNode.getEndpoint());
+      file.abort();
+      assertThat(hasReplica).isTrue();
+    }
   }
 
   private void copyDisk(Node node, Path image) throws IOException {
