@@ -132,8 +132,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The numbered retry of a very large batch is partly refused as overload](bug-large-retry-refused.md)
 - [Logs kept replacing their files while all DataNodes were slow](bug-logs-sustain-overload.md)
 - [A change at the start of a mirror stall closed its table or range until the stall ended](bug-mirror-stall-suspends-table.md)
-- [A moved DataNode that is restored twice from one image keeps the cluster waiting](bug-moved-datanode-restored-twice.md)
-- [A NameNode whose host drops only full-size packets is not replaced](bug-namenode-host-drops-large-packets.md)
 - [One call of Google's Node client can store its value as two versions](bug-node-retry-adds-version.md)
 - [Retries of the Node client restore deleted rows if its calls share one options object](bug-node-shared-options-restore-deleted.md)
 - [After an outage of over a minute, some deletes wait for the operator](bug-outage-needs-accept-time.md)
@@ -261,11 +259,13 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [`--max-age 6M` meant six minutes](bug-max-age-uppercase-m.md)
 - [Under a stalled mirror, coordinators replaced each other every 20 s](bug-mirror-stall-replaces-coordinators.md)
 - [A DataNode that had once changed its address blocked the seal after a rollback](bug-moved-datanode-blocks-seal.md)
+- [A moved DataNode that was restored twice from one image kept the cluster waiting](bug-moved-datanode-restored-twice.md)
 - [A range that moved during a rule change read with the old rule](bug-moved-range-uses-old-rule.md)
 - [A link that drops only large packets makes the NameNodes replace each other](bug-mtu-fault-repeats-failovers.md)
 - [An active NameNode that was cut off from the workers was never replaced](bug-namenode-cut-off-from-workers.md)
 - [A hung disk under the active NameNode stopped the cluster](bug-namenode-disk-hang-stops-cluster.md)
 - [One broken link between the NameNode hosts undid a failover](bug-namenode-failover-undone.md)
+- [A NameNode whose host dropped only full-size packets was not replaced](bug-namenode-host-drops-large-packets.md)
 - [One broken link made the NameNodes replace each other without end](bug-namenodes-replace-each-other.md)
 - [A GC rule with nested unknown fields kept every server from joining](bug-nested-gc-rule.md)
 - [One deeply nested entry failed other clients' writes](bug-nested-value-fails-batch.md)

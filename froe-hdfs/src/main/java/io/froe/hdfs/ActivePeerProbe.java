@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lets a standby NameNode find that the active one cannot serve, although its host and its
- * ZooKeeper session live: it hangs with its namespace locked or its edit log stalled, or is cut off
- * from the DataNodes. Thread-safe.
+ * ZooKeeper session live: it hangs with its namespace locked or its edit log stalled, loses
+ * full-size packets, or is cut off from the DataNodes. Thread-safe.
  */
 final class ActivePeerProbe implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ActivePeerProbe.class);
@@ -121,6 +121,9 @@ final class ActivePeerProbe implements AutoCloseable {
   private Optional<String> findFault() {
     try {
       if (nameNode.isStandbyState()) {
+        if (heartbeats.isOnlyPeerLosingLargePackets()) {
+          return Optional.of("it exchanges only small packets with the JournalNodes");
+        }
         cutOffSampleCount = isPeerCutOff() ? cutOffSampleCount + 1 : 0;
         hangTimer.recordResponse();
         return cutOffSampleCount < REQUIRED_SAMPLE_COUNT

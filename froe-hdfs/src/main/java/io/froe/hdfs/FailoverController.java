@@ -71,7 +71,11 @@ final class FailoverController {
     this.settings = settings;
     this.configuration = configuration;
     this.nameNode = nameNode;
-    heartbeats = new HeartbeatComparison(nameNode);
+    heartbeats =
+        new HeartbeatComparison(
+            nameNode,
+            JournalNodeClient.createClients(
+                settings.get(HdfsDaemonSettings.JOURNAL_ENDPOINTS), configuration));
     electionPath =
         ZKPaths.makePath(
             configuration.get("ha.zookeeper.parent-znode"),
@@ -108,6 +112,7 @@ final class FailoverController {
         .put("ha.health-monitor.connect-retry-interval.ms", "200")
         // A reader of a segment then tries the next JournalNode.
         .put("dfs.qjournal.http.open.timeout.ms", "2000")
+        .put("dfs.qjournal.http.read.timeout.ms", "2000")
         .put("dfs.ha.zkfc.nn.http.timeout.ms", "0")
         // A JournalNode that has missed a failover serves uncommitted edits of its open segment.
         .put("dfs.ha.tail-edits.in-progress", "false")
@@ -119,9 +124,7 @@ final class FailoverController {
   /** Starts the supervisor's thread, and returns at once. */
   void startSupervisor() {
     client.start();
-    JournalNodeClient.createClients(
-            settings.get(HdfsDaemonSettings.JOURNAL_ENDPOINTS), configuration)
-        .forEach(heartbeats::startExchanging);
+    heartbeats.startExchanging();
     DaemonThreads.startThread("froe-failover-supervisor", this::superviseControllers);
   }
 

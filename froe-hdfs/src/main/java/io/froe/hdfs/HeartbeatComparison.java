@@ -10,13 +10,15 @@ import io.froe.protocol.HeartbeatCount;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.process.DaemonThreads;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
 
 /**
  * Compares the numbers of DataNodes that reach the two NameNodes. The JournalNodes relay the
- * counts, so both NameNodes compare the same two also across a broken link. Thread-safe.
+ * counts, so both NameNodes compare the same two also across a broken link. The result of {@link
+ * LargePacketProbe} travels with the count. Thread-safe.
  */
 final class HeartbeatComparison {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
@@ -29,8 +31,13 @@ final class HeartbeatComparison {
   private final long heartbeatMillis;
   private final Set<JournalNodeClient> confirmingNodes = Sets.newConcurrentHashSet();
   private final Set<JournalNodeClient> relayingNodes = Sets.newConcurrentHashSet();
+  private final Set<JournalNodeClient> packetLossRelayingNodes = Sets.newConcurrentHashSet();
+  private final List<JournalNodeClient> journalNodes;
+  private final LargePacketProbe largePackets;
 
-  HeartbeatComparison(NameNode nameNode) {
+  HeartbeatComparison(NameNode nameNode, List<JournalNodeClient> journalNodes) {
+    this.journalNodes = journalNodes;
+    largePackets = new LargePacketProbe(journalNodes.size());
     this.nameNode = nameNode;
     heartbeatMillis =
         nameNode.getConf().getTimeDuration("dfs.heartbeat.interval", 0, SECONDS, MILLISECONDS);
@@ -42,7 +49,14 @@ final class HeartbeatComparison {
         && (peerCount < FileStore.REPLICA_COUNT || ownCount > 2 * peerCount);
   }
 
-  void startExchanging(JournalNodeClient journalNode) {
+  void startExchanging() {
+    for (int index = 0; index < journalNodes.size(); index++) {
+      startExchanging(journalNodes.get(index));
+      largePackets.startProbing(index, journalNodes.get(index));
+    }
+  }
+
+  private void startExchanging(JournalNodeClient journalNode) {
     DaemonThreads.startThread(
         "froe-heartbeat-counts",
         () -> {
@@ -54,6 +68,11 @@ final class HeartbeatComparison {
               relayingNodes.add(journalNode);
             } else {
               relayingNodes.remove(journalNode);
+            }
+            if (peer.getIsActive() && peer.getLosesLargePackets()) {
+              packetLossRelayingNodes.add(journalNode);
+            } else {
+              packetLossRelayingNodes.remove(journalNode);
             }
             boolean isPeerCutOff =
                 peer.getIsActive()
@@ -73,9 +92,18 @@ final class HeartbeatComparison {
     return !confirmingNodes.isEmpty();
   }
 
+  /** Returns whether the active peer loses full-size packets, and this NameNode could serve. */
+  boolean isOnlyPeerLosingLargePackets() {
+    return !packetLossRelayingNodes.isEmpty() && largePackets.reachesQuorum() && canServeWrites();
+  }
+
   /** A heartbeat needs the namespace lock, so an active peer that reports one does not hang. */
   boolean isPeerHandlingHeartbeats() {
     return !relayingNodes.isEmpty();
+  }
+
+  boolean losesLargePackets() {
+    return largePackets.losesLargePackets();
   }
 
   /** Returns whether enough DataNodes for a write reach this NameNode. */
@@ -97,6 +125,7 @@ final class HeartbeatComparison {
         .setNamenodeId(nameNode.getConf().get("dfs.ha.namenode.id"))
         .setIsActive(nameNode.isActiveState() && !nameNode.getNamesystem().inTransitionToActive())
         .setDatanodeCount((int) count)
+        .setLosesLargePackets(largePackets.losesLargePackets())
         .build();
   }
 }

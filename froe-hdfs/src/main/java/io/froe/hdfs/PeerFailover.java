@@ -90,7 +90,8 @@ final class PeerFailover implements AutoCloseable {
   }
 
   private synchronized void replacePeer(String fault) {
-    if (isClosed || !nameNode.isStandbyState()) {
+    // A NameNode that loses large packets would be replaced in turn, so ZooKeeper decides.
+    if (isClosed || !nameNode.isStandbyState() || heartbeats.losesLargePackets()) {
       return;
     }
     try {

@@ -27,6 +27,12 @@ public final class JournalNodeClient implements JournalSource {
   private static final int TIMEOUT_MILLIS = 3000;
   private static final BytesValue EMPTY_REQUEST = BytesValue.getDefaultInstance();
 
+  /** Differs from {@link #TIMEOUT_MILLIS}, so that a lost echo stalls a connection of its own. */
+  private static final int ECHO_TIMEOUT_MILLIS = 2000;
+
+  /** Exceeds a jumbo frame. */
+  private static final int ECHO_PAYLOAD_BYTES = 10_000;
+
   private interface Call {
     BytesValue sendCall(JournalNodeExtensionProtocol proxy) throws ServiceException;
   }
@@ -88,6 +94,20 @@ public final class JournalNodeClient implements JournalSource {
     }
   }
 
+  /** Returns whether full-size packets reach the JournalNode, and return from it. */
+  public boolean echoesLargePayload() {
+    ByteString payload = ByteString.copyFrom(new byte[ECHO_PAYLOAD_BYTES]);
+    byte[] request = com.google.protobuf.BytesValue.of(payload).toByteArray();
+    BytesValue bytes = BytesValue.of(UnsafeByteOperations.unsafeWrap(request));
+    try {
+      callNode(proxy -> proxy.echoPayload(null, bytes), ECHO_TIMEOUT_MILLIS);
+      return true;
+    } catch (IOException e) {
+      logger.debug("journalNode={} returns no echo", endpoint, e);
+      return false;
+    }
+  }
+
   void reportWriter(WriterReport report) throws IOException {
     BytesValue bytes = BytesValue.of(UnsafeByteOperations.unsafeWrap(report.toByteArray()));
     callNode(proxy -> proxy.reportWriter(null, bytes));
@@ -103,8 +123,12 @@ public final class JournalNodeClient implements JournalSource {
     }
   }
 
-  /** Each call resolves the host name again. Hadoop shares the connection between proxies. */
   private byte[] callNode(Call call) throws IOException {
+    return callNode(call, TIMEOUT_MILLIS);
+  }
+
+  /** Each call resolves the host name again. Proxies with the same timeout share a connection. */
+  private byte[] callNode(Call call, int timeoutMillis) throws IOException {
     JournalNodeExtensionProtocol proxy =
         RPC.getProxy(
             JournalNodeExtensionProtocol.class,
@@ -113,7 +137,7 @@ public final class JournalNodeClient implements JournalSource {
             UserGroupInformation.getLoginUser(),
             configuration,
             NetUtils.getDefaultSocketFactory(configuration),
-            TIMEOUT_MILLIS);
+            timeoutMillis);
     try {
       return call.sendCall(proxy).getValue().toByteArray();
     } catch (ServiceException e) {

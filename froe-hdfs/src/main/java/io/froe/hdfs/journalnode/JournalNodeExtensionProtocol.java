@@ -30,6 +30,10 @@ public interface JournalNodeExtensionProtocol {
   BytesValue exchangeCounts(@Nullable RpcController controller, BytesValue request)
       throws ServiceException;
 
+  /** Returns the request, a {@code BytesValue}. */
+  BytesValue echoPayload(@Nullable RpcController controller, BytesValue request)
+      throws ServiceException;
+
   /** Returns the {@code BytesValue} for a {@code JournalChunkRequest}. */
   BytesValue readChunk(@Nullable RpcController controller, BytesValue request)
       throws ServiceException;

@@ -99,6 +99,8 @@ public final class JournalServer {
                 request -> exchangeCounts(HeartbeatCount.parseFrom(request)),
                 "reportWriter",
                 request -> acceptReport(WriterReport.parseFrom(request)),
+                "echoPayload",
+                BytesValue::parseFrom,
                 "readChunk",
                 request -> readChunk(JournalChunkRequest.parseFrom(request))))
         .registerProtocol(

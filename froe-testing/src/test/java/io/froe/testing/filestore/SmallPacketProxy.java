@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.function.IntSupplier;
 
 /** A TCP proxy whose connections stall at their first large response, as at a lost packet. */
 final class SmallPacketProxy implements Closeable {
@@ -14,6 +15,7 @@ final class SmallPacketProxy implements Closeable {
   private static final int MAX_RESPONSE_BYTES = 1400;
 
   private final Closer sockets = Closer.create();
+  private volatile int maxResponseBytes = MAX_RESPONSE_BYTES;
 
   SmallPacketProxy(String host, String targetHost, int port) throws IOException {
     ServerSocket listener = sockets.register(Ports.bindPort(host, port));
@@ -24,13 +26,17 @@ final class SmallPacketProxy implements Closeable {
             try {
               Socket client = registerSocket(listener.accept());
               Socket server = registerSocket(new Socket(targetHost, port));
-              startCopying(client, server, BUFFER_BYTES);
-              startCopying(server, client, MAX_RESPONSE_BYTES);
+              startCopying(client, server, () -> BUFFER_BYTES);
+              startCopying(server, client, () -> maxResponseBytes);
             } catch (IOException e) {
               // The proxy is closed, or its target has exited.
             }
           }
         });
+  }
+
+  void setFaultEnabled(boolean isEnabled) {
+    maxResponseBytes = isEnabled ? MAX_RESPONSE_BYTES : BUFFER_BYTES;
   }
 
   @Override
@@ -42,14 +48,15 @@ final class SmallPacketProxy implements Closeable {
     return sockets.register(socket);
   }
 
-  private static void startCopying(Socket source, Socket target, int maxBytes) {
+  private static void startCopying(Socket source, Socket target, IntSupplier maxBytes) {
     DaemonThreads.startThread(
         "proxy-copy",
         () -> {
           byte[] buffer = new byte[BUFFER_BYTES];
           try {
             int count;
-            while ((count = source.getInputStream().read(buffer)) > 0 && count <= maxBytes) {
+            while ((count = source.getInputStream().read(buffer)) > 0
+                && count <= maxBytes.getAsInt()) {
               target.getOutputStream().write(buffer, 0, count);
             }
           } catch (IOException e) {
