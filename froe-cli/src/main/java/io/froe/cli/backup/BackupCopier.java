@@ -1,8 +1,10 @@
 package io.froe.cli.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Comparator.comparing;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -68,15 +70,7 @@ final class BackupCopier {
   void exportBackup(BackupManifest backup, String backupId, boolean verifiesCopies)
       throws IOException {
     String manifestName = getManifestName(backupId);
-    BackupManifest previous = findIntactManifest(backupId, verifiesCopies);
-    if (previous != null) {
-      // A catalog from an outdated copy completes a backup again, with later data and end_micros.
-      checkArgument(
-          previous.getBackup().getStartMicros() == backup.getBackup().getStartMicros()
-              && previous.getBackup().getEndMicros() == backup.getBackup().getEndMicros(),
-          "%s belongs to another backup of that name",
-          directory.describeFile(manifestName));
-    }
+    var unused = findManifestOfSameBackup(backup, backupId, verifiesCopies);
     Map<FileId, Callable<CopiedFile>> tasksById = new LinkedHashMap<>();
     for (RangeDescriptor range : backup.getRangesList()) {
       range
@@ -84,19 +78,44 @@ final class BackupCopier {
           .forEach(
               file -> tasksById.putIfAbsent(file.getId(), () -> exportFile(file, verifiesCopies)));
     }
-    List<CopiedFile> files = runTasks(tasksById.values());
+    // Concurrent exports of one backup must write the same bytes, to match either's checksum file.
+    List<CopiedFile> files =
+        ImmutableList.sortedCopyOf(comparing(CopiedFile::getName), runTasks(tasksById.values()));
     byte[] bytes =
         backup.toBuilder()
             .setFormatVersion(FORMAT_VERSION)
             .addAllFiles(files)
             .build()
             .toByteArray();
-    // A replacement is not atomic, so a usable manifest stays.
-    if (previous == null
-        || (!Set.copyOf(previous.getFilesList()).equals(Set.copyOf(files))
-            && (verifiesCopies || !hasAllFiles(previous)))) {
-      directory.writeFile(manifestName, target -> target.acceptChunk(bytes, 0, bytes.length));
+    String claimantId =
+        backup.getBackup().getStartMicros() + "-" + backup.getBackup().getEndMicros();
+    directory.runWithClaim(
+        manifestName,
+        claimantId,
+        () -> {
+          BackupManifest previous = findManifestOfSameBackup(backup, backupId, verifiesCopies);
+          // A replacement is not atomic, so a usable manifest stays.
+          if (previous == null
+              || (!Set.copyOf(previous.getFilesList()).equals(Set.copyOf(files))
+                  && (verifiesCopies || !hasAllFiles(previous)))) {
+            directory.writeFile(manifestName, target -> target.acceptChunk(bytes, 0, bytes.length));
+          }
+        });
+  }
+
+  /** Returns null if there is no manifest, and throws if it is that of another backup. */
+  private @Nullable BackupManifest findManifestOfSameBackup(
+      BackupManifest backup, String backupId, boolean verifiesCopies) throws IOException {
+    BackupManifest previous = findIntactManifest(backupId, verifiesCopies);
+    if (previous != null) {
+      // A catalog from an outdated copy completes a backup again, with later data and end_micros.
+      checkArgument(
+          previous.getBackup().getStartMicros() == backup.getBackup().getStartMicros()
+              && previous.getBackup().getEndMicros() == backup.getBackup().getEndMicros(),
+          "%s belongs to another backup of that name",
+          directory.describeFile(getManifestName(backupId)));
     }
+    return previous;
   }
 
   /** An import renumbers the files, so an earlier manifest of the same backup may list others. */

@@ -1,5 +1,6 @@
 package io.froe.cli.backup;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hasher;
@@ -15,9 +16,11 @@ import java.io.InputStream;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.apache.commons.io.function.IOFunction;
+import org.apache.commons.io.function.IORunnable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FSError;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.Path;
@@ -124,6 +127,30 @@ final class BackupDirectory implements AutoCloseable {
     byte[] line = (checksum + "  " + path.getName() + "\n").getBytes(UTF_8);
     replaceFile(path.suffix(CHECKSUM_SUFFIX), target -> target.acceptChunk(line, 0, line.length));
     return checksum;
+  }
+
+  /**
+   * Runs {@code action} while no other claimant runs one for {@code name}, or throws. Each creates
+   * its claim file before it lists the others, because an object store has no exclusive creation.
+   */
+  void runWithClaim(String name, String claimantId, IORunnable action) throws IOException {
+    Path prefix = new Path(root, name + ".claim+");
+    Path ownPrefix = prefix.suffix(claimantId + "+");
+    Path claim = ownPrefix.suffix(UUID.randomUUID().toString());
+    try {
+      fileSystem.create(claim).close();
+      for (FileStatus file :
+          fileSystem.listStatus(
+              claim.getParent(), path -> path.getName().startsWith(prefix.getName()))) {
+        checkArgument(
+            file.getPath().getName().startsWith(ownPrefix.getName()),
+            "another backup of that name is being exported; if that export was killed, delete file=%s",
+            file.getPath());
+      }
+      action.run();
+    } finally {
+      fileSystem.delete(claim, /* recursive= */ false);
+    }
   }
 
   /** Keeps an unreadable file under another name, because the error may be transient. */

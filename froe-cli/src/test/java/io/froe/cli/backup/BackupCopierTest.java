@@ -3,6 +3,7 @@ package io.froe.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.froe.protocol.BackupManifest;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileEntry;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IORunnable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -125,6 +127,42 @@ final class BackupCopierTest {
             () -> copier.exportBackup(backup.build(), "monday", /* verifiesCopies= */ true))
         .hasMessageContaining("belongs to another backup of that name");
     assertThat(copier.readManifest("monday")).isEqualTo(originalManifest);
+  }
+
+  @Test
+  void keepsTheManifestThatAnotherBackupGotDuringItsCopies() throws IOException {
+    BackupManifest.Builder otherBackup = BackupManifest.newBuilder();
+    otherBackup.getBackupBuilder().setStartMicros(7);
+    Files.delete(findFile(".sst"));
+    FileStore interleavingStore =
+        Reflection.newProxy(
+            FileStore.class,
+            (proxy, method, arguments) -> {
+              copier.exportBackup(otherBackup.build(), "tuesday", /* verifiesCopies= */ false);
+              return method.invoke(store, arguments);
+            });
+
+    assertThatThrownBy(
+            () ->
+                new BackupCopier(interleavingStore, directory, 1)
+                    .exportBackup(backup.build(), "tuesday", /* verifiesCopies= */ false))
+        .hasMessageContaining("belongs to another backup of that name");
+    assertThat(copier.readManifest("tuesday").getBackup()).isEqualTo(otherBackup.getBackup());
+  }
+
+  @Test
+  void writesNoManifestUnderTheClaimOfAnotherBackup() throws IOException {
+    IORunnable export =
+        () -> copier.exportBackup(backup.build(), "tuesday", /* verifiesCopies= */ false);
+    String name = "backups/tuesday.manifest";
+
+    assertThatThrownBy(() -> directory.runWithClaim(name, "7-0", export))
+        .hasMessageContaining("another backup of that name is being exported");
+    assertThat(root.resolve(name)).doesNotExist();
+
+    directory.runWithClaim(name, "0-0", export);
+    assertThat(copier.readManifest("tuesday").getFilesList()).hasSize(1);
+    assertThat(root.resolve("backups")).isDirectoryNotContaining("glob:**claim*");
   }
 
   @Test
