@@ -294,6 +294,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [`readRow` sampled too few large rows](bug-read-row-lacks-sample-seed.md)
 - [A read with a family filter returned half of an atomic write](bug-read-spans-family-change.md)
 - [Reads failed while writes filled the sender's buffer](bug-reads-fail-behind-writes.md)
+- [A failover failed if the JournalNode with the longest segment could not send it](bug-recovery-source-drops-large-packets.md)
 - [A batch whose listener cancelled it never completed](bug-reentrant-cancellation.md)
 - [A regular expression lost the case sensitivity of an alternative's first letter](bug-regex-case-alternation.md)
 - [One read with a regular expression of 29 bytes ended each owner in turn](bug-regex-expansion.md)

@@ -40,7 +40,7 @@ public final class JournalNodeClient implements JournalSource {
   private final HostAndPort endpoint;
   private final Configuration configuration;
 
-  private JournalNodeClient(HostAndPort endpoint, Configuration baseConfiguration) {
+  public JournalNodeClient(HostAndPort endpoint, Configuration baseConfiguration) {
     this.endpoint = endpoint;
     configuration = new Configuration(baseConfiguration);
     RPC.setProtocolEngine(

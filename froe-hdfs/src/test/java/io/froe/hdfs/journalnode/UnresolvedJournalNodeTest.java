@@ -1,8 +1,10 @@
 package io.froe.hdfs.journalnode;
 
+import static io.froe.hdfs.journalnode.EmbeddedJournalNodes.NAMESPACE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.froe.hdfs.journalnode.EmbeddedJournalNodes.NoOpListener;
 import io.froe.runtime.process.Polling;
 import java.io.IOException;
 import java.net.URI;
@@ -15,7 +17,6 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.qjournal.client.QuorumJournalManager;
 import org.apache.hadoop.hdfs.qjournal.client.ReportingJournalManager;
 import org.apache.hadoop.hdfs.qjournal.server.GatedJournalNode;
-import org.apache.hadoop.hdfs.server.protocol.NamespaceInfo;
 import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
 import org.apache.hadoop.net.NetUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -24,8 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class UnresolvedJournalNodeTest {
-  private static final NamespaceInfo NAMESPACE = new NamespaceInfo(1, "cluster", "pool", 1);
-
   /** Causes an {@code UnknownHostException} without a DNS query. */
   private static final String INVALID_ADDRESS = "[invalid";
 
@@ -92,37 +91,10 @@ class UnresolvedJournalNodeTest {
 
   /** Returns the RPC port of a new, formatted JournalNode. */
   private int startNode(String name) throws IOException {
-    DefaultMetricsSystem.setMiniClusterMode(true);
-    Configuration nodeConfiguration = new Configuration(configuration);
-    nodeConfiguration.set("dfs.journalnode.edits.dir", directory.resolve(name).toString());
-    nodeConfiguration.set("dfs.journalnode.rpc-address", "127.0.0.1:0");
-    nodeConfiguration.set("dfs.journalnode.http-address", "127.0.0.1:0");
-    GatedJournalNode node = new GatedJournalNode();
+    GatedJournalNode node =
+        EmbeddedJournalNodes.startFormattedNode(
+            configuration, directory.resolve(name), new NoOpListener());
     nodes.add(node);
-    node.setConf(nodeConfiguration);
-    node.start();
-    node.openJournal(directory.resolve(name).resolve("froe").toFile(), "froe", new NoOpListener());
-    node.getRpcServer().format("froe", "froe", NAMESPACE, false);
     return node.getBoundIpcAddress().getPort();
-  }
-
-  private static final class NoOpListener
-      implements GatedJournalNode.ChangeListener, ReportingJournalManager.SendListener {
-    @Override
-    public void recordAppend(long epoch, long firstSegmentTransactionId, long lastTransactionId) {}
-
-    @Override
-    public void recordChange() {}
-
-    @Override
-    public boolean isOpenSegmentCorrupt() {
-      return false;
-    }
-
-    @Override
-    public void recordEpoch(long epoch) {}
-
-    @Override
-    public void recordEdits(long firstSegmentTransactionId, long lastTransactionId) {}
   }
 }

@@ -3,7 +3,10 @@ package org.apache.hadoop.hdfs.qjournal.client;
 import static com.google.common.base.Preconditions.checkNotNull;
 
 import com.google.common.hash.Hashing;
+import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
+import io.froe.hdfs.journalnode.JournalNodeClient;
+import io.froe.runtime.process.DaemonThreads;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.net.InetSocketAddress;
@@ -12,6 +15,7 @@ import java.util.List;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.qjournal.protocol.QJournalProtocolProtos.NewEpochResponseProto;
+import org.apache.hadoop.hdfs.qjournal.protocol.QJournalProtocolProtos.PrepareRecoveryResponseProto;
 import org.apache.hadoop.hdfs.server.protocol.NamespaceInfo;
 import org.apache.hadoop.thirdparty.com.google.common.util.concurrent.Futures;
 import org.apache.hadoop.thirdparty.com.google.common.util.concurrent.ListenableFuture;
@@ -69,6 +73,8 @@ public final class ReportingJournalManager extends QuorumJournalManager {
   }
 
   private static final class ReportingChannel extends IPCLoggerChannel {
+    private final JournalNodeClient extensionClient;
+
     ReportingChannel(
         Configuration configuration,
         NamespaceInfo namespace,
@@ -76,6 +82,9 @@ public final class ReportingJournalManager extends QuorumJournalManager {
         String nameService,
         InetSocketAddress address) {
       super(configuration, namespace, journalId, nameService, address);
+      extensionClient =
+          new JournalNodeClient(
+              HostAndPort.fromParts(address.getHostString(), address.getPort()), configuration);
     }
 
     /**
@@ -106,6 +115,22 @@ public final class ReportingJournalManager extends QuorumJournalManager {
         return Futures.immediateFailedFuture(e);
       }
       return super.newEpoch(epoch);
+    }
+
+    /**
+     * The first majority of responses selects the JournalNode from which the others download the
+     * segment. One that cannot send large packets therefore responds after its echo's timeout. The
+     * response still counts, because the majority may need it.
+     */
+    @Override
+    public ListenableFuture<PrepareRecoveryResponseProto> prepareRecovery(long segmentId) {
+      return Futures.transform(
+          super.prepareRecovery(segmentId),
+          response -> {
+            var unused = extensionClient.echoesLargePayload();
+            return response;
+          },
+          task -> DaemonThreads.startThread("froe-recovery-echo", task));
     }
 
     @Override
