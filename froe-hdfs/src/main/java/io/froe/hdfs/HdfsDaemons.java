@@ -24,6 +24,8 @@ import io.froe.storage.filestore.DiskRollbackGuard;
 import io.froe.storage.filestore.HdfsDefaults;
 import io.froe.storage.filestore.HdfsSettings;
 import io.froe.storage.filestore.StockDaemonDetector;
+import io.froe.storage.wal.LogSettings;
+import io.froe.storage.wal.seal.LogSealer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -136,6 +138,9 @@ public final class HdfsDaemons {
       directories.markSharedEdits();
     } else if (directories.isFormatted()) {
       directories.checkLocalEdits(acceptsOldDisk);
+      if (acceptsOldDisk) {
+        awaitDirectoryCheckExpiry();
+      }
     } else {
       NameNode.format(new Configuration(configuration));
       logger.info("Formatted a new file system in {}", directories.roots());
@@ -160,6 +165,16 @@ public final class HdfsDaemons {
       journalClients.forEach(client -> new EpochMonitor(nameNode, client).startMonitoring());
     }
     return nameNode;
+  }
+
+  /** Afterwards no earlier writer acknowledges a sync before it has read the restore marker. */
+  private void awaitDirectoryCheckExpiry() {
+    Duration delay = LogSealer.addClockMargin(settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY));
+    logger.warn(
+        "{}=true: waiting {} s until no running server acknowledges writes",
+        HdfsDaemonSettings.ACCEPT_OLD_DISK.key(),
+        delay.toSeconds());
+    Uninterruptibles.sleepUninterruptibly(delay);
   }
 
   private void configureHighAvailability(int ownIndex) {

@@ -1,5 +1,6 @@
 package io.froe.hdfs.namenode;
 
+import io.froe.storage.filestore.HdfsFileStore;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.Arrays;
@@ -36,6 +37,7 @@ import org.apache.hadoop.hdfs.server.protocol.StorageBlockReport;
 import org.apache.hadoop.hdfs.server.protocol.StorageReport;
 import org.apache.hadoop.hdfs.server.protocol.VolumeFailureSummary;
 import org.apache.hadoop.io.EnumSetWritable;
+import org.apache.hadoop.ipc.RetriableException;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
 import org.apache.hadoop.util.functional.InvocationRaisingIOE;
 
@@ -141,6 +143,13 @@ final class ConfirmingRpcServer extends NameNodeRpcServer {
 
   @Override
   public HdfsFileStatus getFileInfo(String path) throws IOException {
+    if (path.equals(HdfsFileStore.RESTORE_MARKER_PATH)) {
+      if (!nameNode.isRestoreMarkerCurrent()) {
+        throw new RetriableException("the NameNode is still starting");
+      }
+      // No HA NameNode writes the marker, so the answer of a replaced one is correct too.
+      return super.getFileInfo(path);
+    }
     return confirmCall(() -> super.getFileInfo(path), Objects::isNull);
   }
 

@@ -1,9 +1,11 @@
 package io.froe.hdfs.namenode;
 
+import io.froe.storage.filestore.HdfsFileStore;
 import java.io.IOException;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.apache.hadoop.hdfs.server.namenode.NameNodeRpcServer;
+import org.apache.hadoop.hdfs.server.namenode.RestoreMarker;
 import org.apache.hadoop.metrics2.annotation.Metrics;
 
 /** HDFS's NameNode, with a {@link ConfirmingRpcServer}. The constructor starts it. */
@@ -15,9 +17,20 @@ public final class GuardedNameNode extends NameNode {
   public static final String ACCEPT_OLD_DISK_KEY = "namenode.accept-old-disk";
 
   private volatile boolean isDemotionRefused;
+  private volatile boolean isRestoreMarkerCurrent;
 
   public GuardedNameNode(Configuration configuration) throws IOException {
     super(configuration);
+    if (!getNamesystem().isHaEnabled() && configuration.getBoolean(ACCEPT_OLD_DISK_KEY, false)) {
+      RestoreMarker.writeMarker(
+          getNamesystem(), HdfsFileStore.RESTORE_MARKER_PATH, System.currentTimeMillis());
+    }
+    isRestoreMarkerCurrent = true;
+  }
+
+  /** Returns false for the RPCs that arrive before the constructor has finished. */
+  boolean isRestoreMarkerCurrent() {
+    return isRestoreMarkerCurrent;
   }
 
   /** While set, this NameNode stays active although its controller loses ZooKeeper's election. */

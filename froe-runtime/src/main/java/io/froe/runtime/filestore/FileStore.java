@@ -118,6 +118,14 @@ public interface FileStore {
     return exists(path);
   }
 
+  /**
+   * Returns the ID of the last restore of the namespace from an old disk, or 0 if none is recorded.
+   * A file that was opened before a restore still syncs, but may no longer exist.
+   */
+  default long getRestoreId() throws IOException {
+    return 0;
+  }
+
   /** Renames atomically and durably. Fails if the source is missing or the destination exists. */
   void rename(String source, String destination) throws IOException;
 

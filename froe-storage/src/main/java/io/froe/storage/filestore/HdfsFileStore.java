@@ -62,6 +62,9 @@ import org.jspecify.annotations.Nullable;
  * and failovers, and execute at most once. Thread-safe.
  */
 public final class HdfsFileStore implements FileStore, Closeable {
+  /** The HDFS directory whose modification time is the result of {@link #getRestoreId}. */
+  public static final String RESTORE_MARKER_PATH = "/.froe-restored";
+
   private static final int MAX_THREAD_COUNT = 256;
   private static final int LOCAL_OPEN_THREAD_COUNT = 16;
   private static final int HEAP_BYTES_PER_PACKET_BYTE = 8192;
@@ -310,6 +313,12 @@ public final class HdfsFileStore implements FileStore, Closeable {
     } catch (FileNotFoundException e) {
       return false;
     }
+  }
+
+  @Override
+  public long getRestoreId() throws IOException {
+    HdfsFileStatus marker = client.getFileInfo(RESTORE_MARKER_PATH);
+    return marker == null ? 0 : marker.getModificationTime();
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.froe.cli.cluster.Node;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.runtime.process.Polling;
+import io.froe.storage.wal.write.LogFencedException;
 import io.froe.testing.filestore.HdfsFixture.CountingLog;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -90,6 +91,45 @@ class OldNameNodeDiskIT {
       hdfs.killNodes(List.of(nameNode));
       hdfs.cluster.startNode(nameNode.name(), Map.of("namenode.accept-old-disk", "false"));
       hdfs.cluster.awaitServing(TIMEOUT);
+      newLog.assertRecovered(newLog.startSeal());
+    }
+  }
+
+  @Test
+  void fencesEarlierWritersAtEachRestoreButNotAtARestart(@TempDir Path directory)
+      throws IOException {
+    try (HdfsFixture hdfs = new HdfsFixture(directory, 3, /* isHighlyAvailable= */ false)) {
+      Node nameNode = hdfs.cluster.getNode("namenode-0");
+      // The second image has the marker of the first restore.
+      for (int index = 0; index < 2; index++) {
+        CountingLog log = hdfs.startLog("/log-" + index);
+        log.writeRecords(100);
+        Path image = directory.resolve("old");
+        hdfs.cluster.pauseNode(nameNode.name());
+        FileUtils.copyDirectory(nameNode.dataDirectory().toFile(), image.toFile());
+        hdfs.cluster.resumeNode(nameNode.name());
+        assertThat(log.writer.roll()).succeedsWithin(TIMEOUT);
+        assertThat(log.writer.roll()).succeedsWithin(TIMEOUT);
+        hdfs.killNodes(List.of(nameNode));
+        FileUtils.deleteDirectory(nameNode.dataDirectory().toFile());
+        Files.move(image, nameNode.dataDirectory());
+
+        hdfs.cluster.startNode(nameNode.name(), Map.of("namenode.accept-old-disk", "true"));
+        hdfs.cluster.awaitServing(TIMEOUT);
+
+        assertThat(log.submitRecords(1))
+            .failsWithin(TIMEOUT)
+            .withThrowableThat()
+            .withCauseInstanceOf(LogFencedException.class);
+      }
+      CountingLog newLog = hdfs.startLog("/new");
+      newLog.writeRecords(100);
+      long restoreId = hdfs.store.getRestoreId();
+      hdfs.killNodes(List.of(nameNode));
+      hdfs.cluster.startNode(nameNode.name(), Map.of("namenode.accept-old-disk", "false"));
+      hdfs.cluster.awaitServing(TIMEOUT);
+      assertThat(hdfs.store.getRestoreId()).isEqualTo(restoreId);
+      newLog.writeRecords(100);
       newLog.assertRecovered(newLog.startSeal());
     }
   }

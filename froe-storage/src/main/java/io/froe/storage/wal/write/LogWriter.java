@@ -94,7 +94,7 @@ public final class LogWriter implements AutoCloseable {
    * Starts a log in {@code directory}, which exists and has never held one. Blocks until the first
    * file is synced on three replicas.
    *
-   * @param onFenced called once, when the directory is found to be gone
+   * @param onFenced called once, when the directory is found to be gone or the namespace restored
    * @throws java.io.FileNotFoundException if the directory is already gone
    */
   public static LogWriter create(
@@ -105,6 +105,7 @@ public final class LogWriter implements AutoCloseable {
       Consumer<Exception> onFenced)
       throws IOException {
     LogWriter writer = new LogWriter(environment, fileStore, settings, directory, onFenced);
+    writer.directoryMonitor.readInitialRestoreId();
     writer.files.openFirstFile();
     synchronized (writer.lock) {
       writer.idleTimer =
@@ -388,9 +389,8 @@ public final class LogWriter implements AutoCloseable {
     }
   }
 
-  private void handleFence() {
+  private void handleFence(LogFencedException cause) {
     environment.reachProbe("wal.fenced");
-    LogFencedException cause = new LogFencedException(directory);
     if (stopWriter(cause)) {
       onFenced.accept(cause);
     }
