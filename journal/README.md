@@ -379,5 +379,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The recovery warm-up exhausted the heap after plain writes of rows with long keys](bug-warm-up-heap-exhaustion.md)
 - [A write that `FroeClient.close` had failed could erase a later write](bug-write-follows-client-close.md)
 - [A write of one of Google's clients can follow its own retry by less than a second](bug-write-follows-closed-connection.md)
+- [Writes were lost after a NameNode had accepted an old disk](bug-writers-outlive-namenode-restore.md)
 - [A server with a wrong clock failed every write that it forwarded](bug-wrong-clock-forwarder-stays-ready.md)
 - [Commands exited with 0 although they failed or changed nothing](bug-wrong-exit-codes.md)
