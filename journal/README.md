@@ -280,6 +280,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [One stock DataNode made every restarted coordinator exit](bug-one-stock-datanode.md)
 - [An outdated catalog started, and deleted the files of a table that it lacked](bug-outdated-catalog-starts.md)
 - [A restore from an outdated copy could lose flushed writes, and report no loss](bug-outdated-copy-hides-loss.md)
+- [A restore from an outdated copy lost a recovered server's writes, and reported no loss](bug-outdated-copy-hides-recovered-server.md)
 - [Concurrent exports of two backups of one name replaced each other](bug-overlapping-backup-exports.md)
 - [Partitions or unrelated kills closed a healthy range until an operator acted](bug-partitions-isolate-range.md)
 - [A paused server held threads of the piece port without limit](bug-paused-peer-holds-piece-thread.md)

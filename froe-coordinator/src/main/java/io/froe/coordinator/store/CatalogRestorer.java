@@ -46,7 +46,8 @@ public final class CatalogRestorer {
    * @param lastKnownIndex the highest index that is known to have been durable
    * @param problems the missing and unreadable files
    * @param lostEditFiles the log files that hold lost edits, or may in an unreadable part
-   * @param unreferencedFiles the data files that the mirror does not know
+   * @param unreferencedFiles the data files that the mirror does not refer to
+   * @param unknownFiles the data files that a record after the mirror's last may have committed
    * @param movedFilesByPath the current paths of needed data files that an earlier restore has
    *     moved
    */
@@ -57,6 +58,7 @@ public final class CatalogRestorer {
       List<String> problems,
       List<String> lostEditFiles,
       List<String> unreferencedFiles,
+      Set<String> unknownFiles,
       Map<String, String> movedFilesByPath) {
     /** Returns whether every edit that any server has logged is proved to survive. */
     public boolean keepsAllEdits() {
@@ -84,7 +86,10 @@ public final class CatalogRestorer {
     CatalogSnapshot snapshot = catalog.createSnapshot();
     LostEdits lostEdits = new LostEdits(fileStore, snapshot.header().getNextEpoch(), problems::add);
     lostEdits.scanLogs(environment, executor, catalog);
-    checkLogStarts(catalog, problems);
+    Set<Long> reportedIncarnations = checkLogStarts(catalog, problems);
+    Set<String> unknownFiles =
+        checkUnknownFiles(
+            catalog, snapshot.header().getNextEpoch(), reportedIncarnations, problems);
     Set<String> storedFiles = listDataFiles("");
     Map<String, Long> lengthsByPath = new TreeMap<>();
     Set<String> referencedFiles = lengthsByPath.keySet();
@@ -117,6 +122,7 @@ public final class CatalogRestorer {
         List.copyOf(problems),
         List.copyOf(lostEdits.filePaths),
         List.copyOf(Sets.difference(storedFiles, referencedFiles)),
+        unknownFiles,
         movedFilesByPath);
   }
 
@@ -136,8 +142,9 @@ public final class CatalogRestorer {
     for (String path : plan.lostEditFiles) {
       copyLogFile(path, createParent(evidenceDirectory + path));
     }
-    if (!plan.keepsAllEdits()) {
-      for (String path : plan.unreferencedFiles) {
+    for (String path : plan.unreferencedFiles) {
+      // Nothing proves that the mirror has not lost its last files.
+      if (!plan.keepsAllEdits() || plan.unknownFiles.contains(path)) {
         fileStore.rename(path, createParent(evidenceDirectory + path));
       }
     }
@@ -190,8 +197,11 @@ public final class CatalogRestorer {
     return lastNumber + 1;
   }
 
-  /** A log that was trimmed or retired beyond {@code catalog} proves that a flush is lost. */
-  private void checkLogStarts(Catalog catalog, Set<String> problems) throws IOException {
+  /**
+   * A log that was trimmed or retired beyond {@code catalog} proves that a flush is lost. Returns
+   * the incarnations of such logs.
+   */
+  private Set<Long> checkLogStarts(Catalog catalog, Set<String> problems) throws IOException {
     Map<Long, Long> firstNumbersByIncarnation = new TreeMap<>();
     // An earlier restore has moved the data files that catalog does not know.
     for (String root : Iterables.concat(List.of(""), listEvidenceDirectories())) {
@@ -213,6 +223,7 @@ public final class CatalogRestorer {
             Math.max(server.getFirstLogFileNumber(), LogFileNames.FIRST_FILE_NUMBER));
       }
     }
+    Set<Long> reportedIncarnations = new TreeSet<>();
     for (Map.Entry<Long, Long> log : firstNumbersByIncarnation.entrySet()) {
       List<String> names =
           Stream.concat(
@@ -228,8 +239,36 @@ public final class CatalogRestorer {
         problems.add(
             "the log of incarnation=%s lacks fileNumber=%s, so edits that were flushed after mirror_index may be lost"
                 .formatted(log.getKey(), missingNumber));
+        reportedIncarnations.add(log.getKey());
       }
     }
+    return reportedIncarnations;
+  }
+
+  /**
+   * Returns the paths of the {@link UnknownDataFiles}. They are the only trace of a server that
+   * joined after {@code catalog}, and whose log was recovered by another server and then deleted.
+   */
+  private Set<String> checkUnknownFiles(
+      Catalog catalog, long firstLostEpoch, Set<Long> reportedIncarnations, Set<String> problems)
+      throws IOException {
+    UnknownDataFiles files =
+        new UnknownDataFiles(
+            fileStore,
+            catalog,
+            Iterables.concat(List.of(""), listEvidenceDirectories()),
+            reportedIncarnations);
+    if (new MirrorDirectory(fileStore).hasRecord(catalog.getIndex())) {
+      files.scanFiles(environment, executor, firstLostEpoch, problems::add);
+    } else {
+      // Neither assignments nor deletions wait for a local copy.
+      for (String path : files.getPaths()) {
+        problems.add(
+            "file=%s is unknown to the copy, so it may hold lost edits that were flushed after mirror_index"
+                .formatted(UnknownDataFiles.getOriginalPath(path)));
+      }
+    }
+    return files.getPaths();
   }
 
   /** Returns whether a file, or a copy of one, has a number in {@code [start, end)}. */

@@ -16,6 +16,7 @@ import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
+import io.froe.runtime.filestore.WritableFile;
 import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
@@ -478,10 +479,58 @@ final class CatalogRestoreTest {
     assertThat(runRestore("/lost+found/2", copy).problems()).isNotEmpty().isEqualTo(problems);
   }
 
-  /** The copy has incarnation 4 as allocated. Stops the nodes and deletes the mirror. */
-  private LocalMirror createCopyThatLacksARetiredServer(Path directory) throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsAndKeepsTheRecoveredWritesOfAnUnknownServer(boolean usesCopy, @TempDir Path directory)
+      throws IOException {
     table.flushRanges("");
-    // No trim of another log reveals that the copy is outdated.
+    failLogTrims();
+    simulation.runFor(Duration.ofSeconds(1));
+    List<String> earlierFiles = cluster.getHdfs().listFiles("/mirror/");
+    LocalMirror copy = new LocalMirror(directory);
+    copy.updateFrom(store);
+    String newServer = cluster.addServer();
+    cluster.getAdmin().awaitServing();
+    table.moveRange("a", newServer);
+    table.putRow("b", "value");
+    List<String> earlierDataFiles = cluster.getHdfs().listFiles("/data/");
+    cluster.getProcess(newServer).crash();
+    simulation.runFor(Duration.ofSeconds(20));
+    stopNodes();
+    List<String> recoveredFiles = new ArrayList<>(cluster.getHdfs().listFiles("/data/"));
+    recoveredFiles.removeAll(earlierDataFiles);
+    deleteMirrorFilesExcept(usesCopy ? List.of() : earlierFiles);
+    LocalMirror[] copies = usesCopy ? new LocalMirror[] {copy} : new LocalMirror[0];
+
+    List<String> problems = runRestore("/lost+found/1", copies).problems();
+
+    assertThat(recoveredFiles).hasSize(1);
+    assertThat(problems).singleElement().asString().contains(recoveredFiles.get(0));
+    assertThat(restoreCatalog(copies).problems()).isEqualTo(problems);
+    assertThat(store.exists("/lost+found/1" + recoveredFiles.get(0))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 1000})
+  void keepsAnUnreadableUnknownFileAndReportsItOnlyWithoutTheMirror(
+      int length, @TempDir Path directory) throws IOException {
+    LocalMirror copy = new LocalMirror(directory);
+    copy.updateFrom(store);
+    stopNodes();
+    String path = StorePaths.getDataFile(1, 1000);
+    store.createDirectories(StorePaths.getDataDirectory(1));
+    WritableFile file = store.createDataFile(path);
+    file.write(new byte[length], 0, length);
+    file.close();
+
+    assertThat(runRestore("/lost+found/1", copy).keepsAllEdits()).isTrue();
+    assertThat(store.exists("/lost+found/1" + path)).isTrue();
+    store.delete("/mirror");
+    assertThat(runRestore("/lost+found/2", copy).keepsAllEdits()).isFalse();
+  }
+
+  /** Ensures that no trim of the first servers' logs reveals that a copy is outdated. */
+  private void failLogTrims() {
     cluster
         .getHdfs()
         .addFaultInjector(
@@ -489,6 +538,12 @@ final class CatalogRestoreTest {
                 operation == FileOperation.DELETE && path.matches("/logs/[123]/.*")
                     ? FileFault.FAIL_BEFORE
                     : null);
+  }
+
+  /** The copy has incarnation 4 as allocated. Stops the nodes and deletes the mirror. */
+  private LocalMirror createCopyThatLacksARetiredServer(Path directory) throws IOException {
+    table.flushRanges("");
+    failLogTrims();
     String owner = table.findOwner("a");
     Breakpoint registration =
         cluster.getHdfs().addBreakpoint(FileOperation.CREATE_DIRECTORIES, "/logs/4");
