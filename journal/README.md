@@ -278,6 +278,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A single NameNode started on an old disk](bug-old-namenode-disk.md)
 - [After ZooKeeper had restarted from older disks, a hung NameNode was not replaced](bug-old-zookeeper-disk.md)
 - [One stock DataNode made every restarted coordinator exit](bug-one-stock-datanode.md)
+- [A NameNode outage postponed the next count of replicas](bug-outage-postpones-replica-scan.md)
 - [An outdated catalog started, and deleted the files of a table that it lacked](bug-outdated-catalog-starts.md)
 - [A restore from an outdated copy could lose flushed writes, and report no loss](bug-outdated-copy-hides-loss.md)
 - [A restore from an outdated copy lost a recovered server's writes, and reported no loss](bug-outdated-copy-hides-recovered-server.md)

@@ -49,6 +49,7 @@ final class ScanCycle {
   private int minReplicaCount = FileStore.REPLICA_COUNT;
   private long maxAgeSeconds;
   private long lastSuccessNanos;
+  private long previousDurationNanos;
   private long startedCount;
   private boolean isRunning;
   private @Nullable CompletableFuture<Void> queuedScan;
@@ -131,12 +132,15 @@ final class ScanCycle {
     if (failure == null) {
       lastSuccessNanos = environment.getMonotonicNanos();
       replaceDeficits(scan.findDeficits(log));
+      long durationNanos = lastSuccessNanos - startNanos;
+      // One long scan has probably waited through an outage, after which the next is most needed.
       Duration interval =
-          Duration.ofNanos(lastSuccessNanos - startNanos)
+          Duration.ofNanos(Math.min(durationNanos, previousDurationNanos))
               .multipliedBy(
                   deficits.isEmpty()
                       ? INTERVAL_PER_SCAN_DURATION
                       : DEFICIT_INTERVAL_PER_SCAN_DURATION);
+      previousDurationNanos = durationNanos;
       scheduleScan(Comparators.min(Comparators.max(interval, MIN_INTERVAL), MAX_INTERVAL));
       listener.accept(deficits);
       result.complete(null);

@@ -7,6 +7,8 @@ import io.froe.protocol.CheckRequest;
 import io.froe.protocol.DurabilityReport;
 import io.froe.protocol.ReplicaDeficit;
 import io.froe.runtime.filestore.StorePaths;
+import io.froe.simulation.Breakpoint;
+import io.froe.simulation.FileOperation;
 import io.froe.simulation.StorageNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -66,6 +68,24 @@ final class ReplicaMonitorTest {
     assertThat(checkReplicas().getDeficitsList())
         .map(ReplicaDeficit::getPath)
         .containsExactly(path);
+  }
+
+  @Test
+  void keepsItsIntervalAfterAScanThatWaitedForTheNameNode() throws IOException {
+    startCluster(builder);
+    table.flushRanges("");
+    runForSeconds(20);
+    Breakpoint scan = cluster.getHdfs().addBreakpoint(FileOperation.GET_REPLICAS, "/data");
+    runForSeconds(40);
+    assertThat(scan.isReached()).isTrue();
+    scan.resume();
+    runForSeconds(1);
+
+    cluster.getHdfs().connectDirectly().delete(cluster.getHdfs().listFiles("/data/").get(0));
+    runForSeconds(20);
+
+    assertThat(readGauge(cluster.awaitActiveCoordinator().getName(), "deficit.largest"))
+        .isEqualTo(3);
   }
 
   @Test
