@@ -175,6 +175,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A close or a cancellation skipped entries in the middle of a row's batch](bug-close-skips-batch-entries.md)
 - [A cluster in a directory with a space or a non-ASCII letter failed, and wrote outside it](bug-cluster-directory-not-ascii.md)
 - [`cluster down` in a moved directory reported success, and stopped nothing](bug-cluster-down-in-moved-directory.md)
+- [`cluster up` waited two minutes for a restarted standby NameNode](bug-cluster-up-awaits-standby-safe-mode.md)
 - [A time-range delete and a compaction removed other cells from a pending backup](bug-compacted-delete-expires-backup-cells.md)
 - [An operator's compaction blocked backups, undeletes and log repairs](bug-compaction-blocks-backup.md)
 - [A conditional write lost its cell in a family that was re-created meanwhile](bug-conditional-write-spans-family-change.md)

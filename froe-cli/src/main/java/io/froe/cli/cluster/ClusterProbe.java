@@ -65,8 +65,12 @@ final class ClusterProbe {
   }
 
   private Optional<String> findUnreadyHdfsReason(List<Node> nodes) {
+    Optional<Node> active = findActiveNameNode(nodes);
     for (Node nameNode : selectRole(nodes, Role.NAMENODE)) {
-      if (!readNameNodeBean(nameNode, "NameNodeInfo", "Safemode").equals(Optional.of(""))) {
+      // A standby awaits the blocks of deleted files until it has loaded the open segment.
+      if (readNameNodeBean(nameNode, "NameNodeInfo", "Safemode")
+          .filter(safeMode -> safeMode.isEmpty() || !active.equals(Optional.of(nameNode)))
+          .isEmpty()) {
         return Optional.of(nameNode.name() + " is starting or in safe mode");
       }
       JsonObject liveNodes =
@@ -79,9 +83,7 @@ final class ClusterProbe {
         }
       }
     }
-    return findActiveNameNode(nodes).isEmpty()
-        ? Optional.of("no NameNode is active")
-        : Optional.empty();
+    return active.isEmpty() ? Optional.of("no NameNode is active") : Optional.empty();
   }
 
   private static boolean isReporting(Map.Entry<String, JsonElement> liveNode, Node dataNode) {

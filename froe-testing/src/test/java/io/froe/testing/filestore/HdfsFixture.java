@@ -235,6 +235,10 @@ final class HdfsFixture implements AutoCloseable {
     killNodes(nodes);
   }
 
+  void rollEditLog() throws IOException {
+    inspector.getNamenode().rollEdits();
+  }
+
   /** Starts the stopped nodes among {@code nodes}, and waits until all running nodes serve. */
   void startNodes(List<Node> nodes) throws IOException {
     long startMillis = System.currentTimeMillis();

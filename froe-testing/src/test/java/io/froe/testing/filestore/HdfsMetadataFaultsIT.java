@@ -294,6 +294,36 @@ class HdfsMetadataFaultsIT {
   }
 
   @Test
+  void servesWithAStandbyThatAwaitsDeletedBlocks() throws IOException {
+    awaitFullJournalQuorum();
+    Node active = hdfs.cluster.findActiveNameNode().orElseThrow();
+    List<Node> standbys = new ArrayList<>(hdfs.cluster.getNodes(Role.NAMENODE));
+    standbys.remove(active);
+    hdfs.store.createDirectories("/deleted");
+    List<Path> blockFiles = new ArrayList<>();
+    for (String path : List.of("/deleted/0", "/deleted/1", "/deleted/2")) {
+      WritableFile file = hdfs.store.createDataFile(path);
+      file.write(new byte[512], 0, 512);
+      file.close();
+      for (Node node : hdfs.cluster.getNodes(Role.DATANODE)) {
+        blockFiles.add(hdfs.findBlockFile(node, path));
+      }
+    }
+    hdfs.rollEditLog();
+    hdfs.killNodes(standbys);
+    hdfs.store.delete("/deleted");
+    Polling.waitUntil(
+        "the replicas are deleted", TIMEOUT, () -> blockFiles.stream().noneMatch(Files::exists));
+
+    hdfs.cluster.startNode(standbys.get(0).name());
+    hdfs.cluster.awaitServing(Duration.ofSeconds(60));
+
+    hdfs.killNodes(List.of(active));
+    hdfs.cluster.awaitServing(Duration.ofSeconds(60));
+    assertThat(hdfs.store.exists("/deleted")).isFalse();
+  }
+
+  @Test
   void keepsAnEditThatIsCorruptOnARunningJournalNode() throws Exception {
     Node damaged = journalNodes.get(0);
     Node late = journalNodes.get(1);
