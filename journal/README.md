@@ -139,6 +139,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [One call of a Google Python client can be applied twice](bug-python-retry-applies-twice.md)
 - [A delayed write of the released `froe-client` can erase a later write](bug-released-client-writes-late.md)
 - [After a whole restart, requests that need the time wait for most servers](bug-restart-waits-for-clock-quorum.md)
+- [A server that receives no large packet of the coordinator does not open its new ranges](bug-server-receives-no-assignments.md)
 - [A corrupt replica that nothing has read counts as usable](bug-unread-corrupt-replica-counts.md)
 - [After an upgrade with one DataNode lost, the cluster waited and named no remedy](bug-upgrade-needs-every-datanode.md)
 - [Wrong clocks on most servers deleted cells early](bug-wrong-clocks-on-most-servers.md)
@@ -181,6 +182,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A conditional write lost its cell in a family that was re-created meanwhile](bug-conditional-write-spans-family-change.md)
 - [One control host that accepted no new connection stopped every range](bug-control-host-accepts-no-connections.md)
 - [A hung local disk under the active coordinator blocked all recoveries](bug-coordinator-blocks-on-logging.md)
+- [A coordinator whose messages reached no server kept the election](bug-coordinator-host-drops-large-packets.md)
 - [A silent DataNode could become the source of a copy while its peer was declared dead](bug-copy-from-silent-datanode.md)
 - [A local copy of the catalog did not know its cluster](bug-copy-of-another-cluster.md)
 - [A coordinator with a wrong `store.root` deleted the catalog copy of an earlier release](bug-copy-without-cluster-id-deleted.md)

@@ -16,4 +16,4 @@ The first version did not heal on real processes. The successor waited for a seg
 
 **Cost.** 20 KB a second for each pair of NameNode and JournalNode, one extension call and one field of `HeartbeatCount`. Reasoned: a start or a failover fails, and is repeated, if every JournalNode stalls for 2 s in the read of one segment.
 
-**Limit.** A loss of large packets only between the NameNode and the workers is not detected. The probe of the standby coordinator has small packets too. A coordinator with the fault yields only once [its log or mirror stalls](bug-stalled-coordinator-keeps-election.md).
+**Limit.** A loss of large packets only between the NameNode and the workers is not detected. The probe of the standby coordinator has small packets too. A coordinator with the fault yields only once [its log or mirror stalls](bug-stalled-coordinator-keeps-election.md), or [most servers miss its messages](bug-coordinator-host-drops-large-packets.md).

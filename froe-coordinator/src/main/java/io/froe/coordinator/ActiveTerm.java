@@ -27,6 +27,7 @@ import io.froe.coordinator.recovery.FailureTimes;
 import io.froe.coordinator.recovery.RecoveryManager;
 import io.froe.coordinator.recovery.RecoveryTimelines;
 import io.froe.coordinator.recovery.ReplayPreparer;
+import io.froe.coordinator.session.DeliveryMonitor;
 import io.froe.coordinator.session.Publisher;
 import io.froe.coordinator.session.ServerBarrier;
 import io.froe.coordinator.session.ServerRequests;
@@ -52,7 +53,9 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
     Catalog catalog = log.getCatalog();
 
     SessionManager sessions = new SessionManager(environment, log);
-    Publisher publisher = new Publisher(environment, settings, log, sessions);
+    DeliveryMonitor deliveries =
+        new DeliveryMonitor(log, settings.get(RuntimeSettings.HEARTBEAT_INTERVAL));
+    Publisher publisher = new Publisher(environment, settings, log, sessions, deliveries);
     LoadTracker loads = new LoadTracker(environment, settings, catalog);
     ServerPool pool = new ServerPool(environment, settings, catalog, sessions);
     RangeOperations operations =
@@ -98,6 +101,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
                 isElected),
             log,
             sessions,
+            deliveries,
             recoveries,
             pool,
             balancer,
@@ -112,6 +116,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
 
     List.of(
             sessions,
+            deliveries,
             publisher,
             loads,
             operations,
@@ -123,7 +128,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
             barrier,
             maintenance)
         .forEach(catalog::addListener);
-    List.of(publisher, loads, failureTimes, pool, operations, barrier, health)
+    List.of(deliveries, publisher, loads, failureTimes, pool, operations, barrier, health)
         .forEach(sessions::addListener);
     recoveries.addLeaseExpiryListener(barrier::markLeaseExpired);
     health.addKillListener(isolator::recordKill);

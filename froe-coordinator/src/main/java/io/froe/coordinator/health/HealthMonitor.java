@@ -10,6 +10,7 @@ import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogListener;
 import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.recovery.RecoveryManager;
+import io.froe.coordinator.session.DeliveryMonitor;
 import io.froe.coordinator.session.ServerSession;
 import io.froe.coordinator.session.SessionListener;
 import io.froe.coordinator.session.SessionManager;
@@ -69,6 +70,7 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
   private final Environment environment;
   private final CatalogLog log;
   private final SessionManager sessions;
+  private final DeliveryMonitor deliveries;
   private final Catalog catalog;
   private final RecoveryManager recoveries;
   private final ServerPool pool;
@@ -92,6 +94,7 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
       Context context,
       CatalogLog log,
       SessionManager sessions,
+      DeliveryMonitor deliveries,
       RecoveryManager recoveries,
       ServerPool pool,
       Balancer balancer,
@@ -99,6 +102,7 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
     this.context = context;
     this.log = log;
     this.sessions = sessions;
+    this.deliveries = deliveries;
     this.recoveries = recoveries;
     this.pool = pool;
     this.balancer = balancer;
@@ -138,13 +142,14 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
 
   /**
    * Returns whether the fault is likely this coordinator's own: for the whole timeout, its log has
-   * not synced, or most servers have held their locks without reaching it.
+   * not synced, most servers have held their locks without reaching it, or most have reached it
+   * without receiving its messages.
    */
   public boolean isCutOff() {
-    return log.getStallDuration()
-                .compareTo(context.settings.get(LivenessSettings.UNRESPONSIVE_TIMEOUT))
-            >= 0
-        || view.isCoordinatorCutOff(context.lockView.get(), environment.getMonotonicNanos());
+    Duration timeout = context.settings.get(LivenessSettings.UNRESPONSIVE_TIMEOUT);
+    return log.getStallDuration().compareTo(timeout) >= 0
+        || view.isCoordinatorCutOff(context.lockView.get(), environment.getMonotonicNanos())
+        || view.isServerMajority(deliveries.countStalledServers(timeout));
   }
 
   /** Returns the suspect and the evicted nodes of {@code role}. */

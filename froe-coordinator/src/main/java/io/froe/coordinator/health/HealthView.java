@@ -199,6 +199,10 @@ final class HealthView {
     return needsTrialFile;
   }
 
+  boolean isServerMajority(long serverCount) {
+    return SilenceRules.isMajority(serverCount, servers.size());
+  }
+
   boolean isCoordinatorCutOff(LockView locks, long now) {
     return silenceRules.isCoordinatorCutOff(locks, now);
   }

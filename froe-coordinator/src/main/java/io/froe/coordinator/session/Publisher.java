@@ -44,6 +44,7 @@ public final class Publisher implements CatalogListener, SessionListener {
   private final CatalogLog log;
   private final Catalog catalog;
   private final SessionManager sessions;
+  private final DeliveryMonitor deliveries;
   private final Map<Long, Directive> directivesByRangeId = new HashMap<>();
   private final Set<ServerSession> changedSessions = new LinkedHashSet<>();
   private long publishedRoutingIndex;
@@ -55,10 +56,14 @@ public final class Publisher implements CatalogListener, SessionListener {
   private int queuedMessageCount;
 
   public Publisher(
-      Environment environment, Settings settings, CatalogLog log, SessionManager sessions) {
-
+      Environment environment,
+      Settings settings,
+      CatalogLog log,
+      SessionManager sessions,
+      DeliveryMonitor deliveries) {
     this.log = log;
     this.sessions = sessions;
+    this.deliveries = deliveries;
     catalog = log.getCatalog();
     backupStartMicrosByTableId = catalog.getSavedTables().collectBackupStartMicros();
     clockQuorum = new ClockQuorum(environment, settings, log, sessions);
@@ -205,6 +210,7 @@ public final class Publisher implements CatalogListener, SessionListener {
     if (queuedMessageCount-- == MAX_QUEUED_MESSAGE_COUNT) {
       log.openBatch();
     }
+    deliveries.recordSentMessage(session, message.getVersion().getIndex());
     session.stream.sendMessage(
         message
             .setClusterTimeMicros(time.getClusterMicros())

@@ -77,6 +77,11 @@ public final class CoordinatorSession implements CoordinatorLink {
     return stream != null && stream.isAccepted;
   }
 
+  /** Returns the catalog index of the last delivered message, of any stream. */
+  long getReceivedIndex() {
+    return version.getIndex();
+  }
+
   void sendHeartbeat(Heartbeat heartbeat) {
     if (stream != null) {
       stream.call.sendMessage(ServerMessage.newBuilder().setHeartbeat(heartbeat).build());

@@ -70,6 +70,7 @@ final class HeartbeatSender {
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
             .setAppliedIndex(appliedIndex)
+            .setReceivedIndex(session.getReceivedIndex())
             .setWallMicros(environment.getWallMicros())
             .setLacksClusterTime(context.getClock().isUnconfirmed())
             .setFileWatermark(commits.getFileWatermark())

@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
+import io.froe.simulation.NetworkFault;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.testing.history.CheckReport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlowTakeoverTest {
   @Test
@@ -146,5 +149,83 @@ class SlowTakeoverTest {
       assertThat(cluster.getSimulation().getProbeCount("coordinator.yielded"))
           .isEqualTo(canStandbyWrite ? 1 : 0);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void yieldsOnceIfMostServersReceiveNoMessages(boolean isStandbyHealthy) throws IOException {
+    try (SimulatedCluster cluster = SimulatedCluster.createBuilder(28).startCluster()) {
+      SimulatedTable table = cluster.createTable();
+      SimulatedProcess first = cluster.awaitActiveCoordinator();
+      String owner = table.findOwner("row");
+      cluster.getSimulation().runFor(Duration.ofSeconds(2));
+      dropSessionMessages(
+          cluster,
+          isStandbyHealthy ? List.of(first.getName()) : cluster.getCoordinatorNames(),
+          cluster.getServerNames());
+
+      cluster.getProcess(owner).crash();
+      CompletableFuture<Void> put = table.startPut("row", "value");
+      cluster.getSimulation().runFor(Duration.ofSeconds(40));
+
+      assertThat(put.isDone() && !put.isCompletedExceptionally()).isEqualTo(isStandbyHealthy);
+      cluster.getSimulation().runFor(Duration.ofMinutes(2));
+      assertThat(cluster.getSimulation().getProbeCount("coordinator.yielded")).isOne();
+    }
+  }
+
+  @Test
+  void keepsTheElectionIfOneServerReceivesNoMessages() throws IOException {
+    try (SimulatedCluster cluster = SimulatedCluster.createBuilder(29).startCluster()) {
+      SimulatedTable table = cluster.createTable();
+      String owner = table.findOwner("row");
+      cluster.getSimulation().runFor(Duration.ofSeconds(2));
+      dropSessionMessages(
+          cluster,
+          cluster.getCoordinatorNames(),
+          cluster.getServerNames().stream().filter(name -> !name.equals(owner)).limit(1).toList());
+
+      cluster.getProcess(owner).crash();
+      cluster.getSimulation().runFor(Duration.ofSeconds(60));
+
+      assertThat(cluster.getSimulation().getProbeCount("coordinator.yielded")).isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-server-receives-no-assignments.md",
+      withExceptions = AssertionError.class)
+  void healsIfTheOnlySurvivorReceivesNoMessagesOfTheActiveCoordinator() throws IOException {
+    try (SimulatedCluster cluster =
+        SimulatedCluster.createBuilder(30).setServerCount(2).startCluster()) {
+      SimulatedTable table = cluster.createTable();
+      String owner = table.findOwner("row");
+      cluster.getSimulation().runFor(Duration.ofSeconds(2));
+      dropSessionMessages(
+          cluster, List.of(cluster.awaitActiveCoordinator().getName()), cluster.getServerNames());
+
+      cluster.getProcess(owner).crash();
+      CompletableFuture<Void> put = table.startPut("row", "value");
+      cluster.getSimulation().runFor(CheckReport.HEAL_LIMIT);
+
+      assertThat(put).isCompleted();
+    }
+  }
+
+  /** Drops each message of a session to its server. The registrations still arrive. */
+  private static void dropSessionMessages(
+      SimulatedCluster cluster, List<String> coordinatorNames, List<String> serverNames) {
+    List<String> endpoints = coordinatorNames.stream().map(SimulatedCluster::getEndpoint).toList();
+    cluster
+        .getNetwork()
+        .addFaultInjector(
+            (source, endpoint, method) ->
+                method.endsWith("/OpenSession")
+                        && endpoints.contains(endpoint)
+                        && serverNames.contains(source.getName())
+                    ? NetworkFault.DROP_RESPONSE
+                    : null);
+    coordinatorNames.forEach(cluster.getNetwork()::resetConnections);
   }
 }
