@@ -125,6 +125,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A coordinator's crash during a change holds that table or range until the takeover](bug-change-waits-for-takeover.md)
 - [A client that is partitioned from one server cannot use its ranges](bug-client-partition-blocks-ranges.md)
 - [A CSV export that has lost whole lines imports as complete](bug-csv-export-lacks-row-count.md)
+- [A DataNode that moves at a restore, and is restored again, keeps the cluster waiting](bug-datanode-moved-at-restore.md)
 - [A write of the Bigtable API can appear after a read that followed its call](bug-delayed-write-follows-read.md)
 - [Five unrelated kills during one range's recovery closed it for 5 minutes](bug-five-kills-isolate-range.md)
 - [A cancelled write of Google's Java client can erase a later write (open)](bug-google-java-cancel-follows-ping.md)

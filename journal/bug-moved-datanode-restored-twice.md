@@ -16,4 +16,4 @@
 
 **Cost.** Two attributes for each repair, and the property `predecessorId` in `froe-disk-counter`. The [limit for clones](bug-cloned-datanode-reports-loss.md) now applies to older images too: one that starts at the last published address of its stopped source counts as its rollback.
 
-**Limit.** An identity that an earlier version created, or that ended before it was published, stays unknown. [The runbook's step 2](../docs/runbook.md#a-lost-catalog-file) ends that wait, and the advice for `recovery_blocked` now covers DataNodes that all run.
+**Limit.** An identity that an earlier version created, or that ended before it was published, stays unknown. [The runbook's step 2](../docs/runbook.md#a-lost-catalog-file) ends that wait, and the advice for `recovery_blocked` now covers DataNodes that all run. The wait [also remains](bug-datanode-moved-at-restore.md) if the node moves at the first restore, or the second restore undoes the first.

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of four DataNodes restarts with another address, other volumes or HDFS's own dataset. */
 @Tag("full")
@@ -194,6 +195,54 @@ class DataNodeChangesIT {
     startAndAwaitAddress(node, absent);
     LogReplica replica = createReplica(absent);
     restoreDisk(node, image);
+
+    startAtAddress(node, absent);
+
+    awaitLossOrRefusal(replica, "has moved here");
+    assertThatThrownBy(replica::fenceReplica).isInstanceOf(ReplicaLostException.class);
+  }
+
+  /** The first repair is at another address, so it publishes no link to its new identity. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-datanode-moved-at-restore.md",
+      withExceptions = AssertionError.class)
+  void reportsTheLossInASecondRollbackAfterAMoveAtTheFirst(@TempDir Path image) throws IOException {
+    Node node = hdfs.cluster.getNode("datanode-0");
+    Node absent = hdfs.cluster.getNode("datanode-1");
+    hdfs.killNodes(List.of(absent));
+    copyDisk(node, image);
+    hdfs.startNodes(List.of(node));
+    restoreDisk(node, image);
+    startAndAwaitAddress(node, absent);
+    LogReplica replica = createReplica(absent);
+    restoreDisk(node, image);
+
+    startAtAddress(node, absent);
+
+    awaitLossOrRefusal(replica, "has moved here");
+    assertThatThrownBy(replica::fenceReplica).isInstanceOf(ReplicaLostException.class);
+  }
+
+  /** {@code newerImage} has the last counter of its disk ID, so its start detects no rollback. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-datanode-moved-at-restore.md",
+      withExceptions = AssertionError.class)
+  void reportsTheLossInAnUndoneRollbackAfterAnEarlierMove(
+      @TempDir Path image, @TempDir Path newerImage) throws IOException {
+    Node node = hdfs.cluster.getNode("datanode-0");
+    Node absent = hdfs.cluster.getNode("datanode-1");
+    hdfs.killNodes(List.of(absent));
+    copyDisk(node, image);
+    startAndAwaitAddress(node, absent);
+    awaitPublishedCounter(node);
+    copyDisk(node, newerImage);
+    FileUtils.cleanDirectory(node.dataDirectory().toFile());
+    FileUtils.copyDirectory(image.toFile(), node.dataDirectory().toFile());
+    startAndAwaitAddress(node, absent);
+    LogReplica replica = createReplica(absent);
+    restoreDisk(node, newerImage);
 
     startAtAddress(node, absent);
 
