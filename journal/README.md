@@ -291,6 +291,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A paused server held threads of the piece port without limit](bug-paused-peer-holds-piece-thread.md)
 - [A backup lacked the cells that expired while it was being created](bug-pending-backup-loses-expiring-cells.md)
 - [A cancelled `callServer` erased a later write](bug-ping-ack-precedes-reset.md)
+- [Standbys and clients kept a catalog that a NameNode's old disk had lost](bug-processes-outlive-namenode-restore.md)
 - [After a delete of other rows, plain puts fail with UNKNOWN at a server's death](bug-puts-fail-after-unrelated-delete.md)
 - [The classic Python client's batch failed when its server was killed after a partial response](bug-python-batch-fails-on-kill.md)
 - [A broken rack link left a NameNode with two DataNodes active](bug-rack-link-keeps-unusable-namenode.md)

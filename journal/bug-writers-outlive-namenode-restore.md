@@ -12,6 +12,6 @@ A check that the newest log file exists was rejected by reading. The image can h
 
 The runbook's procedure was incomplete too. After a compaction and a takeover that followed the copy, the cluster became healthy only with `admin accept-loss` and a purge of the damaged tables.
 
-**Test.** `OldNameNodeDiskIT.fencesEarlierWritersAtEachRestoreButNotAtARestart`. The simulator and the models have no restore of the namespace.
+**Test.** `OldNameNodeDiskIT.fencesEarlierWritersAtEachRestoreButNotAtARestart`. The models have no restore of the namespace.
 
 **Cost.** One more read from the NameNode at each renewal, which is every 2 s for a server. Each start with the setting takes 22 s longer, and ends all servers.

@@ -30,6 +30,11 @@ final class SimulatedFileStore implements FileStore {
   }
 
   @Override
+  public long getRestoreId() {
+    return hdfs.restoreId;
+  }
+
+  @Override
   public void createDirectories(String path) throws IOException {
     calls.call(
         FileOperation.CREATE_DIRECTORIES,

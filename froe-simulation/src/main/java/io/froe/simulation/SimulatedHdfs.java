@@ -2,6 +2,7 @@ package io.froe.simulation;
 
 import static io.froe.runtime.filestore.FileStore.REPLICA_COUNT;
 
+import com.google.common.collect.ImmutableMap;
 import io.froe.runtime.Cancellable;
 import io.froe.runtime.filestore.FileStore;
 import java.io.IOException;
@@ -45,6 +46,7 @@ public final class SimulatedHdfs {
   private final Set<String> unreachableHosts = new HashSet<>();
   private final Set<String> hostsWithoutNameNode = new HashSet<>();
   private final long[] operationCounts = new long[FileOperation.values().length];
+  long restoreId;
   private boolean isNameNodeAvailable = true;
   private boolean reportsSlowDisks = true;
   private double faultProbability;
@@ -76,6 +78,16 @@ public final class SimulatedHdfs {
   /** Returns a client whose calls complete at once and are exempt from injected faults. */
   public FileStore connectDirectly() {
     return new SimulatedFileStore(this, new FileCalls(this, null));
+  }
+
+  /** Returns a task that restores the current paths. Files keep any bytes appended meanwhile. */
+  public Runnable copyNameNodeDisk(long restoreTimeMillis) {
+    ImmutableMap<String, StoredFile> savedFiles = ImmutableMap.copyOf(namespace.filesByPath);
+    return () -> {
+      namespace.filesByPath.clear();
+      namespace.filesByPath.putAll(savedFiles);
+      restoreId = restoreTimeMillis;
+    };
   }
 
   public List<StorageNode> getNodes() {

@@ -4,6 +4,7 @@ import static io.froe.coordinator.store.CatalogDirectory.LOG_PREFIX;
 import static io.froe.coordinator.store.CatalogDirectory.ROOT;
 import static io.froe.coordinator.store.CatalogDirectory.SNAPSHOT_PREFIX;
 import static io.froe.coordinator.store.CatalogDirectory.STAGING_ROOT;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogSnapshot;
@@ -72,6 +73,7 @@ public final class CatalogStore {
   private final Supplier<Optional<Set<Long>>> lockHolders;
   private final Executor mirrorExecutor;
   private @Nullable StandbyCatalog standby;
+  private long restoreId;
   private boolean hasLoadFailed;
 
   public CatalogStore(
@@ -94,6 +96,7 @@ public final class CatalogStore {
    * index.
    */
   public long followCatalog() throws IOException {
+    updateRestoreId();
     CatalogDirectory directory = CatalogDirectory.findCurrent(fileStore);
     long snapshotIndex = findSnapshotIndex(fileStore.listDirectory(directory.path()));
     if (standby != null) {
@@ -111,6 +114,7 @@ public final class CatalogStore {
   public CatalogLog takeOver(
       EventLoop loop, BooleanSupplier isElected, Consumer<IOException> onUnreadableFile)
       throws IOException {
+    updateRestoreId();
     formatIfMissing();
     CatalogDirectory previous = CatalogDirectory.findCurrent(fileStore);
     if (!previous.hasCurrentFormat() && !lockHolders.get().equals(Optional.of(Set.of()))) {
@@ -121,7 +125,8 @@ public final class CatalogStore {
     if (!isElected.getAsBoolean()) {
       throw new IOException("another coordinator was elected while the file store did not answer");
     }
-    long term = previous.term() + 1;
+    // Clients ignore routes of a term below one that they have seen, which a restore may have lost.
+    long term = Math.max(previous.term(), MILLISECONDS.toSeconds(restoreId)) + 1;
     CatalogDirectory directory =
         new CatalogDirectory(
             term, ROOT + "/" + CatalogDirectory.createName(term, environment.nextRandomLong()));
@@ -164,6 +169,9 @@ public final class CatalogStore {
             .addAllExtents(extents)
             .build();
     LogWriter writer = environment.await(newWriter);
+    if (fileStore.getRestoreId() != restoreId) {
+      throw new IOException("the NameNode has accepted an old disk during the takeover");
+    }
     long position =
         CatalogLog.writeRecord(
             snapshot.catalog, writer, CatalogRecord.newBuilder().setTermStarted(start));
@@ -186,6 +194,15 @@ public final class CatalogStore {
         new SnapshotWriter(
             environment, settings, fileStore, executor, directory, writer, inheritedBytes),
         new MirrorWriter(environment, fileStore, mirrorExecutor, directory, unmirroredIndex));
+  }
+
+  /** Discards the standby's catalog if the file store may have lost some of its records. */
+  private void updateRestoreId() throws IOException {
+    long currentId = fileStore.getRestoreId();
+    if (currentId != restoreId) {
+      standby = null;
+      restoreId = currentId;
+    }
   }
 
   private void formatIfMissing() throws IOException {

@@ -120,7 +120,8 @@ public interface FileStore {
 
   /**
    * Returns the ID of the last restore of the namespace from an old disk, or 0 if none is recorded.
-   * A file that was opened before a restore still syncs, but may no longer exist.
+   * The ID is the restore's Unix time in milliseconds. A file that was opened before a restore
+   * still syncs, but may no longer exist.
    */
   default long getRestoreId() throws IOException {
     return 0;

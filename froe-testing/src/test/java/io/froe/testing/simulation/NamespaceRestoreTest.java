@@ -1,0 +1,72 @@
+package io.froe.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.froe.coordinator.store.CatalogStore;
+import io.froe.simulation.SimulatedProcess;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Processes that keep running while the NameNode accepts an old disk. */
+final class NamespaceRestoreTest {
+  private final SimulatedCluster cluster = SimulatedCluster.createBuilder(1).startCluster();
+  private SimulatedTable table;
+  private Runnable diskRestorer;
+
+  @BeforeEach
+  void startTermsAfterTheCopy() throws IOException {
+    table = cluster.createTable();
+    diskRestorer =
+        cluster.getHdfs().copyNameNodeDisk(cluster.getClientProcess().getWallMicros() / 1000);
+    for (int index = 0; index < 3; index++) {
+      cluster.awaitActiveCoordinator().crash();
+      cluster.startStoppedNodes();
+      cluster.getSimulation().runFor(Duration.ofSeconds(15));
+    }
+    cluster.createTable().putRows("lost", 1);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void standbyForgetsTheLostRecords() throws IOException {
+    SimulatedProcess process = cluster.getSimulation().createProcess("standby");
+    CatalogStore store =
+        new CatalogStore(
+            process, cluster.getSettings(), cluster.getHdfs().connect(process), Optional::empty);
+    // The first call loads only the snapshot.
+    var unused = cluster.getSimulation().await(process.startTask(store::followCatalog));
+    long lostIndex = cluster.getSimulation().await(process.startTask(store::followCatalog));
+
+    restoreDisk();
+
+    assertThat(cluster.getSimulation().await(process.startTask(store::followCatalog)))
+        .isLessThan(lostIndex);
+  }
+
+  @Test
+  void clientFollowsTheNewRoutes() throws IOException {
+    long lostTerm = cluster.getClient().getRoutingTable().getVersion().getTerm();
+
+    restoreDisk();
+    cluster.startStoppedNodes();
+    cluster.getSimulation().runFor(Duration.ofSeconds(60));
+
+    assertThat(cluster.getClient().getRoutingTable().getVersion().getTerm())
+        .isGreaterThan(lostTerm);
+    table.putRows("row", 5);
+    table.verifyRows();
+  }
+
+  private void restoreDisk() {
+    cluster.getNodeNames().forEach(name -> cluster.getProcess(name).crash());
+    diskRestorer.run();
+  }
+}
