@@ -6,7 +6,7 @@
 
 **Cause.** Earlier versions wrote the 8 bytes of an aggregate, and `import` [reads a printable field as decimal](bug-aggregate-text-read-as-binary.md). A CSV export has no version.
 
-**Fix.** Such an export equals an ordinary file with that number byte for byte, so no default reads both correctly. Under an export's header, `import` now refuses the field unless the option says what it is, by the check that JSON Lines already had. Requiring the option in every CSV file was rejected: no export has another header, unless someone has edited it.
+**Fix.** Such an export equals an ordinary file with that number byte for byte, so no default reads both correctly. Under an export's header, `import` now refuses the field unless the option says what it is, by the check that JSON Lines already had. Requiring the option in every CSV file was rejected: no export has another header, unless someone has edited it. The independent check of this fix showed that `--columns` hides the header, so that option now has the same effect.
 
 **Test.** `ExportRoundTripTest.refusesDigitsInAnAggregateOfAnEarlierCsvExportWithoutTheOption`.
 

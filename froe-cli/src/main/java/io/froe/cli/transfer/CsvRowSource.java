@@ -181,15 +181,12 @@ final class CsvRowSource implements RowSource {
 
   /** Earlier releases exported the 8 bytes of an aggregate even if they were printable. */
   private List<Mutation> buildMutations(ColumnNames.Column column, long timestamp, String value) {
-    if (aggregateText != null || layout.isExport()) {
-      ByteString bytes = TextInput.encodeText(value);
-      if (!mapping.isDecimalString(column.family(), bytes, aggregateText)) {
-        return mapping
+    ByteString bytes = TextInput.encodeText(value);
+    return mapping.isDecimalString(column.family(), bytes, aggregateText)
+        ? mapping.buildMutations(column, timestamp, value)
+        : mapping
             .cellWriter()
             .buildMutations(column.family(), column.qualifier(), timestamp, bytes);
-      }
-    }
-    return mapping.buildMutations(column, timestamp, value);
   }
 
   private ByteString parseKeyPart(CSVRecord record, int index) {

@@ -155,8 +155,17 @@ final class InputFile implements AutoCloseable {
               options.key,
               options.timestamps.columns,
               mapping.columnNames());
+      CsvLayout layout = detector.detectLayout();
+      // With --columns, an export's header is not read.
+      boolean mayBeExport = layout.isExport() || !options.csv.columns.isEmpty();
       return new CsvRowSource(
-          input, detector.detectLayout(), mapping, options.csv.spaces, options.aggregateText);
+          input,
+          layout,
+          mapping,
+          options.csv.spaces,
+          options.aggregateText == null && !mayBeExport
+              ? InputOptions.AggregateText.DECIMAL
+              : options.aggregateText);
     }
   }
 

@@ -190,6 +190,9 @@ class ExportRoundTripTest extends ImportFixture {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> readCsv(export))
         .withMessageContainingAll("12345678", "--aggregate-text");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readCsv(export, "--header-line=1", "--columns=key,m:b"))
+        .withMessageContaining("--aggregate-text");
     assertThat(importCells("rows.csv", export.getBytes(UTF_8), "--aggregate-text=DECIMAL"))
         .map(cell -> cell.value().asReadOnlyByteBuffer().getLong())
         .containsExactly(12_345_678L);
