@@ -140,6 +140,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [One call of a Google Python client can be applied twice](bug-python-retry-applies-twice.md)
 - [A delayed write of the released `froe-client` can erase a later write](bug-released-client-writes-late.md)
 - [After a whole restart, requests that need the time wait for most servers](bug-restart-waits-for-clock-quorum.md)
+- [The second ping made writes of distant clients fail](bug-second-ping-fails-distant-writes.md)
 - [A server that receives no large packet of the coordinator does not open its new ranges](bug-server-receives-no-assignments.md)
 - [A corrupt replica that nothing has read counts as usable](bug-unread-corrupt-replica-counts.md)
 - [After an upgrade with one DataNode lost, the cluster waited and named no remedy](bug-upgrade-needs-every-datanode.md)
@@ -339,7 +340,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A scanner that was called again after a failure skipped rows](bug-scanner-retry-skips-rows.md)
 - [A sealer listed a log on a replaced NameNode, and sealed it short](bug-seal-lists-replaced-namenode.md)
 - [A second DataNode process in the same directory removed the running one's open replicas](bug-second-datanode-process.md)
-- [The second ping made writes of distant clients fail](bug-second-ping-fails-distant-writes.md)
 - [A second `catalog restore` from one copy reused terms and IDs](bug-second-restore-reuses-ids.md)
 - [A slow server was never evicted while another served a long probation](bug-second-slow-server.md)
 - [A server with another `store.root` acknowledged writes that could not be recovered](bug-server-with-wrong-root.md)

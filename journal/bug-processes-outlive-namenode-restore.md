@@ -2,7 +2,7 @@
 
 **Found by.** The independent check of the [fix for log writers](bug-writers-outlive-namenode-restore.md).
 
-**Symptom.** After the repair with `namenode.accept-old-disk`, a standby coordinator applied new records to the lost catalog, and then took over with it or exited. A running `froe-client` got `UNAVAILABLE` for an intact table, and `NOT_FOUND` for one that it had just created.
+**Symptom.** After the repair with `namenode.accept-old-disk`, a standby coordinator applied new records to the lost catalog, and then took over with it or exited. In one run, all 1,000 rows that were written afterwards were lost at a restart. A running `froe-client` got `UNAVAILABLE` for an intact table, and `NOT_FOUND` for one that it had just created.
 
 **Cause.** Only log writers noticed the restore. The term also fell back, and a client ignores the routes of a lower term.
 

@@ -11,3 +11,5 @@
 **Test.** `LateRequestTest.completesWritesOfABusyRowOverALinkWithSlowConfirmations`, in which one simulated ping takes the time of both, and `Http2PingerTest.countsOnlyTheLongerRoundTripAsTimeInTransit`.
 
 **Cost.** Reasoned: an abandoned write of such a client can hold its row for 4 s. On an idle connection, a write still needs a timeout of over three round trips.
+
+**Open.** In the independent check of this fix, round trips of 0.5 and 0.7 s passed on a busy row, and those from 0.8 s did not: a hold ends after 3 s, and then awaits another confirmation. That limit is the price of the second ping, which prevents a lost write. Keeping the confirmation across holds was not tried; it would only raise the limit to 1 s. `completesWritesOfABusyRowWhoseConfirmationsOutlastAHold` is expected to fail.

@@ -281,6 +281,18 @@ final class LateRequestTest {
   /** A deferred write awaits the unanswered ping and a new one, 3 s in all. */
   @Test
   void completesWritesOfABusyRowOverALinkWithSlowConfirmations() throws IOException {
+    assertBusyRowWritable(Duration.ofMillis(1500));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-second-ping-fails-distant-writes.md",
+      withExceptions = AssertionError.class)
+  void completesWritesOfABusyRowWhoseConfirmationsOutlastAHold() throws IOException {
+    assertBusyRowWritable(Duration.ofMillis(1800));
+  }
+
+  private void assertBusyRowWritable(Duration confirmationDuration) throws IOException {
     SimulatedProcess process = simulation.createProcess("writer");
     FroeClient client =
         FroeClient.create(
@@ -290,7 +302,7 @@ final class LateRequestTest {
           var unused = client.mutateRow(createPut());
           return process.createDelay(Duration.ofMillis(100));
         });
-    network.setLinkQuality(CLIENT_HOST, LinkQuality.createDelayed(Duration.ofMillis(1500)));
+    network.setLinkQuality(CLIENT_HOST, LinkQuality.createDelayed(confirmationDuration));
 
     for (int index = 0; index < 3; index++) {
       CompletableFuture<?> write =
