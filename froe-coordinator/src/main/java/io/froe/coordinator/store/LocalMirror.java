@@ -54,6 +54,7 @@ public final class LocalMirror {
   // Omits the files of earlier processes, which may be those of another cluster.
   private final Set<String> copiedNames = new HashSet<>();
   private long firstSeenIndex = -1;
+  private long restoreId;
 
   public LocalMirror(Path directory) {
     this.directory = directory;
@@ -65,6 +66,13 @@ public final class LocalMirror {
     Files.createDirectories(
         directory,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    long currentRestoreId = fileStore.getRestoreId();
+    if (currentRestoreId != restoreId) {
+      // A restored namespace reuses the names of its lost files for other records.
+      copiedNames.clear();
+      firstSeenIndex = -1;
+      restoreId = currentRestoreId;
+    }
     List<String> names =
         fileStore.listIfPresent(MirrorDirectory.ROOT).stream()
             .map(FileEntry::name)

@@ -3,13 +3,17 @@ package io.froe.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.coordinator.store.CatalogStore;
+import io.froe.coordinator.store.LocalMirror;
+import io.froe.runtime.filestore.FileStore;
 import io.froe.simulation.SimulatedProcess;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Processes that keep running while the NameNode accepts an old disk. */
 final class NamespaceRestoreTest {
@@ -63,6 +67,27 @@ final class NamespaceRestoreTest {
         .isGreaterThan(lostTerm);
     table.putRows("row", 5);
     table.verifyRows();
+  }
+
+  @Test
+  void localCopyReplacesTheLostRecords(@TempDir Path directory) throws IOException {
+    FileStore store = cluster.getHdfs().connectDirectly();
+    LocalMirror copy = new LocalMirror(directory);
+    copy.updateFrom(store);
+
+    restoreDisk();
+    cluster.startStoppedNodes();
+    cluster.getSimulation().runFor(Duration.ofSeconds(60));
+    copy.updateFrom(store);
+    cluster.createTable().putRows("row", 1);
+    copy.updateFrom(store);
+
+    assertThat(copy.listNames())
+        .isNotEmpty()
+        .allSatisfy(
+            name ->
+                assertThat(directory.resolve(name))
+                    .hasBinaryContent(cluster.getHdfs().getFileBytes("/mirror/" + name)));
   }
 
   private void restoreDisk() {
