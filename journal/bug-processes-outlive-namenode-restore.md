@@ -6,7 +6,7 @@
 
 **Cause.** Only log writers noticed the restore. The term also fell back, and a client ignores the routes of a lower term.
 
-**Fix.** A coordinator discards its catalog and copies the mirror anew when the ID of the restore changes, and repeats a takeover during which it did. The term after a restore continues from that restore's Unix time in seconds.
+**Fix.** A coordinator discards its catalog and copies the mirror anew when the ID of the restore changes, and repeats a takeover during which it did. The term after a restore continues from that restore's Unix time in seconds. The check of that fix showed that incarnations are reused too, so a client now replaces its connection to one whose address has changed.
 
 **Test.** `NamespaceRestoreTest`.
 

@@ -538,9 +538,11 @@ public final class Dispatcher implements AutoCloseable {
   private void applyRoutingChange() {
     List<Destination> removedDestinations = new ArrayList<>();
     synchronized (this) {
-      for (long incarnation : List.copyOf(destinationsByIncarnation.keySet())) {
-        if (routingTable.findServer(incarnation) == null) {
-          removedDestinations.add(destinationsByIncarnation.remove(incarnation));
+      for (Destination destination : List.copyOf(destinationsByIncarnation.values())) {
+        // After a NameNode has accepted an old disk, another server can get the same incarnation.
+        ServerAddress server = destination.getServer();
+        if (!server.equals(routingTable.findServer(server.getIncarnation()))) {
+          removedDestinations.add(destinationsByIncarnation.remove(server.getIncarnation()));
         }
       }
     }

@@ -2,6 +2,7 @@ package io.froe.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.froe.coordinator.store.CatalogStore;
 import io.froe.coordinator.store.LocalMirror;
 import io.froe.runtime.filestore.FileStore;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +90,29 @@ final class NamespaceRestoreTest {
             name ->
                 assertThat(directory.resolve(name))
                     .hasBinaryContent(cluster.getHdfs().getFileBytes("/mirror/" + name)));
+  }
+
+  @Test
+  void clientReachesTheServersThatReuseIncarnations() throws IOException {
+    for (int index = 0; index < 2; index++) {
+      var unused = cluster.addServer();
+      cluster.getSimulation().runFor(Duration.ofSeconds(5));
+    }
+    String[] splitKeys =
+        IntStream.range(1, 9).mapToObj(index -> "row-" + index).toArray(String[]::new);
+    cluster.createTable(splitKeys).putRows("row", 9);
+
+    restoreDisk();
+    cluster.getCoordinatorNames().forEach(cluster::startNode);
+    cluster.getSimulation().runFor(Duration.ofSeconds(30));
+    for (String name : Lists.reverse(cluster.getServerNames())) {
+      cluster.startNode(name);
+      cluster.getSimulation().runFor(Duration.ofSeconds(5));
+    }
+
+    SimulatedTable newTable = cluster.createTable(splitKeys);
+    newTable.putRows("row", 9);
+    newTable.verifyRows();
   }
 
   private void restoreDisk() {
