@@ -1,5 +1,7 @@
 package io.froe.testing.chaos;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimaps;
 import io.froe.cli.cluster.LocalCluster;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -62,12 +65,16 @@ public final class BlockInventory implements Closeable {
     List<Block> blocks = listBlocks();
     ImmutableListMultimap<String, ReplicaFile> replicasByName =
         Multimaps.index(ReplicaFile.listReplicas(dataNodes), ReplicaFile::blockName);
+    // A file that is deleted after the first listing loses its replicas too.
+    Set<String> remainingNames =
+        listBlocks().stream().map(Block::fileName).collect(toImmutableSet());
     List<String> paths = new ArrayList<>();
     for (Block block : blocks) {
       List<ReplicaFile> replicas = replicasByName.get(block.fileName());
       long count =
           replicas.stream().map(ReplicaFile::node).filter(block.replicaNodes()::contains).count();
       if (count < FileStore.REPLICA_COUNT
+          && remainingNames.contains(block.fileName())
           && (!block.isOpen() || isNeededLogFile(block, replicas))) {
         paths.add(block.path());
       }
