@@ -118,6 +118,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Baseline](baseline.md) | The first untuned commit that verified every write |
 | [Release 0.1.0 on one machine](figures-0.1.0-one-machine.md) | Every run of heal time, writes, reads and balancing |
 | [Release 0.1.0 at scale](figures-0.1.0-scaling.md) | Every run on up to 401 servers, and of the control plane |
+| [Fault tests before 6caa28a3](figures-fault-tests.md) | 100,000 seeds, chaos, and faults on separate machines |
 
 ## Open bugs
 
@@ -171,6 +172,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Applied writes ended with CANCELLED, which means "not applied"](bug-cancelled-write-applied.md)
 - [A cancelled write of `froe-client` can erase a later write](bug-cancelled-write-follows-later-write.md)
 - [A process kept a channel to every endpoint that it had ever called](bug-channels-of-replaced-peers.md)
+- [Chaos reported deleted files as lacking replicas](bug-chaos-counts-deleted-files.md)
 - [After a cluster was replaced, an open client reported an existing table as missing](bug-client-keeps-old-routes.md)
 - [The correction of clocks that were behind deleted backups at once](bug-clock-correction-deletes-backups.md)
 - [The clone of a DataNode's disk shared its rollback counter](bug-cloned-datanode-disk.md)

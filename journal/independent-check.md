@@ -244,7 +244,7 @@ Not covered: TLS and Kerberos, Google's client libraries, backlogs of full size,
 ## Check of the fence, standbys and the view of health
 
 Another model that wrote none of the store reviewed the changes from 0.1.0 to `8c20e97d`, and ran a
-recorder and checker that share no code with `froe-testing`. [Testing](../docs/testing.md#results) has
+recorder and checker that share no code with `froe-testing`. [Another entry](figures-fault-tests.md) has
 the figures of the simulation (seeds from 31000000 and 32000000) and of chaos (22000 to 22031, and 25000 to 25007).
 
 ### Promises and checks
