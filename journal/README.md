@@ -6,388 +6,388 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 | Entry | Outcome |
 |---|---|
-| [Heal time](heal-time.md) | The JIT compiler dominated the first profile. A cold heal fell from 9 s to 3 s |
-| [Split outputs](piece-placement.md) | One recomputable output for each task stays on its worker, and the new owner sorts |
-| [Standby replay](standby-replay.md) | Sorted runs on a standby cut the heal from 3 s to 0.6 s, and from 5.9 s to 0.7 s on eight machines |
-| [Rebalancing standbys](standby-rebalancing.md) | A moving range feeds both standbys until its flush |
-| [Warm-ups](warm-ups.md) | The serving warm-up and the heap touch no longer paid, and were removed |
-| [The machine test](machine-test.md) | Separate machines showed slow exit detection, a false eviction and page faults; the p99 under flushes is open |
-| [Speculative splitting](speculative-splitting.md) | Gained 0.4 s; removed in favor of standbys |
-| [Early writes](early-writes.md) | A recovering range accepts blind writes before its replay ends |
-| [Rack loss](rack-loss.md) | From 39 s to 13 s on 400 servers; the fetch and the slowest owner dominated |
-| [Cold start](cold-start.md) | Coordinators stalled while they sealed hundreds of logs, and deposed each other; fixed |
-| [Pauses of healthy ranges](healthy-range-pauses.md) | Reads are hedged, and a move resumes writes when its flush stalls |
-| [When to fence a server](failure-detection.md) | A lost lock alone fences no server. Now the backstop of the next entry |
-| [One view of health](one-view-of-health.md) | Peers' connections and pings tell silent, hung and slow nodes apart |
-| [Health under load](health-under-load.md) | Limits grow with the load; a broken link drains, and full disks evict nobody |
+| [Heal time](decisions/heal-time.md) | The JIT compiler dominated the first profile. A cold heal fell from 9 s to 3 s |
+| [Split outputs](decisions/piece-placement.md) | One recomputable output for each task stays on its worker, and the new owner sorts |
+| [Standby replay](decisions/standby-replay.md) | Sorted runs on a standby cut the heal from 3 s to 0.6 s, and from 5.9 s to 0.7 s on eight machines |
+| [Rebalancing standbys](decisions/standby-rebalancing.md) | A moving range feeds both standbys until its flush |
+| [Warm-ups](decisions/warm-ups.md) | The serving warm-up and the heap touch no longer paid, and were removed |
+| [The machine test](measurements/machine-test.md) | Separate machines showed slow exit detection, a false eviction and page faults; the p99 under flushes is open |
+| [Speculative splitting](decisions/speculative-splitting.md) | Gained 0.4 s; removed in favor of standbys |
+| [Early writes](decisions/early-writes.md) | A recovering range accepts blind writes before its replay ends |
+| [Rack loss](decisions/rack-loss.md) | From 39 s to 13 s on 400 servers; the fetch and the slowest owner dominated |
+| [Cold start](decisions/cold-start.md) | Coordinators stalled while they sealed hundreds of logs, and deposed each other; fixed |
+| [Pauses of healthy ranges](decisions/healthy-range-pauses.md) | Reads are hedged, and a move resumes writes when its flush stalls |
+| [When to fence a server](decisions/failure-detection.md) | A lost lock alone fences no server. Now the backstop of the next entry |
+| [One view of health](decisions/one-view-of-health.md) | Peers' connections and pings tell silent, hung and slow nodes apart |
+| [Health under load](decisions/health-under-load.md) | Limits grow with the load; a broken link drains, and full disks evict nobody |
 
 ## Log and HDFS
 
 | Entry | Outcome |
 |---|---|
-| [The log on HDFS](log-on-hdfs.md) | HDFS instead of BookKeeper, with a checksum and an index in each 512-byte chunk |
-| [Group commit](log-group-commit.md) | Sync at once, and compress with LZ4 |
-| [Sealing without lease recovery](sealing-without-lease-recovery.md) | Open files stay open, are fenced on the DataNodes, and are copied |
-| [The fence inside the DataNodes](replica-fence.md) | Froe's own protocol on the DataNode's IPC port |
-| [Failed and rolled-back DataNodes](datanode-faults.md) | Standby files, pings before placement, disk counters and noted lengths |
-| [Assumptions about HDFS](hdfs-assumptions.md) | Reading Hadoop's source found a retried rename that was not durable, among other faults |
-| [Faults of HDFS and ZooKeeper](hdfs-and-zookeeper-faults.md) | The daemons sync their images, and rejoin unattended |
+| [The log on HDFS](decisions/log-on-hdfs.md) | HDFS instead of BookKeeper, with a checksum and an index in each 512-byte chunk |
+| [Group commit](decisions/log-group-commit.md) | Sync at once, and compress with LZ4 |
+| [Sealing without lease recovery](decisions/sealing-without-lease-recovery.md) | Open files stay open, are fenced on the DataNodes, and are copied |
+| [The fence inside the DataNodes](decisions/replica-fence.md) | Froe's own protocol on the DataNode's IPC port |
+| [Failed and rolled-back DataNodes](decisions/datanode-faults.md) | Standby files, pings before placement, disk counters and noted lengths |
+| [Assumptions about HDFS](decisions/hdfs-assumptions.md) | Reading Hadoop's source found a retried rename that was not durable, among other faults |
+| [Faults of HDFS and ZooKeeper](decisions/hdfs-and-zookeeper-faults.md) | The daemons sync their images, and rejoin unattended |
 
 ## Catalog, tables and time
 
 | Entry | Outcome |
 |---|---|
-| [Where the catalog is stored](catalog-in-own-log.md) | In the coordinator's own log on HDFS |
-| [A truncated catalog](truncated-catalog.md) | Names outside the log reveal it, and it is refused |
-| [The catalog's mirror](catalog-mirror.md) | An asynchronous copy that deletions wait for, copied in turn to each coordinator's disk |
-| [Backups and undeletion](backups.md) | Both are ranges without owners, which share the table's files |
-| [Changes of tables](schema-change-order.md) | Check that all servers answer, suspend the table, then commit |
-| [Balancing](balancing.md) | One weight for range count and load |
-| [Cluster time](cluster-time.md) | A majority confirms the time; without one, max-age tables refuse reads |
-| [Retention time](retention-time.md) | The catalog keeps a rate-limited time for discarding cells |
+| [Where the catalog is stored](decisions/catalog-in-own-log.md) | In the coordinator's own log on HDFS |
+| [A truncated catalog](decisions/truncated-catalog.md) | Names outside the log reveal it, and it is refused |
+| [The catalog's mirror](decisions/catalog-mirror.md) | An asynchronous copy that deletions wait for, copied in turn to each coordinator's disk |
+| [Backups and undeletion](decisions/backups.md) | Both are ranges without owners, which share the table's files |
+| [Changes of tables](decisions/schema-change-order.md) | Check that all servers answer, suspend the table, then commit |
+| [Balancing](decisions/balancing.md) | One weight for range count and load |
+| [Cluster time](decisions/cluster-time.md) | A majority confirms the time; without one, max-age tables refuse reads |
+| [Retention time](decisions/retention-time.md) | The catalog keeps a rate-limited time for discarding cells |
 
 ## Storage
 
 | Entry | Outcome |
 |---|---|
-| [The write path](range-write-path.md) | One short critical section for each edit |
-| [Idempotency tokens](idempotency-tokens.md) | A watermark for each client, and the applied numbers above it |
-| [Memtable index](memtable.md) | A B+-tree instead of sorted runs |
-| [SSTable blocks](sstable-blocks.md) | The memtable's encoding under a codec, without prefix compression |
-| [Series blocks](series-blocks.md) | Separate streams as one more block codec, with the structure inferred from the data |
-| [Dashboard reads](dashboard-reads.md) | Reads waited behind writes on shared connections and threads |
-| [Mixed sizes](mixed-sizes.md) | Disks and standbys limit large values, and copies do not |
-| [Small cells](small-cells.md) | The cells of a row travel and are stored together; the telemetry benchmark |
-| [Read semantics](read-semantics.md) | Garbage collection is defined as immediate, so no result depends on compactions |
-| [Costs of a row's history](history-costs.md) | Aggregates store running totals, and deletes cost logarithmic time |
-| [Compaction policy](compaction-policy.md) | Size tiers of 8 files, and a full compaction at a third of garbage |
-| [Compaction of data that expires](time-windows.md) | Seven time windows halve the bytes written |
-| [The CPU cost of writes](write-cost.md) | Where standbys spend their time; less allocation, and no disk writes for runs that are flushed soon |
-| [Flush pacing](flush-pacing.md) | The first flush follows the latency of log syncs; most of the p99 after a heal came from the VM |
-| [Write throughput](write-throughput.md) | Paced flushes and shared streams; the disk bounds the sustained rate |
-| [Read path](read-path.md) | Several connections, local block reads, and scans without cell objects |
+| [The write path](decisions/range-write-path.md) | One short critical section for each edit |
+| [Idempotency tokens](decisions/idempotency-tokens.md) | A watermark for each client, and the applied numbers above it |
+| [Memtable index](decisions/memtable.md) | A B+-tree instead of sorted runs |
+| [SSTable blocks](decisions/sstable-blocks.md) | The memtable's encoding under a codec, without prefix compression |
+| [Series blocks](decisions/series-blocks.md) | Separate streams as one more block codec, with the structure inferred from the data |
+| [Dashboard reads](decisions/dashboard-reads.md) | Reads waited behind writes on shared connections and threads |
+| [Mixed sizes](decisions/mixed-sizes.md) | Disks and standbys limit large values, and copies do not |
+| [Small cells](decisions/small-cells.md) | The cells of a row travel and are stored together; the telemetry benchmark |
+| [Read semantics](decisions/read-semantics.md) | Garbage collection is defined as immediate, so no result depends on compactions |
+| [Costs of a row's history](decisions/history-costs.md) | Aggregates store running totals, and deletes cost logarithmic time |
+| [Compaction policy](decisions/compaction-policy.md) | Size tiers of 8 files, and a full compaction at a third of garbage |
+| [Compaction of data that expires](decisions/time-windows.md) | Seven time windows halve the bytes written |
+| [The CPU cost of writes](decisions/write-cost.md) | Where standbys spend their time; less allocation, and no disk writes for runs that are flushed soon |
+| [Flush pacing](decisions/flush-pacing.md) | The first flush follows the latency of log syncs; most of the p99 after a heal came from the VM |
+| [Write throughput](decisions/write-throughput.md) | Paced flushes and shared streams; the disk bounds the sustained rate |
+| [Read path](decisions/read-path.md) | Several connections, local block reads, and scans without cell objects |
 
 ## Bounds
 
 | Entry | Outcome |
 |---|---|
-| [Memory plan](memory-plan.md) | A guarantee for each budget, and a pool to borrow from |
-| [Overload](overload.md) | Small heaps failed in three ways; incomplete requests got a budget too |
-| [Large rows and slow scans](large-rows.md) | Large pages have their own threads and connections |
-| [Costly requests](costly-requests.md) | A control thread, time slices, larger G1 regions, and a limit on the rate of large allocations |
-| [Work of a request](work-bounds.md) | Predicates run without the range lock, and tables share the pools |
-| [Work that kills servers](work-isolation.md) | It is isolated after successive owners die |
+| [Memory plan](decisions/memory-plan.md) | A guarantee for each budget, and a pool to borrow from |
+| [Overload](decisions/overload.md) | Small heaps failed in three ways; incomplete requests got a budget too |
+| [Large rows and slow scans](decisions/large-rows.md) | Large pages have their own threads and connections |
+| [Costly requests](decisions/costly-requests.md) | A control thread, time slices, larger G1 regions, and a limit on the rate of large allocations |
+| [Work of a request](decisions/work-bounds.md) | Predicates run without the range lock, and tables share the pools |
+| [Work that kills servers](decisions/work-isolation.md) | It is isolated after successive owners die |
 
 ## Interfaces
 
 | Entry | Outcome |
 |---|---|
-| [The API](bigtable-api.md) | Cloud Bigtable v2 over gRPC, for its clients |
-| [Routing in the client](client-dispatch.md) | A service that wraps Bigtable's messages, with the outcome in the response |
-| [Chunk rules of Google's clients](client-chunk-rules.md) | Row keys are repeated for the async Python client, and chunks split no UTF-8 character |
-| [Assumptions about gRPC, ZooKeeper and the API](rpc-assumptions.md) | Checked against their sources, with the faults found |
-| [Import and export](import-and-export.md) | Two passes; an ambiguous file is refused with the option that decides |
-| [Hosting, filters and security](hosting-and-security.md) | One event thread for a server's ranges |
-| [Authorization under Kerberos](kerberos-authorization.md) | Only Froe's principals are admitted |
-| [The lock service](lock-service.md) | One reconciliation loop instead of Curator's recipes |
+| [The API](decisions/bigtable-api.md) | Cloud Bigtable v2 over gRPC, for its clients |
+| [Routing in the client](decisions/client-dispatch.md) | A service that wraps Bigtable's messages, with the outcome in the response |
+| [Chunk rules of Google's clients](decisions/client-chunk-rules.md) | Row keys are repeated for the async Python client, and chunks split no UTF-8 character |
+| [Assumptions about gRPC, ZooKeeper and the API](decisions/rpc-assumptions.md) | Checked against their sources, with the faults found |
+| [Import and export](decisions/import-and-export.md) | Two passes; an ambiguous file is refused with the option that decides |
+| [Hosting, filters and security](decisions/hosting-and-security.md) | One event thread for a server's ranges |
+| [Authorization under Kerberos](decisions/kerberos-authorization.md) | Only Froe's principals are admitted |
+| [The lock service](decisions/lock-service.md) | One reconciliation loop instead of Curator's recipes |
 
 ## Tests
 
 | Entry | Outcome |
 |---|---|
-| [Runtime and modules](runtime-and-modules.md) | Time, threads and I/O are injected, on Java 17 |
-| [Deterministic simulation](deterministic-simulation.md) | One thread for each blocked task, and only one runs |
-| [Checking histories](history-checker.md) | Each put also adds to a sum, so a lost or repeated write stays visible |
-| [Network and standby faults](network-and-standby-faults.md) | Chaos runs in private network namespaces |
-| [Disk loss tests](disk-loss-tests.md) | Two disks are lost at any instant; earlier tests had missed five ways to lose writes |
-| [Fuzzing](parser-fuzzing.md) | Mutations under valid checksums, with a bound on allocation |
-| [Independent check](independent-check.md) | A separate recorder and checker; it found losses under wrong clocks and in a seal |
-| [Review of changed tests](review-of-changed-tests.md) | Which of the tests that were changed after a failure hid a defect |
-| [Separate machines](separate-machine-faults.md) | Real power losses found faults that killed processes do not |
-| [The verdict and the alerts](verdict-and-alerts.md) | The elected coordinator derives one verdict, without waiting for HDFS |
-| [Data of earlier releases](release-data-sets.md) | The archive has whole HDFS disks, so that open logs stay open |
-| [Deployment checks](deployment-checks.md) | Several documented procedures failed when first run, and were fixed |
-| [Launching processes](local-cluster.md) | A shell for each child ends it with its launcher |
-| [Probes, signals and retries](shared-test-tools.md) | One implementation of each; fixed intervals on the recovery path stay |
-| [Test time](test-time.md) | `mvn verify` fits 15 minutes on two cores |
+| [Runtime and modules](decisions/runtime-and-modules.md) | Time, threads and I/O are injected, on Java 17 |
+| [Deterministic simulation](decisions/deterministic-simulation.md) | One thread for each blocked task, and only one runs |
+| [Checking histories](decisions/history-checker.md) | Each put also adds to a sum, so a lost or repeated write stays visible |
+| [Network and standby faults](decisions/network-and-standby-faults.md) | Chaos runs in private network namespaces |
+| [Disk loss tests](decisions/disk-loss-tests.md) | Two disks are lost at any instant; earlier tests had missed five ways to lose writes |
+| [Fuzzing](decisions/parser-fuzzing.md) | Mutations under valid checksums, with a bound on allocation |
+| [Independent check](measurements/independent-check.md) | A separate recorder and checker; it found losses under wrong clocks and in a seal |
+| [Review of changed tests](measurements/review-of-changed-tests.md) | Which of the tests that were changed after a failure hid a defect |
+| [Separate machines](measurements/separate-machine-faults.md) | Real power losses found faults that killed processes do not |
+| [The verdict and the alerts](decisions/verdict-and-alerts.md) | The elected coordinator derives one verdict, without waiting for HDFS |
+| [Data of earlier releases](decisions/release-data-sets.md) | The archive has whole HDFS disks, so that open logs stay open |
+| [Deployment checks](measurements/deployment-checks.md) | Several documented procedures failed when first run, and were fixed |
+| [Launching processes](decisions/local-cluster.md) | A shell for each child ends it with its launcher |
+| [Probes, signals and retries](decisions/shared-test-tools.md) | One implementation of each; fixed intervals on the recovery path stay |
+| [Test time](decisions/test-time.md) | `mvn verify` fits 15 minutes on two cores |
 
 ## Earlier figures
 
 | Entry | Content |
 |---|---|
-| [Baseline](baseline.md) | The first untuned commit that verified every write |
-| [Release 0.1.0 on one machine](figures-0.1.0-one-machine.md) | Every run of heal time, writes, reads and balancing |
-| [Release 0.1.0 at scale](figures-0.1.0-scaling.md) | Every run on up to 401 servers, and of the control plane |
-| [Fault tests before 6caa28a3](figures-fault-tests.md) | 100,000 seeds, chaos, and faults on separate machines |
+| [Baseline](measurements/baseline.md) | The first untuned commit that verified every write |
+| [Release 0.1.0 on one machine](measurements/figures-0.1.0-one-machine.md) | Every run of heal time, writes, reads and balancing |
+| [Release 0.1.0 at scale](measurements/figures-0.1.0-scaling.md) | Every run on up to 401 servers, and of the control plane |
+| [Fault tests before 6caa28a3](measurements/figures-fault-tests.md) | 100,000 seeds, chaos, and faults on separate machines |
 
 ## Open bugs
 
-- [The numbered retry of a batch with thousands of entries for one row times out](bug-batch-retry-times-out.md)
-- [A coordinator's crash during a change holds that table or range until the takeover](bug-change-waits-for-takeover.md)
-- [A client that is partitioned from one server cannot use its ranges](bug-client-partition-blocks-ranges.md)
-- [A CSV export that has lost whole lines imports as complete](bug-csv-export-lacks-row-count.md)
-- [A DataNode that moves at a restore, and is restored again, keeps the cluster waiting](bug-datanode-moved-at-restore.md)
-- [A write of the Bigtable API can appear after a read that followed its call](bug-delayed-write-follows-read.md)
-- [Five unrelated kills during one range's recovery closed it for 5 minutes](bug-five-kills-isolate-range.md)
-- [A cancelled write of Google's Java client can erase a later write (open)](bug-google-java-cancel-follows-ping.md)
-- [After a power loss and two lost disks, a recovery waited for an operator](bug-k29-lone-rebooted-replica.md)
-- [The numbered retry of a very large batch is partly refused as overload](bug-large-retry-refused.md)
-- [Logs kept replacing their files while all DataNodes were slow](bug-logs-sustain-overload.md)
-- [A change at the start of a mirror stall closed its table or range until the stall ended](bug-mirror-stall-suspends-table.md)
-- [One call of Google's Node client can store its value as two versions](bug-node-retry-adds-version.md)
-- [Retries of the Node client restore deleted rows if its calls share one options object](bug-node-shared-options-restore-deleted.md)
-- [After an outage of over a minute, some deletes wait for the operator](bug-outage-needs-accept-time.md)
-- [After a power loss, the cluster waits for every JournalNode](bug-power-loss-needs-every-journalnode.md)
-- [One call of a Google Python client can be applied twice](bug-python-retry-applies-twice.md)
-- [A delayed write of the released `froe-client` can erase a later write](bug-released-client-writes-late.md)
-- [After a whole restart, requests that need the time wait for most servers](bug-restart-waits-for-clock-quorum.md)
-- [The second ping made writes of distant clients fail](bug-second-ping-fails-distant-writes.md)
-- [A server that receives no large packet of the coordinator does not open its new ranges](bug-server-receives-no-assignments.md)
-- [A corrupt replica that nothing has read counts as usable](bug-unread-corrupt-replica-counts.md)
-- [After an upgrade with one DataNode lost, the cluster waited and named no remedy](bug-upgrade-needs-every-datanode.md)
-- [Wrong clocks on most servers deleted cells early](bug-wrong-clocks-on-most-servers.md)
+- [The numbered retry of a batch with thousands of entries for one row times out](bugs/batch-retry-times-out.md)
+- [A coordinator's crash during a change holds that table or range until the takeover](bugs/change-waits-for-takeover.md)
+- [A client that is partitioned from one server cannot use its ranges](bugs/client-partition-blocks-ranges.md)
+- [A CSV export that has lost whole lines imports as complete](bugs/csv-export-lacks-row-count.md)
+- [A DataNode that moves at a restore, and is restored again, keeps the cluster waiting](bugs/datanode-moved-at-restore.md)
+- [A write of the Bigtable API can appear after a read that followed its call](bugs/delayed-write-follows-read.md)
+- [Five unrelated kills during one range's recovery closed it for 5 minutes](bugs/five-kills-isolate-range.md)
+- [A cancelled write of Google's Java client can erase a later write (open)](bugs/google-java-cancel-follows-ping.md)
+- [After a power loss and two lost disks, a recovery waited for an operator](bugs/k29-lone-rebooted-replica.md)
+- [The numbered retry of a very large batch is partly refused as overload](bugs/large-retry-refused.md)
+- [Logs kept replacing their files while all DataNodes were slow](bugs/logs-sustain-overload.md)
+- [A change at the start of a mirror stall closed its table or range until the stall ended](bugs/mirror-stall-suspends-table.md)
+- [One call of Google's Node client can store its value as two versions](bugs/node-retry-adds-version.md)
+- [Retries of the Node client restore deleted rows if its calls share one options object](bugs/node-shared-options-restore-deleted.md)
+- [After an outage of over a minute, some deletes wait for the operator](bugs/outage-needs-accept-time.md)
+- [After a power loss, the cluster waits for every JournalNode](bugs/power-loss-needs-every-journalnode.md)
+- [One call of a Google Python client can be applied twice](bugs/python-retry-applies-twice.md)
+- [A delayed write of the released `froe-client` can erase a later write](bugs/released-client-writes-late.md)
+- [After a whole restart, requests that need the time wait for most servers](bugs/restart-waits-for-clock-quorum.md)
+- [The second ping made writes of distant clients fail](bugs/second-ping-fails-distant-writes.md)
+- [A server that receives no large packet of the coordinator does not open its new ranges](bugs/server-receives-no-assignments.md)
+- [A corrupt replica that nothing has read counts as usable](bugs/unread-corrupt-replica-counts.md)
+- [After an upgrade with one DataNode lost, the cluster waited and named no remedy](bugs/upgrade-needs-every-datanode.md)
+- [Wrong clocks on most servers deleted cells early](bugs/wrong-clocks-on-most-servers.md)
 
 ## Fixed bugs
 
-- [Abandoned writes kept a busy row reserved for as long as the load lasted](bug-abandoned-writes-reserve-row.md)
-- [`accept-loss` discarded edits after its call had ended](bug-accept-loss-after-its-call.md)
-- [`accept-loss` discarded a closed file that HDFS had copied to a stopped DataNode](bug-accept-loss-ignores-copied-replica.md)
-- [With `namenode.accept-old-disk`, safe mode never ended](bug-accept-old-disk-stays-in-safe-mode.md)
-- [The text `12345678` added 3544952156018063160 to a sum](bug-aggregate-text-read-as-binary.md)
-- [A client without any credential took all calls of a TLS server](bug-anonymous-watches-block-calls.md)
-- [A client without any credential ended a TLS server with health watches](bug-anonymous-watches-exhaust-heap.md)
-- [`deploy` moved the control roles when a host in a new rack was appended](bug-appended-host-moves-control-roles.md)
-- [Under a locale that is not installed, `set` merged different keys](bug-arguments-garbled-by-locale.md)
-- [`await-replicas` ignored the files of the catalog's mirror](bug-await-replicas-ignores-mirror.md)
-- [A family drop or a stricter rule removed earlier writes from a backup that was being created](bug-backup-follows-later-schema-change.md)
-- [A complete backup was empty after a restore of the catalog](bug-backup-ready-before-mirror.md)
-- [A backup that began while all clocks were ahead restored without unexpired cells](bug-backup-records-unconfirmed-time.md)
-- [Entries of one MutateRows call for one row were applied out of order](bug-batch-entries-reordered.md)
-- [Batches that waited for a missing table had no memory limit](bug-batches-await-missing-table.md)
-- [A finalized replica that lacked its last byte dropped an acknowledged batch](bug-block-file-lacks-last-byte.md)
-- [A cancelled batch replaced a write that followed the cancellation](bug-cancellation-precedes-abort.md)
-- [A cancelled DropRowRange deleted rows after a recovery](bug-cancelled-drop-row-range.md)
-- [A cancelled SampleRowKeys kept its requests to the ranges](bug-cancelled-sample-row-keys.md)
-- [Cancelled reads of `froe-client` delayed or failed later ones](bug-cancelled-scanner-calls-stay-queued.md)
-- [Applied writes ended with CANCELLED, which means "not applied"](bug-cancelled-write-applied.md)
-- [A cancelled write of `froe-client` can erase a later write](bug-cancelled-write-follows-later-write.md)
-- [A process kept a channel to every endpoint that it had ever called](bug-channels-of-replaced-peers.md)
-- [Chaos reported deleted files as lacking replicas](bug-chaos-counts-deleted-files.md)
-- [After a cluster was replaced, an open client reported an existing table as missing](bug-client-keeps-old-routes.md)
-- [The correction of clocks that were behind deleted backups at once](bug-clock-correction-deletes-backups.md)
-- [The clone of a DataNode's disk shared its rollback counter](bug-cloned-datanode-disk.md)
-- [A DataNode reported intact replicas as lost after a second rollback, or as a clone](bug-cloned-datanode-reports-loss.md)
-- [A close or a cancellation skipped entries in the middle of a row's batch](bug-close-skips-batch-entries.md)
-- [A cluster in a directory with a space or a non-ASCII letter failed, and wrote outside it](bug-cluster-directory-not-ascii.md)
-- [`cluster down` in a moved directory reported success, and stopped nothing](bug-cluster-down-in-moved-directory.md)
-- [`cluster up` waited two minutes for a restarted standby NameNode](bug-cluster-up-awaits-standby-safe-mode.md)
-- [A time-range delete and a compaction removed other cells from a pending backup](bug-compacted-delete-expires-backup-cells.md)
-- [An operator's compaction blocked backups, undeletes and log repairs](bug-compaction-blocks-backup.md)
-- [A conditional write lost its cell in a family that was re-created meanwhile](bug-conditional-write-spans-family-change.md)
-- [One control host that accepted no new connection stopped every range](bug-control-host-accepts-no-connections.md)
-- [A hung local disk under the active coordinator blocked all recoveries](bug-coordinator-blocks-on-logging.md)
-- [A coordinator whose messages reached no server kept the election](bug-coordinator-host-drops-large-packets.md)
-- [A silent DataNode could become the source of a copy while its peer was declared dead](bug-copy-from-silent-datanode.md)
-- [A local copy of the catalog did not know its cluster](bug-copy-of-another-cluster.md)
-- [A coordinator with a wrong `store.root` deleted the catalog copy of an earlier release](bug-copy-without-cluster-id-deleted.md)
-- [A corrupt open segment on one JournalNode lost an acknowledged edit in a failover](bug-corrupt-open-segment-loses-edit.md)
-- [Corrupt replicas were not replaced on three or four DataNodes](bug-corrupt-replicas-stay.md)
-- [The retry of a write with many cells blocked its row, or failed with `FAILED_PRECONDITION`](bug-costly-retry-blocks-row.md)
-- [A cluster whose directory was moved while it ran never served again](bug-counter-advances-off-its-disk.md)
-- [A CSV export and import changed an aggregate whose bytes spell a number](bug-csv-export-aggregate-text.md)
-- [A large deferred batch failed unrelated writes](bug-deferred-batch-fails-other-writes.md)
-- [A time-range delete removed other cells from a pending backup](bug-delete-expires-backup-cells.md)
-- [Deleted tables exceeded `backup.max-entries`, and then blocked every backup](bug-deleted-tables-exceed-max-entries.md)
-- [A replaced NameNode had all three replicas of acknowledged log files deleted](bug-deposed-namenode-deletes.md)
-- [DropRowRange of a distant client failed while other clients dropped unrelated prefixes](bug-distant-drop-starves.md)
-- [A ZooKeeper member that returned to a wiped ensemble served its old tree](bug-diverged-zookeeper-member.md)
-- [The documented restart of a drained server evicted it as partitioned](bug-drained-restart-evicts.md)
-- [A partly applied DropRowRange reported NOT_FOUND](bug-drop-rows-not-found-but-applied.md)
-- [An aggregate in an earlier version's CSV export was misread if its bytes spell a number](bug-earlier-csv-aggregate-read-as-decimal.md)
-- [An unchecked exception in the early open of a file halted the server](bug-early-file-open-halts-server.md)
-- [Early writes filled the memtables, and stopped the new owner's healthy ranges](bug-early-writes-fill-memtables.md)
-- [A read of an empty row range succeeded for a missing table](bug-empty-range-hides-missing-table.md)
-- [A replaced NameNode with a hung disk sometimes did not exit](bug-epoch-monitor-ends-at-activation.md)
-- [One cancelled Python call closed the connection of all its client's calls](bug-expired-call-closes-connection.md)
-- [Expired cells stayed on disk indefinitely in three plain schemas](bug-expired-cells-retained.md)
-- [A family drop was committed after its deadline, and removed the re-created family](bug-expired-table-change.md)
-- [After a long outage, a time-range delete brought an expired version back](bug-expired-version-returns.md)
-- [A repeated `backup export` kept a manifest that named missing files](bug-export-keeps-stale-manifest.md)
-- [A finished export was empty after a power loss](bug-export-not-synced.md)
-- [Overlapping exports published a corrupt file](bug-export-overlap-corrupts-file.md)
-- [`backup export` archived another cluster's file](bug-export-reads-other-cluster.md)
-- [`backup export --verify` replaced a good export after a restore of the catalog](bug-export-replaced-by-retaken-backup.md)
-- [An export replaced a symbolic link whose target did not exist](bug-export-replaces-dangling-link.md)
-- [`export` erased a file that it should append to, and widened a file's mode](bug-export-replaces-destination.md)
-- [Stored text reached the terminal as control sequences](bug-export-text-not-inert.md)
-- [`backup export --verify` repaired nothing on HDFS](bug-export-verify-fails-on-hdfs.md)
-- [`backup export --verify` passed a copy that could not be imported](bug-export-verify-keeps-bad-manifest.md)
-- [One failed volume kept a DataNode with several from starting](bug-failed-volume-stops-datanode.md)
-- [A node warned that ZooKeeper had granted `sessionTimeout=0ms`](bug-false-session-timeout-warning.md)
-- [One truncated, finalized replica overruled two intact ones](bug-finalized-replica-truncated.md)
-- [A write whose token was forgotten was repeated until its deadline](bug-forgotten-token-retried.md)
-- [When HDFS was full, nothing could be deleted](bug-full-store-blocks-deletions.md)
-- [One call of Google's Java, HBase or Node client counted twice, or restored a deleted value](bug-google-retry-applies-twice.md)
-- [An HA cluster never served again after a NameNode's port had changed](bug-ha-cluster-changed-options.md)
-- [Safe mode ended a call after 2 s, and a changed session timeout went unreported](bug-hdfs-and-zookeeper-retries.md)
-- [Commits that waited for a backup stopped a server's compactions](bug-held-commits-stop-compactions.md)
-- [Held reads of many keys made a server refuse reads of healthy ranges](bug-held-reads-refuse-healthy-reads.md)
-- [Writes held for a dead server failed the writes to a healthy range that moved](bug-held-writes-fail-moving-range.md)
-- [A hung disk of one DataNode stopped the writes of the server on its host](bug-hung-local-read-stops-writes.md)
-- [The import summary miscounted the cells that a max-versions rule hides](bug-import-collected-count-wrong.md)
-- [`import` dropped a first row, as a header or as units](bug-import-drops-first-row.md)
-- [A quoted 8-digit number in `cells` was stored in an aggregate as its bytes](bug-import-json-aggregate-text.md)
-- [`import` refused a Windows file without a final newline](bug-import-refuses-notepad-csv.md)
-- [`import` wrote unchecked lines of a file that changed](bug-import-rereads-changed-file.md)
-- [A column of lists or composite keys was taken for the columns of a CSV file](bug-import-splits-list-column.md)
-- [`import` stored a line of unknown units as a sample](bug-import-stores-units-line.md)
-- [`import` read the time in `2025-03-01-0930` as an offset](bug-import-time-read-as-offset.md)
-- [`import` selected the wrong delimiter for a valid file](bug-import-wrong-delimiter.md)
-- [`import` stored timestamps with a zone name 1 to 10 hours wrong](bug-import-zone-abbreviation.md)
-- [An owner applied a direct batch with surplus cells or too few tokens](bug-inconsistent-direct-batch.md)
-- [The token interceptor swapped the tokens of equal entries in a retry](bug-interceptor-swaps-tokens.md)
-- [An invalid write got UNKNOWN if its owner died](bug-invalid-write-reports-unknown.md)
-- [After a disk error, a JournalNode closed its ports and never exited](bug-journalnode-hangs-after-disk-error.md)
-- [Two truncated, rebooted replicas overruled a late, intact third](bug-k1-late-third-replica.md)
-- [`accept-loss` discarded logs on DataNodes that were only stopped](bug-k11-accept-loss-stopped-datanodes.md)
-- [A shared timeout let two truncated replicas seal a log within 1.4 s](bug-k2-shared-replica-wait.md)
-- [A seal kept a tail that only one replica had intact](bug-k3-corrupt-tail-kept.md)
-- [The output of a killed CSV export could import as complete](bug-killed-csv-export-accepted.md)
-- [A large row could not be read while another scan ran on its server](bug-large-row-read-evicted.md)
-- [After drains, one server's wrong clock became the cluster's time](bug-last-server-sets-cluster-time.md)
-- [A dead forwarder's delayed delete erased a later write](bug-late-attempt-erases-write.md)
-- [The first attempt of a repeated DropRowRange deleted later writes](bug-late-drop-row-range.md)
-- [A full or hung temporary directory made a read end or block a server](bug-late-zstd-load.md)
-- [An abandoned warm-up leaked the replay budget, and a later cold recovery never ended](bug-leaked-replay-budget.md)
-- [ListBackups listed an older, imported backup first](bug-list-backups-order.md)
-- [`log dump` exited with 0 although a log file was missing](bug-log-dump-ignores-gap.md)
-- [A DropRowRange with a prefix of 64 KiB was logged, and could never be replayed](bug-long-drop-prefix.md)
-- [Concurrent reads of files with qualifiers of 16 KiB exhausted the heap](bug-long-key-index-heap.md)
-- [`--max-age 6M` meant six minutes](bug-max-age-uppercase-m.md)
-- [Under a stalled mirror, coordinators replaced each other every 20 s](bug-mirror-stall-replaces-coordinators.md)
-- [A DataNode that had once changed its address blocked the seal after a rollback](bug-moved-datanode-blocks-seal.md)
-- [A moved DataNode that was restored twice from one image kept the cluster waiting](bug-moved-datanode-restored-twice.md)
-- [A range that moved during a rule change read with the old rule](bug-moved-range-uses-old-rule.md)
-- [A link that drops only large packets makes the NameNodes replace each other](bug-mtu-fault-repeats-failovers.md)
-- [An active NameNode that was cut off from the workers was never replaced](bug-namenode-cut-off-from-workers.md)
-- [A hung disk under the active NameNode stopped the cluster](bug-namenode-disk-hang-stops-cluster.md)
-- [One broken link between the NameNode hosts undid a failover](bug-namenode-failover-undone.md)
-- [A NameNode whose host dropped only full-size packets was not replaced](bug-namenode-host-drops-large-packets.md)
-- [One broken link made the NameNodes replace each other without end](bug-namenodes-replace-each-other.md)
-- [A GC rule with nested unknown fields kept every server from joining](bug-nested-gc-rule.md)
-- [One deeply nested entry failed other clients' writes](bug-nested-value-fails-batch.md)
-- [The catalog's mirror and backup manifests had new fields under the old version](bug-new-fields-in-old-format.md)
-- [`delete --all | tee log` did not ask](bug-no-prompt-with-redirected-output.md)
-- [A binary key that a filter removed broke a scan of Google's Node client](bug-node-scan-after-binary-key.md)
-- [A scan of Google's Node client that reached its timeout ended successfully with rows missing](bug-node-scan-truncated-at-timeout.md)
-- [A scan of Google's Node client ended successfully with rows missing under memory pressure](bug-node-scan-truncated.md)
-- [A JournalNode with an old disk voted, and the file system went back in time](bug-old-journalnode-disk.md)
-- [A single NameNode started on an old disk](bug-old-namenode-disk.md)
-- [After ZooKeeper had restarted from older disks, a hung NameNode was not replaced](bug-old-zookeeper-disk.md)
-- [One stock DataNode made every restarted coordinator exit](bug-one-stock-datanode.md)
-- [A NameNode outage postponed the next count of replicas](bug-outage-postpones-replica-scan.md)
-- [An outdated catalog started, and deleted the files of a table that it lacked](bug-outdated-catalog-starts.md)
-- [A restore from an outdated copy could lose flushed writes, and report no loss](bug-outdated-copy-hides-loss.md)
-- [A restore from an outdated copy lost a recovered server's writes, and reported no loss](bug-outdated-copy-hides-recovered-server.md)
-- [Concurrent exports of two backups of one name replaced each other](bug-overlapping-backup-exports.md)
-- [Partitions or unrelated kills closed a healthy range until an operator acted](bug-partitions-isolate-range.md)
-- [A paused server held threads of the piece port without limit](bug-paused-peer-holds-piece-thread.md)
-- [A backup lacked the cells that expired while it was being created](bug-pending-backup-loses-expiring-cells.md)
-- [A cancelled `callServer` erased a later write](bug-ping-ack-precedes-reset.md)
-- [Standbys and clients kept a catalog that a NameNode's old disk had lost](bug-processes-outlive-namenode-restore.md)
-- [After a delete of other rows, plain puts fail with UNKNOWN at a server's death](bug-puts-fail-after-unrelated-delete.md)
-- [The classic Python client's batch failed when its server was killed after a partial response](bug-python-batch-fails-on-kill.md)
-- [A broken rack link left a NameNode with two DataNodes active](bug-rack-link-keeps-unusable-namenode.md)
-- [A partition between two racks caused no verdict](bug-rack-partition-without-verdict.md)
-- [Reads of unopened files failed in the first seconds of a NameNode outage](bug-read-during-namenode-outage.md)
-- [The overlong start key of a read became a range bound, which scans, replays and compactions could not handle](bug-read-key-becomes-split-key.md)
-- [`readRow` sampled too few large rows](bug-read-row-lacks-sample-seed.md)
-- [A read with a family filter returned half of an atomic write](bug-read-spans-family-change.md)
-- [Reads failed while writes filled the sender's buffer](bug-reads-fail-behind-writes.md)
-- [A failover failed if the JournalNode with the longest segment could not send it](bug-recovery-source-drops-large-packets.md)
-- [A batch whose listener cancelled it never completed](bug-reentrant-cancellation.md)
-- [A regular expression lost the case sensitivity of an alternative's first letter](bug-regex-case-alternation.md)
-- [One read with a regular expression of 29 bytes ended each owner in turn](bug-regex-expansion.md)
-- [A valid regular expression that repeats a literal brace was refused](bug-regex-literal-brace.md)
-- [The repair of corrupt replicas deleted the last intact one](bug-remover-deletes-last-intact-replica.md)
-- [The runbook's repair let an empty JournalNode vote](bug-repaired-journalnode-votes.md)
-- [Servers with the same `node.name` were taken for one](bug-repeated-node-names.md)
-- [A second `catalog restore` with a newer copy lacked data files](bug-repeated-restore-lacks-files.md)
-- [A repeated `catalog restore` reported no loss where the first had](bug-repeated-restore-reports-no-loss.md)
-- [A replay loaded every expired token of the backlog, and the new owner ran out of memory](bug-replayed-expired-tokens.md)
-- [The internal call ReportNode was open to the admin role](bug-report-node-role.md)
-- [`catalog restore` did not keep the unreadable log of a dead server](bug-restore-drops-sealed-log.md)
-- [`catalog restore` did not keep a partly unreadable log](bug-restore-drops-unreadable-log.md)
-- [`catalog restore` lost the writes of a range that had just been assigned](bug-restore-loses-assigned-range.md)
-- [`catalog restore` lost a confirmed family and its writes, and reported no loss](bug-restore-loses-family-unlisted.md)
-- [`catalog restore` reported `keeps_all_edits: true` although files had no replica](bug-restore-report-omits-unreadable-files.md)
-- [After a coordinator outage, a restore returned overwritten values](bug-restore-returns-overwritten-value.md)
-- [Retired servers still counted in the clock quorum](bug-retired-servers-block-cluster-time.md)
-- [A flush committed a data file that did not exist](bug-retried-create-reuses-inode.md)
-- [One write was applied to a table and to its successor](bug-retry-into-recreated-table.md)
-- [A numbered retry restored a collected version after its GC rule was relaxed](bug-retry-restores-collected-version.md)
-- [A numbered retry can restore a value that was overwritten at the same timestamp](bug-retry-restores-overwritten-cell.md)
-- [A numbered retry restores a value that the drop of its family or table deleted](bug-retry-survives-family-drop.md)
-- [The verdict was `healthy` while a ZooKeeper member was outside the quorum](bug-returning-zookeeper-member.md)
-- [A DataNode at the former address of another reported that node's replicas as lost](bug-reused-datanode-address.md)
-- [Reversed scans of a recovered range stalled reads of healthy ranges](bug-reversed-read-of-standby-run.md)
-- [A rolled-back DataNode at the address of another reported that node's replicas as lost](bug-rolled-back-datanode-at-other-address.md)
-- [The root indexes and key samples of files with long keys had no limit](bug-root-indexes-exceed-heap.md)
-- [Valid tables together exceeded the size of the routes message](bug-route-limit.md)
-- [A row sample selected too few costly rows](bug-row-sample-drawn-twice.md)
-- [Reads of a family with many changes of its max-age rule stayed on the network threads](bug-rule-history-steps-uncounted.md)
-- [Overlong keys of reads got INTERNAL, and were retained until the heap was exhausted](bug-sampled-read-keys-heap.md)
-- [On a slow link, a scan made the writes of its connection time out](bug-scan-starves-writes-of-its-connection.md)
-- [A scanner reported an outage that had ended, and could not continue](bug-scanner-keeps-failed-prefetch.md)
-- [A scanner that was called again after a failure skipped rows](bug-scanner-retry-skips-rows.md)
-- [A sealer listed a log on a replaced NameNode, and sealed it short](bug-seal-lists-replaced-namenode.md)
-- [A second DataNode process in the same directory removed the running one's open replicas](bug-second-datanode-process.md)
-- [A second `catalog restore` from one copy reused terms and IDs](bug-second-restore-reuses-ids.md)
-- [A slow server was never evicted while another served a long probation](bug-second-slow-server.md)
-- [A server with another `store.root` acknowledged writes that could not be recovered](bug-server-with-wrong-root.md)
-- [A delete on a slow link was applied after its timeout](bug-slow-link-late-delete.md)
-- [A slow link between the control hosts caused failovers without end](bug-slow-link-repeats-failovers.md)
-- [One of two servers kept its ranges behind a link with a delay of 870 ms](bug-slow-server-of-two-stays.md)
-- [A row that took over 10 s to send was never written](bug-slow-write-never-applied.md)
-- [A backup lacked unexpired cells after a clock jump of under a minute](bug-small-clock-jump-expires-backup-cells.md)
-- [Thousands of small waiting requests could exceed the heap](bug-small-requests-exceed-heap.md)
-- [The files that a replay had spilled stopped all writes of the new owner](bug-spilled-files-stop-writes.md)
-- [An applied conditional write ended with INVALID_ARGUMENT](bug-stack-overflow-hides-applied-write.md)
-- [An earlier, repaired outage made a coordinator block all recoveries for minutes](bug-stale-yield-count.md)
-- [A coordinator that could create no file kept the election](bug-stalled-coordinator-keeps-election.md)
-- [A stalled disk under a NameNode on a host of its own stopped HDFS](bug-stalled-local-edit-log.md)
-- [Stalled reads of many keys kept the whole request budget](bug-stalled-multi-gets.md)
-- [A standby NameNode applied edits that were never committed](bug-standby-applies-uncommitted-edits.md)
-- [A stock HDFS was a documented deployment, and could lose writes and miss the heal limit](bug-stock-hdfs.md)
-- [The JournalNodes refused the journal of a stock HDFS](bug-stock-journal-id-refused.md)
-- [`froe stress` and the fault `extreme-requests` could not start their clients](bug-stress-lacks-class-path.md)
-- [A takeover without most servers made rule changes and some deletes wait for the operator](bug-takeover-refuses-deletes.md)
-- [`bench telemetry` reported correct answers as wrong](bug-telemetry-benchmark-false-errors.md)
-- [Concurrent reads of a column with many time-range deletes exhausted the heap](bug-time-range-delete-heap.md)
-- [A write that had timed out became visible after a later read had missed it](bug-timed-out-write-follows-read.md)
-- [A token without start_time was applied again, although it was repeated 2 s before](bug-token-expires-without-start-time.md)
-- [After clocks that were ahead are corrected, writes with tokens are refused](bug-token-horizon-in-future.md)
-- [After DataNodes were replaced, `log dump` failed and `catalog restore` reported a false loss](bug-tools-ignore-prefix-copy.md)
-- [A CSV export that was truncated after a space or a quote imported with an altered value](bug-truncated-csv-export-unrecognized.md)
-- [A truncated, finalized replica gave an open file its length](bug-truncated-replica-visible-length.md)
-- [A standby's sort dropped acknowledged cells, and one crash then lost them](bug-truncated-standby-run.md)
-- [Two disks that rolled back by less than one counter interval shortened a log](bug-two-recent-disk-images.md)
-- [An applied table change ended with UNAVAILABLE, and tools repeated it](bug-unavailable-change-applied.md)
-- [After a restart, an unchecked clock assigned timestamps](bug-unchecked-server-timestamp.md)
-- [Dropped row ranges stayed in the heap without a limit](bug-uncompacted-drops-exceed-heap.md)
-- [A deleted table with an isolated range could be neither released nor undeleted](bug-undelete-blocked-by-isolated-range.md)
-- [One compressed status query ended a server or a coordinator](bug-unguarded-parse.md)
-- [A retry got `UNKNOWN` while its first attempt could still be applied](bug-unknown-retry-precedes-attempt.md)
-- [Responses to calls that were already reset had no memory limit](bug-unread-streams-direct-memory.md)
-- [A replica with an unreadable sector was not replaced on three DataNodes](bug-unreadable-replica-stays.md)
-- [One JournalNode's unresolvable name stopped both NameNodes](bug-unresolved-journalnode.md)
-- [A log that could not be sealed blocked every restore and change of a table](bug-unsealed-log-blocks-table-changes.md)
-- [Several steps of recovery and flush trusted their input, or had no bound](bug-unverified-recovery-steps.md)
-- [After one large append, a range refused new writes whose tokens were within the window](bug-valid-token-refused.md)
-- [Conditional writes that waited for a flush made a server refuse reads](bug-waiting-writes-refuse-reads.md)
-- [The recovery warm-up exhausted the heap after plain writes of rows with long keys](bug-warm-up-heap-exhaustion.md)
-- [A write that `FroeClient.close` had failed could erase a later write](bug-write-follows-client-close.md)
-- [A write of one of Google's clients can follow its own retry by less than a second](bug-write-follows-closed-connection.md)
-- [Writes were lost after a NameNode had accepted an old disk](bug-writers-outlive-namenode-restore.md)
-- [A server with a wrong clock failed every write that it forwarded](bug-wrong-clock-forwarder-stays-ready.md)
-- [Commands exited with 0 although they failed or changed nothing](bug-wrong-exit-codes.md)
+- [Abandoned writes kept a busy row reserved for as long as the load lasted](bugs/abandoned-writes-reserve-row.md)
+- [`accept-loss` discarded edits after its call had ended](bugs/accept-loss-after-its-call.md)
+- [`accept-loss` discarded a closed file that HDFS had copied to a stopped DataNode](bugs/accept-loss-ignores-copied-replica.md)
+- [With `namenode.accept-old-disk`, safe mode never ended](bugs/accept-old-disk-stays-in-safe-mode.md)
+- [The text `12345678` added 3544952156018063160 to a sum](bugs/aggregate-text-read-as-binary.md)
+- [A client without any credential took all calls of a TLS server](bugs/anonymous-watches-block-calls.md)
+- [A client without any credential ended a TLS server with health watches](bugs/anonymous-watches-exhaust-heap.md)
+- [`deploy` moved the control roles when a host in a new rack was appended](bugs/appended-host-moves-control-roles.md)
+- [Under a locale that is not installed, `set` merged different keys](bugs/arguments-garbled-by-locale.md)
+- [`await-replicas` ignored the files of the catalog's mirror](bugs/await-replicas-ignores-mirror.md)
+- [A family drop or a stricter rule removed earlier writes from a backup that was being created](bugs/backup-follows-later-schema-change.md)
+- [A complete backup was empty after a restore of the catalog](bugs/backup-ready-before-mirror.md)
+- [A backup that began while all clocks were ahead restored without unexpired cells](bugs/backup-records-unconfirmed-time.md)
+- [Entries of one MutateRows call for one row were applied out of order](bugs/batch-entries-reordered.md)
+- [Batches that waited for a missing table had no memory limit](bugs/batches-await-missing-table.md)
+- [A finalized replica that lacked its last byte dropped an acknowledged batch](bugs/block-file-lacks-last-byte.md)
+- [A cancelled batch replaced a write that followed the cancellation](bugs/cancellation-precedes-abort.md)
+- [A cancelled DropRowRange deleted rows after a recovery](bugs/cancelled-drop-row-range.md)
+- [A cancelled SampleRowKeys kept its requests to the ranges](bugs/cancelled-sample-row-keys.md)
+- [Cancelled reads of `froe-client` delayed or failed later ones](bugs/cancelled-scanner-calls-stay-queued.md)
+- [Applied writes ended with CANCELLED, which means "not applied"](bugs/cancelled-write-applied.md)
+- [A cancelled write of `froe-client` can erase a later write](bugs/cancelled-write-follows-later-write.md)
+- [A process kept a channel to every endpoint that it had ever called](bugs/channels-of-replaced-peers.md)
+- [Chaos reported deleted files as lacking replicas](bugs/chaos-counts-deleted-files.md)
+- [After a cluster was replaced, an open client reported an existing table as missing](bugs/client-keeps-old-routes.md)
+- [The correction of clocks that were behind deleted backups at once](bugs/clock-correction-deletes-backups.md)
+- [The clone of a DataNode's disk shared its rollback counter](bugs/cloned-datanode-disk.md)
+- [A DataNode reported intact replicas as lost after a second rollback, or as a clone](bugs/cloned-datanode-reports-loss.md)
+- [A close or a cancellation skipped entries in the middle of a row's batch](bugs/close-skips-batch-entries.md)
+- [A cluster in a directory with a space or a non-ASCII letter failed, and wrote outside it](bugs/cluster-directory-not-ascii.md)
+- [`cluster down` in a moved directory reported success, and stopped nothing](bugs/cluster-down-in-moved-directory.md)
+- [`cluster up` waited two minutes for a restarted standby NameNode](bugs/cluster-up-awaits-standby-safe-mode.md)
+- [A time-range delete and a compaction removed other cells from a pending backup](bugs/compacted-delete-expires-backup-cells.md)
+- [An operator's compaction blocked backups, undeletes and log repairs](bugs/compaction-blocks-backup.md)
+- [A conditional write lost its cell in a family that was re-created meanwhile](bugs/conditional-write-spans-family-change.md)
+- [One control host that accepted no new connection stopped every range](bugs/control-host-accepts-no-connections.md)
+- [A hung local disk under the active coordinator blocked all recoveries](bugs/coordinator-blocks-on-logging.md)
+- [A coordinator whose messages reached no server kept the election](bugs/coordinator-host-drops-large-packets.md)
+- [A silent DataNode could become the source of a copy while its peer was declared dead](bugs/copy-from-silent-datanode.md)
+- [A local copy of the catalog did not know its cluster](bugs/copy-of-another-cluster.md)
+- [A coordinator with a wrong `store.root` deleted the catalog copy of an earlier release](bugs/copy-without-cluster-id-deleted.md)
+- [A corrupt open segment on one JournalNode lost an acknowledged edit in a failover](bugs/corrupt-open-segment-loses-edit.md)
+- [Corrupt replicas were not replaced on three or four DataNodes](bugs/corrupt-replicas-stay.md)
+- [The retry of a write with many cells blocked its row, or failed with `FAILED_PRECONDITION`](bugs/costly-retry-blocks-row.md)
+- [A cluster whose directory was moved while it ran never served again](bugs/counter-advances-off-its-disk.md)
+- [A CSV export and import changed an aggregate whose bytes spell a number](bugs/csv-export-aggregate-text.md)
+- [A large deferred batch failed unrelated writes](bugs/deferred-batch-fails-other-writes.md)
+- [A time-range delete removed other cells from a pending backup](bugs/delete-expires-backup-cells.md)
+- [Deleted tables exceeded `backup.max-entries`, and then blocked every backup](bugs/deleted-tables-exceed-max-entries.md)
+- [A replaced NameNode had all three replicas of acknowledged log files deleted](bugs/deposed-namenode-deletes.md)
+- [DropRowRange of a distant client failed while other clients dropped unrelated prefixes](bugs/distant-drop-starves.md)
+- [A ZooKeeper member that returned to a wiped ensemble served its old tree](bugs/diverged-zookeeper-member.md)
+- [The documented restart of a drained server evicted it as partitioned](bugs/drained-restart-evicts.md)
+- [A partly applied DropRowRange reported NOT_FOUND](bugs/drop-rows-not-found-but-applied.md)
+- [An aggregate in an earlier version's CSV export was misread if its bytes spell a number](bugs/earlier-csv-aggregate-read-as-decimal.md)
+- [An unchecked exception in the early open of a file halted the server](bugs/early-file-open-halts-server.md)
+- [Early writes filled the memtables, and stopped the new owner's healthy ranges](bugs/early-writes-fill-memtables.md)
+- [A read of an empty row range succeeded for a missing table](bugs/empty-range-hides-missing-table.md)
+- [A replaced NameNode with a hung disk sometimes did not exit](bugs/epoch-monitor-ends-at-activation.md)
+- [One cancelled Python call closed the connection of all its client's calls](bugs/expired-call-closes-connection.md)
+- [Expired cells stayed on disk indefinitely in three plain schemas](bugs/expired-cells-retained.md)
+- [A family drop was committed after its deadline, and removed the re-created family](bugs/expired-table-change.md)
+- [After a long outage, a time-range delete brought an expired version back](bugs/expired-version-returns.md)
+- [A repeated `backup export` kept a manifest that named missing files](bugs/export-keeps-stale-manifest.md)
+- [A finished export was empty after a power loss](bugs/export-not-synced.md)
+- [Overlapping exports published a corrupt file](bugs/export-overlap-corrupts-file.md)
+- [`backup export` archived another cluster's file](bugs/export-reads-other-cluster.md)
+- [`backup export --verify` replaced a good export after a restore of the catalog](bugs/export-replaced-by-retaken-backup.md)
+- [An export replaced a symbolic link whose target did not exist](bugs/export-replaces-dangling-link.md)
+- [`export` erased a file that it should append to, and widened a file's mode](bugs/export-replaces-destination.md)
+- [Stored text reached the terminal as control sequences](bugs/export-text-not-inert.md)
+- [`backup export --verify` repaired nothing on HDFS](bugs/export-verify-fails-on-hdfs.md)
+- [`backup export --verify` passed a copy that could not be imported](bugs/export-verify-keeps-bad-manifest.md)
+- [One failed volume kept a DataNode with several from starting](bugs/failed-volume-stops-datanode.md)
+- [A node warned that ZooKeeper had granted `sessionTimeout=0ms`](bugs/false-session-timeout-warning.md)
+- [One truncated, finalized replica overruled two intact ones](bugs/finalized-replica-truncated.md)
+- [A write whose token was forgotten was repeated until its deadline](bugs/forgotten-token-retried.md)
+- [When HDFS was full, nothing could be deleted](bugs/full-store-blocks-deletions.md)
+- [One call of Google's Java, HBase or Node client counted twice, or restored a deleted value](bugs/google-retry-applies-twice.md)
+- [An HA cluster never served again after a NameNode's port had changed](bugs/ha-cluster-changed-options.md)
+- [Safe mode ended a call after 2 s, and a changed session timeout went unreported](bugs/hdfs-and-zookeeper-retries.md)
+- [Commits that waited for a backup stopped a server's compactions](bugs/held-commits-stop-compactions.md)
+- [Held reads of many keys made a server refuse reads of healthy ranges](bugs/held-reads-refuse-healthy-reads.md)
+- [Writes held for a dead server failed the writes to a healthy range that moved](bugs/held-writes-fail-moving-range.md)
+- [A hung disk of one DataNode stopped the writes of the server on its host](bugs/hung-local-read-stops-writes.md)
+- [The import summary miscounted the cells that a max-versions rule hides](bugs/import-collected-count-wrong.md)
+- [`import` dropped a first row, as a header or as units](bugs/import-drops-first-row.md)
+- [A quoted 8-digit number in `cells` was stored in an aggregate as its bytes](bugs/import-json-aggregate-text.md)
+- [`import` refused a Windows file without a final newline](bugs/import-refuses-notepad-csv.md)
+- [`import` wrote unchecked lines of a file that changed](bugs/import-rereads-changed-file.md)
+- [A column of lists or composite keys was taken for the columns of a CSV file](bugs/import-splits-list-column.md)
+- [`import` stored a line of unknown units as a sample](bugs/import-stores-units-line.md)
+- [`import` read the time in `2025-03-01-0930` as an offset](bugs/import-time-read-as-offset.md)
+- [`import` selected the wrong delimiter for a valid file](bugs/import-wrong-delimiter.md)
+- [`import` stored timestamps with a zone name 1 to 10 hours wrong](bugs/import-zone-abbreviation.md)
+- [An owner applied a direct batch with surplus cells or too few tokens](bugs/inconsistent-direct-batch.md)
+- [The token interceptor swapped the tokens of equal entries in a retry](bugs/interceptor-swaps-tokens.md)
+- [An invalid write got UNKNOWN if its owner died](bugs/invalid-write-reports-unknown.md)
+- [After a disk error, a JournalNode closed its ports and never exited](bugs/journalnode-hangs-after-disk-error.md)
+- [Two truncated, rebooted replicas overruled a late, intact third](bugs/k1-late-third-replica.md)
+- [`accept-loss` discarded logs on DataNodes that were only stopped](bugs/k11-accept-loss-stopped-datanodes.md)
+- [A shared timeout let two truncated replicas seal a log within 1.4 s](bugs/k2-shared-replica-wait.md)
+- [A seal kept a tail that only one replica had intact](bugs/k3-corrupt-tail-kept.md)
+- [The output of a killed CSV export could import as complete](bugs/killed-csv-export-accepted.md)
+- [A large row could not be read while another scan ran on its server](bugs/large-row-read-evicted.md)
+- [After drains, one server's wrong clock became the cluster's time](bugs/last-server-sets-cluster-time.md)
+- [A dead forwarder's delayed delete erased a later write](bugs/late-attempt-erases-write.md)
+- [The first attempt of a repeated DropRowRange deleted later writes](bugs/late-drop-row-range.md)
+- [A full or hung temporary directory made a read end or block a server](bugs/late-zstd-load.md)
+- [An abandoned warm-up leaked the replay budget, and a later cold recovery never ended](bugs/leaked-replay-budget.md)
+- [ListBackups listed an older, imported backup first](bugs/list-backups-order.md)
+- [`log dump` exited with 0 although a log file was missing](bugs/log-dump-ignores-gap.md)
+- [A DropRowRange with a prefix of 64 KiB was logged, and could never be replayed](bugs/long-drop-prefix.md)
+- [Concurrent reads of files with qualifiers of 16 KiB exhausted the heap](bugs/long-key-index-heap.md)
+- [`--max-age 6M` meant six minutes](bugs/max-age-uppercase-m.md)
+- [Under a stalled mirror, coordinators replaced each other every 20 s](bugs/mirror-stall-replaces-coordinators.md)
+- [A DataNode that had once changed its address blocked the seal after a rollback](bugs/moved-datanode-blocks-seal.md)
+- [A moved DataNode that was restored twice from one image kept the cluster waiting](bugs/moved-datanode-restored-twice.md)
+- [A range that moved during a rule change read with the old rule](bugs/moved-range-uses-old-rule.md)
+- [A link that drops only large packets makes the NameNodes replace each other](bugs/mtu-fault-repeats-failovers.md)
+- [An active NameNode that was cut off from the workers was never replaced](bugs/namenode-cut-off-from-workers.md)
+- [A hung disk under the active NameNode stopped the cluster](bugs/namenode-disk-hang-stops-cluster.md)
+- [One broken link between the NameNode hosts undid a failover](bugs/namenode-failover-undone.md)
+- [A NameNode whose host dropped only full-size packets was not replaced](bugs/namenode-host-drops-large-packets.md)
+- [One broken link made the NameNodes replace each other without end](bugs/namenodes-replace-each-other.md)
+- [A GC rule with nested unknown fields kept every server from joining](bugs/nested-gc-rule.md)
+- [One deeply nested entry failed other clients' writes](bugs/nested-value-fails-batch.md)
+- [The catalog's mirror and backup manifests had new fields under the old version](bugs/new-fields-in-old-format.md)
+- [`delete --all | tee log` did not ask](bugs/no-prompt-with-redirected-output.md)
+- [A binary key that a filter removed broke a scan of Google's Node client](bugs/node-scan-after-binary-key.md)
+- [A scan of Google's Node client that reached its timeout ended successfully with rows missing](bugs/node-scan-truncated-at-timeout.md)
+- [A scan of Google's Node client ended successfully with rows missing under memory pressure](bugs/node-scan-truncated.md)
+- [A JournalNode with an old disk voted, and the file system went back in time](bugs/old-journalnode-disk.md)
+- [A single NameNode started on an old disk](bugs/old-namenode-disk.md)
+- [After ZooKeeper had restarted from older disks, a hung NameNode was not replaced](bugs/old-zookeeper-disk.md)
+- [One stock DataNode made every restarted coordinator exit](bugs/one-stock-datanode.md)
+- [A NameNode outage postponed the next count of replicas](bugs/outage-postpones-replica-scan.md)
+- [An outdated catalog started, and deleted the files of a table that it lacked](bugs/outdated-catalog-starts.md)
+- [A restore from an outdated copy could lose flushed writes, and report no loss](bugs/outdated-copy-hides-loss.md)
+- [A restore from an outdated copy lost a recovered server's writes, and reported no loss](bugs/outdated-copy-hides-recovered-server.md)
+- [Concurrent exports of two backups of one name replaced each other](bugs/overlapping-backup-exports.md)
+- [Partitions or unrelated kills closed a healthy range until an operator acted](bugs/partitions-isolate-range.md)
+- [A paused server held threads of the piece port without limit](bugs/paused-peer-holds-piece-thread.md)
+- [A backup lacked the cells that expired while it was being created](bugs/pending-backup-loses-expiring-cells.md)
+- [A cancelled `callServer` erased a later write](bugs/ping-ack-precedes-reset.md)
+- [Standbys and clients kept a catalog that a NameNode's old disk had lost](bugs/processes-outlive-namenode-restore.md)
+- [After a delete of other rows, plain puts fail with UNKNOWN at a server's death](bugs/puts-fail-after-unrelated-delete.md)
+- [The classic Python client's batch failed when its server was killed after a partial response](bugs/python-batch-fails-on-kill.md)
+- [A broken rack link left a NameNode with two DataNodes active](bugs/rack-link-keeps-unusable-namenode.md)
+- [A partition between two racks caused no verdict](bugs/rack-partition-without-verdict.md)
+- [Reads of unopened files failed in the first seconds of a NameNode outage](bugs/read-during-namenode-outage.md)
+- [The overlong start key of a read became a range bound, which scans, replays and compactions could not handle](bugs/read-key-becomes-split-key.md)
+- [`readRow` sampled too few large rows](bugs/read-row-lacks-sample-seed.md)
+- [A read with a family filter returned half of an atomic write](bugs/read-spans-family-change.md)
+- [Reads failed while writes filled the sender's buffer](bugs/reads-fail-behind-writes.md)
+- [A failover failed if the JournalNode with the longest segment could not send it](bugs/recovery-source-drops-large-packets.md)
+- [A batch whose listener cancelled it never completed](bugs/reentrant-cancellation.md)
+- [A regular expression lost the case sensitivity of an alternative's first letter](bugs/regex-case-alternation.md)
+- [One read with a regular expression of 29 bytes ended each owner in turn](bugs/regex-expansion.md)
+- [A valid regular expression that repeats a literal brace was refused](bugs/regex-literal-brace.md)
+- [The repair of corrupt replicas deleted the last intact one](bugs/remover-deletes-last-intact-replica.md)
+- [The runbook's repair let an empty JournalNode vote](bugs/repaired-journalnode-votes.md)
+- [Servers with the same `node.name` were taken for one](bugs/repeated-node-names.md)
+- [A second `catalog restore` with a newer copy lacked data files](bugs/repeated-restore-lacks-files.md)
+- [A repeated `catalog restore` reported no loss where the first had](bugs/repeated-restore-reports-no-loss.md)
+- [A replay loaded every expired token of the backlog, and the new owner ran out of memory](bugs/replayed-expired-tokens.md)
+- [The internal call ReportNode was open to the admin role](bugs/report-node-role.md)
+- [`catalog restore` did not keep the unreadable log of a dead server](bugs/restore-drops-sealed-log.md)
+- [`catalog restore` did not keep a partly unreadable log](bugs/restore-drops-unreadable-log.md)
+- [`catalog restore` lost the writes of a range that had just been assigned](bugs/restore-loses-assigned-range.md)
+- [`catalog restore` lost a confirmed family and its writes, and reported no loss](bugs/restore-loses-family-unlisted.md)
+- [`catalog restore` reported `keeps_all_edits: true` although files had no replica](bugs/restore-report-omits-unreadable-files.md)
+- [After a coordinator outage, a restore returned overwritten values](bugs/restore-returns-overwritten-value.md)
+- [Retired servers still counted in the clock quorum](bugs/retired-servers-block-cluster-time.md)
+- [A flush committed a data file that did not exist](bugs/retried-create-reuses-inode.md)
+- [One write was applied to a table and to its successor](bugs/retry-into-recreated-table.md)
+- [A numbered retry restored a collected version after its GC rule was relaxed](bugs/retry-restores-collected-version.md)
+- [A numbered retry can restore a value that was overwritten at the same timestamp](bugs/retry-restores-overwritten-cell.md)
+- [A numbered retry restores a value that the drop of its family or table deleted](bugs/retry-survives-family-drop.md)
+- [The verdict was `healthy` while a ZooKeeper member was outside the quorum](bugs/returning-zookeeper-member.md)
+- [A DataNode at the former address of another reported that node's replicas as lost](bugs/reused-datanode-address.md)
+- [Reversed scans of a recovered range stalled reads of healthy ranges](bugs/reversed-read-of-standby-run.md)
+- [A rolled-back DataNode at the address of another reported that node's replicas as lost](bugs/rolled-back-datanode-at-other-address.md)
+- [The root indexes and key samples of files with long keys had no limit](bugs/root-indexes-exceed-heap.md)
+- [Valid tables together exceeded the size of the routes message](bugs/route-limit.md)
+- [A row sample selected too few costly rows](bugs/row-sample-drawn-twice.md)
+- [Reads of a family with many changes of its max-age rule stayed on the network threads](bugs/rule-history-steps-uncounted.md)
+- [Overlong keys of reads got INTERNAL, and were retained until the heap was exhausted](bugs/sampled-read-keys-heap.md)
+- [On a slow link, a scan made the writes of its connection time out](bugs/scan-starves-writes-of-its-connection.md)
+- [A scanner reported an outage that had ended, and could not continue](bugs/scanner-keeps-failed-prefetch.md)
+- [A scanner that was called again after a failure skipped rows](bugs/scanner-retry-skips-rows.md)
+- [A sealer listed a log on a replaced NameNode, and sealed it short](bugs/seal-lists-replaced-namenode.md)
+- [A second DataNode process in the same directory removed the running one's open replicas](bugs/second-datanode-process.md)
+- [A second `catalog restore` from one copy reused terms and IDs](bugs/second-restore-reuses-ids.md)
+- [A slow server was never evicted while another served a long probation](bugs/second-slow-server.md)
+- [A server with another `store.root` acknowledged writes that could not be recovered](bugs/server-with-wrong-root.md)
+- [A delete on a slow link was applied after its timeout](bugs/slow-link-late-delete.md)
+- [A slow link between the control hosts caused failovers without end](bugs/slow-link-repeats-failovers.md)
+- [One of two servers kept its ranges behind a link with a delay of 870 ms](bugs/slow-server-of-two-stays.md)
+- [A row that took over 10 s to send was never written](bugs/slow-write-never-applied.md)
+- [A backup lacked unexpired cells after a clock jump of under a minute](bugs/small-clock-jump-expires-backup-cells.md)
+- [Thousands of small waiting requests could exceed the heap](bugs/small-requests-exceed-heap.md)
+- [The files that a replay had spilled stopped all writes of the new owner](bugs/spilled-files-stop-writes.md)
+- [An applied conditional write ended with INVALID_ARGUMENT](bugs/stack-overflow-hides-applied-write.md)
+- [An earlier, repaired outage made a coordinator block all recoveries for minutes](bugs/stale-yield-count.md)
+- [A coordinator that could create no file kept the election](bugs/stalled-coordinator-keeps-election.md)
+- [A stalled disk under a NameNode on a host of its own stopped HDFS](bugs/stalled-local-edit-log.md)
+- [Stalled reads of many keys kept the whole request budget](bugs/stalled-multi-gets.md)
+- [A standby NameNode applied edits that were never committed](bugs/standby-applies-uncommitted-edits.md)
+- [A stock HDFS was a documented deployment, and could lose writes and miss the heal limit](bugs/stock-hdfs.md)
+- [The JournalNodes refused the journal of a stock HDFS](bugs/stock-journal-id-refused.md)
+- [`froe stress` and the fault `extreme-requests` could not start their clients](bugs/stress-lacks-class-path.md)
+- [A takeover without most servers made rule changes and some deletes wait for the operator](bugs/takeover-refuses-deletes.md)
+- [`bench telemetry` reported correct answers as wrong](bugs/telemetry-benchmark-false-errors.md)
+- [Concurrent reads of a column with many time-range deletes exhausted the heap](bugs/time-range-delete-heap.md)
+- [A write that had timed out became visible after a later read had missed it](bugs/timed-out-write-follows-read.md)
+- [A token without start_time was applied again, although it was repeated 2 s before](bugs/token-expires-without-start-time.md)
+- [After clocks that were ahead are corrected, writes with tokens are refused](bugs/token-horizon-in-future.md)
+- [After DataNodes were replaced, `log dump` failed and `catalog restore` reported a false loss](bugs/tools-ignore-prefix-copy.md)
+- [A CSV export that was truncated after a space or a quote imported with an altered value](bugs/truncated-csv-export-unrecognized.md)
+- [A truncated, finalized replica gave an open file its length](bugs/truncated-replica-visible-length.md)
+- [A standby's sort dropped acknowledged cells, and one crash then lost them](bugs/truncated-standby-run.md)
+- [Two disks that rolled back by less than one counter interval shortened a log](bugs/two-recent-disk-images.md)
+- [An applied table change ended with UNAVAILABLE, and tools repeated it](bugs/unavailable-change-applied.md)
+- [After a restart, an unchecked clock assigned timestamps](bugs/unchecked-server-timestamp.md)
+- [Dropped row ranges stayed in the heap without a limit](bugs/uncompacted-drops-exceed-heap.md)
+- [A deleted table with an isolated range could be neither released nor undeleted](bugs/undelete-blocked-by-isolated-range.md)
+- [One compressed status query ended a server or a coordinator](bugs/unguarded-parse.md)
+- [A retry got `UNKNOWN` while its first attempt could still be applied](bugs/unknown-retry-precedes-attempt.md)
+- [Responses to calls that were already reset had no memory limit](bugs/unread-streams-direct-memory.md)
+- [A replica with an unreadable sector was not replaced on three DataNodes](bugs/unreadable-replica-stays.md)
+- [One JournalNode's unresolvable name stopped both NameNodes](bugs/unresolved-journalnode.md)
+- [A log that could not be sealed blocked every restore and change of a table](bugs/unsealed-log-blocks-table-changes.md)
+- [Several steps of recovery and flush trusted their input, or had no bound](bugs/unverified-recovery-steps.md)
+- [After one large append, a range refused new writes whose tokens were within the window](bugs/valid-token-refused.md)
+- [Conditional writes that waited for a flush made a server refuse reads](bugs/waiting-writes-refuse-reads.md)
+- [The recovery warm-up exhausted the heap after plain writes of rows with long keys](bugs/warm-up-heap-exhaustion.md)
+- [A write that `FroeClient.close` had failed could erase a later write](bugs/write-follows-client-close.md)
+- [A write of one of Google's clients can follow its own retry by less than a second](bugs/write-follows-closed-connection.md)
+- [Writes were lost after a NameNode had accepted an old disk](bugs/writers-outlive-namenode-restore.md)
+- [A server with a wrong clock failed every write that it forwarded](bugs/wrong-clock-forwarder-stays-ready.md)
+- [Commands exited with 0 although they failed or changed nothing](bugs/wrong-exit-codes.md)

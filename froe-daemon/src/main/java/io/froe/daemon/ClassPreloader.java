@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A network thread would otherwise load them while requests wait: the descriptors behind one
  * message's {@code hashCode} take 75 ms. A late class also invalidates compiled code. See {@code
- * journal/heal-time.md}.
+ * journal/decisions/heal-time.md}.
  */
 final class ClassPreloader {
   private static final Logger logger = LoggerFactory.getLogger(ClassPreloader.class);

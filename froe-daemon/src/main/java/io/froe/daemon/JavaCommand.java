@@ -45,7 +45,8 @@ public final class JavaCommand {
       command.add("-XX:+UseTransparentHugePages");
     }
     // A failure takes requests down new paths, which invalidates compiled code. With the default
-    // inlining, compiling it again is half of a recovery's CPU time (journal/heal-time.md).
+    // inlining, compiling it again is half of a recovery's CPU time
+    // (journal/decisions/heal-time.md).
     command.addAll(
         List.of("-XX:MaxInlineLevel=8", "-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=150"));
     // Compiles the branches that no request has taken yet, so that a failure does not send the

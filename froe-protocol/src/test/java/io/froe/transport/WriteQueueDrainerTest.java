@@ -45,7 +45,7 @@ final class WriteQueueDrainerTest {
   /** Google's Java clients use such a channel. */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-google-java-cancel-follows-ping.md",
+      value = "journal/bugs/google-java-cancel-follows-ping.md",
       withExceptions = AssertionError.class)
   void sendsTheResetFirstOnAChannelWithoutADrainer() throws IOException {
     List<ManagedChannel> channels = new ArrayList<>();

@@ -33,7 +33,7 @@ public final class RuntimeSettings {
    * With 1 on the servers and the client, a write at low load is about 0.5 ms faster. It is off
    * because each thread occupies a core even when idle, and these threads then carry all traffic.
    * Set it for a light load on Linux hosts with spare cores. See {@code
-   * journal/write-throughput.md}.
+   * journal/decisions/write-throughput.md}.
    */
   public static final Setting<Integer> POLLING_THREADS =
       Setting.defineInteger(

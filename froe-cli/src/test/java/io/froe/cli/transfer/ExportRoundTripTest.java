@@ -118,7 +118,7 @@ class ExportRoundTripTest extends ImportFixture {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-csv-export-lacks-row-count.md",
+      value = "journal/bugs/csv-export-lacks-row-count.md",
       withExceptions = AssertionError.class)
   void refusesCsvExportWithoutItsLastLine() throws IOException {
     String export = exportRows("rows.csv", ROWS);

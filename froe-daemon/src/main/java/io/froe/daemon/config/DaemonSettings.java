@@ -44,7 +44,7 @@ public final class DaemonSettings {
   /**
    * On virtual machines it removed nearly all collector pauses above 100 ms. It is off by default,
    * because the servers of a local cluster would take all their memory at once. See {@code
-   * journal/standby-replay.md}.
+   * journal/decisions/standby-replay.md}.
    */
   public static final Setting<Boolean> SERVER_PRE_TOUCH =
       Setting.defineBoolean(

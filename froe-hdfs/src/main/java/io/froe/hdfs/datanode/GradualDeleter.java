@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Frees the space of large deleted block files in small steps. Freeing a whole log file at once
  * holds up every sync on a disk that discards freed blocks, and logs are deleted as fast as they
- * are written. {@code journal/write-throughput.md} has the measurements.
+ * are written. {@code journal/decisions/write-throughput.md} has the measurements.
  *
  * <p>A block file gets a second name just before HDFS deletes it. Invariant: a file is truncated
  * only while that is its last name, so a replica that HDFS keeps, or has linked elsewhere, stays

@@ -77,7 +77,7 @@ class JournalRepairerTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-power-loss-needs-every-journalnode.md",
+      value = "journal/bugs/power-loss-needs-every-journalnode.md",
       withExceptions = AssertionError.class)
   void votesWithOneIntactPeerAfterAPowerLoss() throws IOException {
     local.formatJournal("cluster", 3);

@@ -10,7 +10,8 @@ import java.util.List;
  * <p>Under an even load all ranges pass the limit at once. Flushes at full speed would fill the
  * disks' queues and delay every log sync, and slow ones would end in a stall at the throttle. So
  * each appended byte earns credit for just enough flushed bytes to finish in time, which leaves the
- * ranges staggered for all later rounds. {@code journal/write-throughput.md} has the measurements.
+ * ranges staggered for all later rounds. {@code journal/decisions/write-throughput.md} has the
+ * measurements.
  *
  * <p>Not thread-safe.
  */

@@ -344,7 +344,7 @@ final class BigtableServiceTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-python-retry-applies-twice.md",
+      value = "journal/bugs/python-retry-applies-twice.md",
       withExceptions = AssertionError.class)
   void doesNotRestoreADeletedValueForARetryOfThePythonClient() {
     headers.put("x-goog-api-client", "gl-python/3.12.1 grpc/1.62.2 gccl/2.26.0-data-async");

@@ -19,7 +19,8 @@ import org.apache.hadoop.security.UserGroupInformation;
  *
  * <p>Hadoop's own proxy for a block sets the connection's idle timeout to 0, and the sender thread
  * polls its queue with that timeout. Each unanswered call then occupies a core, and the calls of a
- * cold start stall the coordinator for seconds. See {@code journal/cold-start.md}. Thread-safe.
+ * cold start stall the coordinator for seconds. See {@code journal/decisions/cold-start.md}.
+ * Thread-safe.
  */
 final class ReplicaLengthClient {
   /** No other call can use the connection, so it need not stay open. */

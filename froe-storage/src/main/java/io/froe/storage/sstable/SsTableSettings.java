@@ -19,7 +19,7 @@ public final class SsTableSettings {
   /**
    * LZ4 decodes a block 3 microseconds faster. It is off by default because it stores 15% more, and
    * series several times as much. Use it where uncached reads limit the cluster. See {@code
-   * journal/sstable-blocks.md}.
+   * journal/decisions/sstable-blocks.md}.
    */
   public static final Setting<Codec> CODEC =
       Setting.defineEnum(

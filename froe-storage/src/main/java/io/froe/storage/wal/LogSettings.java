@@ -21,7 +21,7 @@ public final class LogSettings {
   /**
    * Saves DataNode CPU by making syncs fewer and larger. Off by default, because it adds latency to
    * every write. Turn it on when DataNode CPU or disk operations limit the cluster. See {@code
-   * journal/log-group-commit.md}.
+   * journal/decisions/log-group-commit.md}.
    */
   public static final Setting<Duration> MIN_SYNC_INTERVAL =
       Setting.defineDuration(
@@ -32,7 +32,7 @@ public final class LogSettings {
   /**
    * Zstandard stores 15% less than LZ4. It is off by default because a recovery decodes it at half
    * the speed, about 1.4 CPU seconds more for a full backlog. Use it where the disks limit the
-   * write rate. See {@code journal/write-throughput.md}.
+   * write rate. See {@code journal/decisions/write-throughput.md}.
    */
   public static final Setting<LogCodec> CODEC =
       Setting.defineEnum(

@@ -205,7 +205,7 @@ class DataNodeChangesIT {
   /** The first repair is at another address, so it publishes no link to its new identity. */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-datanode-moved-at-restore.md",
+      value = "journal/bugs/datanode-moved-at-restore.md",
       withExceptions = AssertionError.class)
   void reportsTheLossInASecondRollbackAfterAMoveAtTheFirst(@TempDir Path image) throws IOException {
     Node node = hdfs.cluster.getNode("datanode-0");
@@ -227,7 +227,7 @@ class DataNodeChangesIT {
   /** {@code newerImage} has the last counter of its disk ID, so its start detects no rollback. */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-datanode-moved-at-restore.md",
+      value = "journal/bugs/datanode-moved-at-restore.md",
       withExceptions = AssertionError.class)
   void reportsTheLossInAnUndoneRollbackAfterAnEarlierMove(
       @TempDir Path image, @TempDir Path newerImage) throws IOException {

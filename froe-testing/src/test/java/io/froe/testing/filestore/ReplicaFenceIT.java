@@ -292,7 +292,7 @@ class ReplicaFenceIT {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-unread-corrupt-replica-counts.md",
+      value = "journal/bugs/unread-corrupt-replica-counts.md",
       withExceptions = AssertionError.class)
   void countsNoCorruptReplicaOfAClosedFile() throws IOException {
     String path = "/corrupt-closed/file";

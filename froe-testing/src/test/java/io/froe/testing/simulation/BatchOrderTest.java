@@ -118,7 +118,7 @@ final class BatchOrderTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-batch-retry-times-out.md",
+      value = "journal/bugs/batch-retry-times-out.md",
       withExceptions = AssertionError.class)
   void answersTheNumberedRetryOfManyEntriesWithinItsTimeout() throws IOException {
     Multiset<String> failures = repeatAppliedBatch(/* attempt= */ 1, AgedTable.TIMEOUT);

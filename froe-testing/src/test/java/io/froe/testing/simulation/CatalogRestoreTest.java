@@ -394,7 +394,7 @@ final class CatalogRestoreTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-mirror-stall-suspends-table.md",
+      value = "journal/bugs/mirror-stall-suspends-table.md",
       withExceptions = AssertionError.class)
   void servesATableIfTheMirrorStallsDuringItsSuspension() {
     startFamilyCreation("new");
@@ -410,7 +410,7 @@ final class CatalogRestoreTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-change-waits-for-takeover.md",
+      value = "journal/bugs/change-waits-for-takeover.md",
       withExceptions = AssertionError.class)
   void servesATableIfAllCoordinatorsCrashDuringItsSuspension() {
     startFamilyCreation("new");

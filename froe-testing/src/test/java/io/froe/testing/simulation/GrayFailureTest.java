@@ -217,7 +217,7 @@ final class GrayFailureTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-client-partition-blocks-ranges.md",
+      value = "journal/bugs/client-partition-blocks-ranges.md",
       withExceptions = AssertionError.class)
   void writesToEveryRangeWhileClientIsPartitionedFromOneServer() throws IOException {
     assertWritesAfterClientPartition(/* isRepaired= */ false);

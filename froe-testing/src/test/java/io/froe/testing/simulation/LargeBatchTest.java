@@ -81,7 +81,7 @@ final class LargeBatchTest {
   /** The pause stands for the processor time of the comparisons, which the simulation lacks. */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-large-retry-refused.md",
+      value = "journal/bugs/large-retry-refused.md",
       withExceptions = AssertionError.class)
   void acceptsLoneRetryWhoseAttemptsExpire() throws IOException {
     cluster.getSimulation().await(startBatch("server-1", 0, "b", ENTRY_COUNT, 1));

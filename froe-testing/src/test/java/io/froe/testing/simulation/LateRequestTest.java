@@ -286,7 +286,7 @@ final class LateRequestTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-second-ping-fails-distant-writes.md",
+      value = "journal/bugs/second-ping-fails-distant-writes.md",
       withExceptions = AssertionError.class)
   void completesWritesOfABusyRowWhoseConfirmationsOutlastAHold() throws IOException {
     assertBusyRowWritable(Duration.ofMillis(1800));
@@ -443,7 +443,7 @@ final class LateRequestTest {
   /** That client sends no validity, and cancels its RPC only at the attempt's own timeout. */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-released-client-writes-late.md",
+      value = "journal/bugs/released-client-writes-late.md",
       withExceptions = AssertionError.class)
   void ignoresWriteOfReleasedFroeClientAfterItsTimeout() throws IOException {
     WriteRowsRequest.Builder attempt = WriteRowsRequest.newBuilder().setTableName(NAME);
@@ -473,7 +473,7 @@ final class LateRequestTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-delayed-write-follows-read.md",
+      value = "journal/bugs/delayed-write-follows-read.md",
       withExceptions = AssertionError.class)
   void ignoresUnexpiredAttemptAfterALaterReadOfItsRow() throws IOException {
     startDeletionAndCutOffForwarder(Deletion.MUTATE_ROW);

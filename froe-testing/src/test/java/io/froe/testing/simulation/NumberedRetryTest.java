@@ -230,7 +230,7 @@ final class NumberedRetryTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-node-retry-adds-version.md",
+      value = "journal/bugs/node-retry-adds-version.md",
       withExceptions = AssertionError.class)
   void storesOneVersionForANodeCallWithTwoAttempts() throws IOException {
     startCluster();
@@ -243,7 +243,7 @@ final class NumberedRetryTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-node-shared-options-restore-deleted.md",
+      value = "journal/bugs/node-shared-options-restore-deleted.md",
       withExceptions = AssertionError.class)
   void restoresNoDeletedValueForANodeRetryThatIsNumberedZero() throws IOException {
     startCluster();

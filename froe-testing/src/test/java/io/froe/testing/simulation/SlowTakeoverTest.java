@@ -194,7 +194,7 @@ class SlowTakeoverTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-server-receives-no-assignments.md",
+      value = "journal/bugs/server-receives-no-assignments.md",
       withExceptions = AssertionError.class)
   void healsIfTheOnlySurvivorReceivesNoMessagesOfTheActiveCoordinator() throws IOException {
     try (SimulatedCluster cluster =

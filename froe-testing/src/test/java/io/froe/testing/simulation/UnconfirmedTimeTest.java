@@ -195,7 +195,7 @@ final class UnconfirmedTimeTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-wrong-clocks-on-most-servers.md",
+      value = "journal/bugs/wrong-clocks-on-most-servers.md",
       withExceptions = AssertionError.class)
   void returnsUnexpiredCellsAfterARestartWithAllClocksAhead() throws IOException {
     cluster.getSimulation().await(table.startCreation(Duration.ofHours(1), AgedTable.TIMEOUT));
@@ -211,7 +211,7 @@ final class UnconfirmedTimeTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-restart-waits-for-clock-quorum.md",
+      value = "journal/bugs/restart-waits-for-clock-quorum.md",
       withExceptions = AssertionError.class)
   void readsUnderAMaxAgeRuleAfterARestartWithAMinorityOfServers() throws IOException {
     cluster.getSimulation().await(table.startCreation(Duration.ofDays(30), AgedTable.TIMEOUT));
@@ -224,7 +224,7 @@ final class UnconfirmedTimeTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-outage-needs-accept-time.md",
+      value = "journal/bugs/outage-needs-accept-time.md",
       withExceptions = AssertionError.class)
   void deletesATimeRangeWithoutAnOperatorAfterAnOutageOfMinutes() throws IOException {
     createTable(createIntersection(/* maxAgeSeconds= */ 7200));

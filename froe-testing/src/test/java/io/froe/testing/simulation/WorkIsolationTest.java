@@ -255,7 +255,7 @@ class WorkIsolationTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-five-kills-isolate-range.md",
+      value = "journal/bugs/five-kills-isolate-range.md",
       withExceptions = AssertionError.class)
   void healsWithinTheLimitAfterFiveUnrelatedKillsWithoutExitNotices() {
     assertHealAfterFiveDeaths(Death.CRASH);

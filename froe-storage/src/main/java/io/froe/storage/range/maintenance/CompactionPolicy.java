@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A range whose bytes mostly expire keeps them in {@link TimeWindows}, and drops the oldest. Any
  * other merges {@link SizeTiers}. In both, all files are rewritten when enough data may be deleted
- * or overwritten. {@code journal/compaction-policy.md} and {@code journal/time-windows.md} compare
- * the alternatives.
+ * or overwritten. {@code journal/decisions/compaction-policy.md} and {@code
+ * journal/decisions/time-windows.md} compare the alternatives.
  */
 public final class CompactionPolicy {
   private static final int MAX_PACED_MERGE_SECONDS = 30;

@@ -464,7 +464,7 @@ class ReplicaLossTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-k29-lone-rebooted-replica.md",
+      value = "journal/bugs/k29-lone-rebooted-replica.md",
       withExceptions = AssertionError.class)
   void sealsFromOneRebootedReplicaWhileTheOtherHostsStayDown() throws IOException {
     List<StorageNode> nodes = writeRecords();
@@ -481,7 +481,7 @@ class ReplicaLossTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-upgrade-needs-every-datanode.md",
+      value = "journal/bugs/upgrade-needs-every-datanode.md",
       withExceptions = AssertionError.class)
   void sealsFromTwoUnverifiedReplicasWhileTheThirdHostStaysDown() throws IOException {
     rebootTwoOfThreeNodes();

@@ -358,7 +358,7 @@ class LogWriterTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-logs-sustain-overload.md",
+      value = "journal/bugs/logs-sustain-overload.md",
       withExceptions = AssertionError.class)
   void stopsReplacingFilesWhileEveryDataNodeStallsIntermittently() throws IOException {
     log.startWriter();

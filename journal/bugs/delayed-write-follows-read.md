@@ -1,0 +1,13 @@
+# A write of the Bigtable API can appear after a read that followed its call
+
+**Found by.** The independent test of [the fix for timeouts](timed-out-write-follows-read.md).
+
+**Symptom.** A write was delayed for almost its whole timeout of 200 ms. In 82 of 211 timeouts, the next read missed it and a later one had it. A broken connection has the same effect.
+
+**Cause.** The attempt expires later than the client's own deadline, because the server underestimates its time in transit. Only a later write of the row stops it sooner, and a read does not.
+
+**Open.** In one attempt, each read counted as a write of its range in `WriteOrder`. The test then passed, but one client that polled a row made a MutateRow for it fail with `UNAVAILABLE` after 2 s in the simulation. The attempt was undone.
+
+Every complete fix has that conflict. The connection can break immediately before any read, and the owner needs a round trip to the writer's client to exclude that. So either reads starve the write, or reads and scans wait for that client and for the write's log sync. The age of the ping at the request's arrival is no usable expiry: it would expire each first write on an idle connection. The write is unacknowledged, no read goes back in time, and it still precedes every later write of its row. A cancelled write of `froe-client` behaves in the same way.
+
+**Test.** `LateRequestTest.ignoresUnexpiredAttemptAfterALaterReadOfItsRow`, expected to fail, shows the broken connection.

@@ -1,0 +1,17 @@
+# Wrong clocks on most servers deleted cells early
+
+**Found by.** A reading of the design.
+
+**Symptom.** In the simulation, clocks that stayed ahead halved the lifetime of cells, and a time-range delete removed cells outside its range. Clocks that were behind stamped cells that had already expired.
+
+**Cause.** The retention time followed any jump at twice the real rate, each time-range delete made up to an hour more final, and servers accepted any time of a majority.
+
+**Fix.** The retention time closes only a lag of up to a minute, which covers a takeover. With a larger one it advances at the monotonic rate, until `admin accept-time --confirm`. A time-range delete records the retention time [where it can](expired-version-returns.md). Clocks over a minute behind the recorded retention time count as unconfirmed. A cluster without data accepts them, because its first server set the time alone. Keeping the previous time instead was rejected: that may have been the wrong one.
+
+A change of a max-age rule, and a time-range delete under an intersection of age and versions, must use the clocks' time. They were at first refused only from a lag of an hour, so smaller errors still lost cells. They are now refused from the lag that the retention time does not close. Hiding the cells until the retention time has reached the recorded time would only postpone their loss.
+
+**Test.** `UnconfirmedTimeTest`: `discardsNoCellEarlyWhileAllClocksStayAhead`, `keepsCellsOutsideADeletedTimeRangeWhileAllClocksAreAhead`, `assignsNoTimestampWhileAllClocksAreBehind`, `keepsCellsThroughARuleChangeWhileAllClocksAreLessThanAnHourAhead` and `keepsAVersionThroughATimeRangeDeleteWhileAllClocksAreMinutesAhead`.
+
+**Cost.** Reasoned: outages of the coordinators of over a minute add up, and expired data stays on disk that much longer. After each such outage, those rule changes and deletes need `admin accept-time`. One new field in the coordinator's message.
+
+**Open.** While most clocks are ahead, reads and conditional writes miss cells that have expired by them, and server timestamps are ahead. A compaction can make up to a minute of that error final. A restart with all clocks ahead by D gives every process the same inputs as a restart after an outage that was longer by D, where those answers are right. Only an operator's confirmation after every outage could separate the two. `returnsUnexpiredCellsAfterARestartWithAllClocksAhead` is expected to fail.
