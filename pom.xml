@@ -13,9 +13,12 @@
     <module>froe-protocol</module>
     <module>froe-simulation</module>
     <module>froe-client</module>
+    <module>froe-compression</module>
+    <module>froe-log</module>
     <module>froe-storage</module>
     <module>froe-coordinator</module>
     <module>froe-server</module>
+    <module>froe-hdfs-client</module>
     <module>froe-hdfs</module>
     <module>froe-daemon</module>
     <module>froe-cli</module>
@@ -98,6 +101,16 @@
       </dependency>
       <dependency>
         <groupId>io.froe</groupId>
+        <artifactId>froe-compression</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.froe</groupId>
+        <artifactId>froe-log</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.froe</groupId>
         <artifactId>froe-storage</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -109,6 +122,11 @@
       <dependency>
         <groupId>io.froe</groupId>
         <artifactId>froe-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.froe</groupId>
+        <artifactId>froe-hdfs-client</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -12,7 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.froe</groupId>
-      <artifactId>froe-storage</artifactId>
+      <artifactId>froe-hdfs-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.froe</groupId>
+      <artifactId>froe-log</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.hadoop</groupId>

@@ -2,10 +2,10 @@ package io.froe.coordinator;
 
 import io.froe.coordinator.durability.ReplicaMonitor;
 import io.froe.coordinator.split.SplitTaskQueue;
+import io.froe.log.seal.LogSealer;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
-import io.froe.storage.wal.seal.LogSealer;
 import io.froe.transport.Transport;
 import java.util.concurrent.Executor;
 

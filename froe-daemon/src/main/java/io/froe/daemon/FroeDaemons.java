@@ -1,6 +1,7 @@
 package io.froe.daemon;
 
 import io.froe.client.FroeClient;
+import io.froe.compression.Zstandard;
 import io.froe.coordinator.Coordinator;
 import io.froe.daemon.config.DaemonSettings;
 import io.froe.daemon.lock.CuratorLockService;
@@ -9,6 +10,9 @@ import io.froe.daemon.monitor.TableGauges;
 import io.froe.daemon.verdict.CoordinatorVerdictSource;
 import io.froe.daemon.verdict.ServerVerdictSource;
 import io.froe.daemon.verdict.VerdictTracker;
+import io.froe.hdfs.client.HdfsFileStore;
+import io.froe.log.seal.SealWarmUp;
+import io.froe.log.write.LogWriter;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
@@ -16,9 +20,7 @@ import io.froe.runtime.filestore.LocalScratchStore;
 import io.froe.runtime.lock.LockService;
 import io.froe.runtime.memory.MemoryPlan;
 import io.froe.server.TableServer;
-import io.froe.storage.compression.Zstandard;
-import io.froe.storage.filestore.HdfsFileStore;
-import io.froe.storage.wal.seal.SealWarmUp;
+import io.froe.storage.range.Range;
 import io.froe.transport.GrpcTransport;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -50,7 +52,14 @@ final class FroeDaemons {
     VerdictTracker tracker = new VerdictTracker(settings, transport);
     transport.addService(tracker.bindService());
     ClassPreloader.preloadJars(
-        List.of(GrpcTransport.class, HdfsFileStore.class, FroeClient.class, TableServer.class));
+        List.of(
+            GrpcTransport.class,
+            Zstandard.class,
+            LogWriter.class,
+            Range.class,
+            HdfsFileStore.class,
+            FroeClient.class,
+            TableServer.class));
     TableServer server =
         TableServer.start(
             environment,

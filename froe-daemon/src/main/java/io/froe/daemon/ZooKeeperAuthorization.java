@@ -1,8 +1,8 @@
 package io.froe.daemon;
 
-import io.froe.hdfs.HdfsAuthorization;
+import io.froe.hdfs.client.HdfsDefaults;
+import io.froe.hdfs.security.HdfsAuthorization;
 import io.froe.runtime.Settings;
-import io.froe.storage.filestore.HdfsDefaults;
 import java.security.NoSuchAlgorithmException;
 import java.security.Provider;
 import java.security.Security;

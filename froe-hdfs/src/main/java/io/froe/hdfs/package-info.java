@@ -1,2 +1,2 @@
-/** Runs the HDFS daemons with Froe's extensions. Depends on the runtime and the file store. */
+/** Runs the HDFS daemons with the extensions of its subpackages, none of which depends on it. */
 package io.froe.hdfs;

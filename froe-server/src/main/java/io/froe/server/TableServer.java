@@ -1,6 +1,7 @@
 package io.froe.server;
 
 import io.froe.client.routing.RoutingTable;
+import io.froe.log.write.LogWriter;
 import io.froe.protocol.AllocateIncarnationResponse;
 import io.froe.protocol.CoordinatorServiceGrpc;
 import io.froe.protocol.ServerAddress;
@@ -34,7 +35,6 @@ import io.froe.server.standby.StandbyHosting;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.sstable.BlockCache;
 import io.froe.storage.standby.StandbyStore;
-import io.froe.storage.wal.write.LogWriter;
 import io.froe.transport.ClusterTransport;
 import io.froe.transport.ProtocolVersion;
 import io.froe.transport.Transport;

@@ -1,14 +1,14 @@
 package io.froe.bench.log;
 
 import io.froe.bench.load.LatencyLog;
+import io.froe.hdfs.client.HdfsFileStore;
+import io.froe.log.LogFileNames;
+import io.froe.log.read.LogReader;
+import io.froe.log.seal.LogSealer;
+import io.froe.log.write.LogWriter;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
-import io.froe.storage.filestore.HdfsFileStore;
-import io.froe.storage.wal.LogFileNames;
-import io.froe.storage.wal.read.LogReader;
-import io.froe.storage.wal.seal.LogSealer;
-import io.froe.storage.wal.write.LogWriter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,9 +1,9 @@
 package io.froe.bench.write;
 
+import io.froe.hdfs.client.HdfsFileStore;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.WritableFile;
-import io.froe.storage.filestore.HdfsFileStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;

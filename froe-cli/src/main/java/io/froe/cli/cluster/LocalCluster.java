@@ -9,7 +9,7 @@ import io.froe.cli.admin.AdminClient;
 import io.froe.daemon.config.ConfigFiles;
 import io.froe.daemon.config.DaemonSettings;
 import io.froe.daemon.config.Role;
-import io.froe.hdfs.HdfsDaemonSettings;
+import io.froe.hdfs.config.HdfsDaemonSettings;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.process.Polling;

@@ -1,8 +1,8 @@
 package io.froe.cli.cluster;
 
+import io.froe.hdfs.client.HdfsDefaults;
+import io.froe.hdfs.client.HdfsFileStore;
 import io.froe.runtime.Settings;
-import io.froe.storage.filestore.HdfsDefaults;
-import io.froe.storage.filestore.HdfsFileStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;

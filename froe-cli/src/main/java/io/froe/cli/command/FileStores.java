@@ -2,9 +2,9 @@ package io.froe.cli.command;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.froe.hdfs.client.HdfsFileStore;
+import io.froe.hdfs.client.HdfsSettings;
 import io.froe.runtime.Settings;
-import io.froe.storage.filestore.HdfsFileStore;
-import io.froe.storage.filestore.HdfsSettings;
 import java.io.IOException;
 import java.util.stream.Stream;
 

@@ -2,12 +2,12 @@ package io.froe.coordinator.assignment;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import io.froe.log.LogPositions;
 import io.froe.protocol.Heartbeat;
 import io.froe.protocol.LogPosition;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.SequenceNumber;
 import io.froe.protocol.StandbyReport;
-import io.froe.storage.wal.LogPositions;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;

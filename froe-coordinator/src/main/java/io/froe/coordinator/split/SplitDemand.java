@@ -1,7 +1,7 @@
 package io.froe.coordinator.split;
 
+import io.froe.log.LogPositions;
 import io.froe.protocol.LogPosition;
-import io.froe.storage.wal.LogPositions;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

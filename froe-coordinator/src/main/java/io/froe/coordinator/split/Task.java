@@ -1,10 +1,10 @@
 package io.froe.coordinator.split;
 
 import io.froe.coordinator.split.SplitStatus.Attempt;
+import io.froe.log.LogPositions;
 import io.froe.protocol.LogPosition;
 import io.froe.protocol.LogSpan;
 import io.froe.protocol.ServerAddress;
-import io.froe.storage.wal.LogPositions;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,10 +2,10 @@ package io.froe.coordinator.store;
 
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogMessages;
+import io.froe.log.write.LogWriter;
 import io.froe.protocol.Barrier;
 import io.froe.protocol.CatalogRecord;
 import io.froe.runtime.Failures;
-import io.froe.storage.wal.write.LogWriter;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayDeque;

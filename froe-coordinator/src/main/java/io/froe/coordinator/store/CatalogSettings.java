@@ -3,9 +3,9 @@ package io.froe.coordinator.store;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Comparators;
+import io.froe.log.LogSettings;
 import io.froe.runtime.Setting;
 import io.froe.runtime.Settings;
-import io.froe.storage.wal.LogSettings;
 import java.time.Duration;
 
 /** Settings of the catalog's log and snapshots. */

@@ -1,12 +1,12 @@
 package io.froe.coordinator.store;
 
 import io.froe.coordinator.catalog.CatalogSnapshot;
+import io.froe.log.LogFileNames;
+import io.froe.log.write.LogWriter;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
-import io.froe.storage.wal.LogFileNames;
-import io.froe.storage.wal.write.LogWriter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Executor;

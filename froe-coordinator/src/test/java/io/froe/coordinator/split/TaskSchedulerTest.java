@@ -2,6 +2,7 @@ package io.froe.coordinator.split;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.froe.log.LogPositions;
 import io.froe.protocol.ClaimTasksRequest;
 import io.froe.protocol.ClaimTasksResponse;
 import io.froe.protocol.FailedAttempt;
@@ -18,7 +19,6 @@ import io.froe.protocol.WatchOutputsRequest;
 import io.froe.protocol.WatchOutputsResponse;
 import io.froe.runtime.Settings;
 import io.froe.simulation.Simulation;
-import io.froe.storage.wal.LogPositions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

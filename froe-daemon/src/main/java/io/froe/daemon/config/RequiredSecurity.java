@@ -2,9 +2,9 @@ package io.froe.daemon.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.froe.hdfs.client.HdfsSettings;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
-import io.froe.storage.filestore.HdfsSettings;
 import io.froe.transport.security.SecuritySettings;
 
 /** The settings without which a port of a role is open. Froe's TLS covers only its own roles. */

@@ -1,10 +1,10 @@
 package io.froe.daemon.verdict;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.hdfs.client.HdfsFileStore;
+import io.froe.hdfs.client.HdfsStatus;
 import io.froe.runtime.Environment;
 import io.froe.runtime.process.DaemonThreads;
-import io.froe.storage.filestore.HdfsFileStore;
-import io.froe.storage.filestore.HdfsStatus;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.time.Duration;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.coordinator.admin.TermCondition;
 import io.froe.coordinator.session.ClusterTime;
+import io.froe.hdfs.client.HdfsStatus;
 import io.froe.protocol.ClusterProblem;
 import io.froe.protocol.ClusterProblem.Cause;
 import io.froe.protocol.ClusterVerdict;
@@ -12,7 +13,6 @@ import io.froe.protocol.CoordinatorStatus;
 import io.froe.protocol.DurabilityReport;
 import io.froe.protocol.RecoveryStatus;
 import io.froe.protocol.ServerCondition;
-import io.froe.storage.filestore.HdfsStatus;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

@@ -6,7 +6,6 @@ import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_DATANODE_IPC_ADDRESS_KEY;
 
 import com.google.common.io.MoreFiles;
 import io.froe.runtime.process.DirectoryLocks;
-import io.froe.storage.filestore.DiskRollbackGuard;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -3,7 +3,7 @@ package io.froe.hdfs.datanode;
 import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_DEFAULT;
 import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_KEY;
 
-import io.froe.storage.filestore.HdfsFileStore;
+import io.froe.hdfs.client.HdfsFileStore;
 import java.io.IOException;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;

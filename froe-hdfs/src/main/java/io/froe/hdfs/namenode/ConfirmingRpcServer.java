@@ -1,6 +1,6 @@
 package io.froe.hdfs.namenode;
 
-import io.froe.storage.filestore.HdfsFileStore;
+import io.froe.hdfs.client.HdfsFileStore;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.Arrays;

@@ -1,6 +1,7 @@
 package io.froe.hdfs.namenode;
 
-import io.froe.storage.filestore.HdfsFileStore;
+import io.froe.hdfs.client.HdfsFileStore;
+import io.froe.hdfs.config.HdfsDaemonSettings;
 import java.io.IOException;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
@@ -14,14 +15,14 @@ public final class GuardedNameNode extends NameNode {
   /**
    * The name of the setting, and of the Hadoop property, that turns {@link RollbackDetector} off.
    */
-  public static final String ACCEPT_OLD_DISK_KEY = "namenode.accept-old-disk";
-
   private volatile boolean isDemotionRefused;
+
   private volatile boolean isRestoreMarkerCurrent;
 
   public GuardedNameNode(Configuration configuration) throws IOException {
     super(configuration);
-    if (!getNamesystem().isHaEnabled() && configuration.getBoolean(ACCEPT_OLD_DISK_KEY, false)) {
+    if (!getNamesystem().isHaEnabled()
+        && configuration.getBoolean(HdfsDaemonSettings.ACCEPT_OLD_DISK.key(), false)) {
       RestoreMarker.writeMarker(
           getNamesystem(), HdfsFileStore.RESTORE_MARKER_PATH, System.currentTimeMillis());
     }

@@ -3,6 +3,7 @@ package io.froe.hdfs.namenode;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.primitives.Longs;
+import io.froe.hdfs.config.HdfsDaemonSettings;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.protocol.Block;
 import org.apache.hadoop.hdfs.server.blockmanagement.BlockIdManager;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RollbackDetector {
   private static final Logger logger = LoggerFactory.getLogger(RollbackDetector.class);
-  private static final String OVERRIDE_KEY = GuardedNameNode.ACCEPT_OLD_DISK_KEY;
+  private static final String OVERRIDE_KEY = HdfsDaemonSettings.ACCEPT_OLD_DISK.key();
   private static final long MIN_SKIPPED_ID_COUNT = 1L << 32;
 
   private final FSNamesystem namesystem;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.reflect.Reflection;
-import io.froe.storage.filestore.HdfsFileStore;
+import io.froe.hdfs.client.HdfsFileStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

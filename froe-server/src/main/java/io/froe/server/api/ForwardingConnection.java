@@ -1,6 +1,7 @@
 package io.froe.server.api;
 
 import io.froe.client.dispatch.OwnerConnection;
+import io.froe.log.write.LogWriter;
 import io.froe.protocol.AttemptValidity;
 import io.froe.protocol.AwaitRangeRequest;
 import io.froe.protocol.AwaitRangeResponse;
@@ -9,7 +10,6 @@ import io.froe.protocol.RangeResponse;
 import io.froe.protocol.WriteRowsRequest;
 import io.froe.protocol.WriteRowsResponse;
 import io.froe.runtime.CancellableFutures;
-import io.froe.storage.wal.write.LogWriter;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

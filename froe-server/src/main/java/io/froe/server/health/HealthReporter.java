@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.ImmutableSet;
 import io.froe.client.dispatch.Dispatcher;
+import io.froe.log.write.LogWriter;
 import io.froe.protocol.CoordinatorAnnouncement;
 import io.froe.protocol.HealthReport;
 import io.froe.protocol.HealthVerdicts;
@@ -18,7 +19,6 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.memory.WorkPacer;
 import io.froe.server.hosting.CoordinatorLocator;
-import io.froe.storage.wal.write.LogWriter;
 import io.froe.transport.Transport;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.StreamObserver;

@@ -1,13 +1,13 @@
 package io.froe.server.health;
 
 import com.google.common.collect.ImmutableSet;
+import io.froe.log.write.LogWriter;
 import io.froe.protocol.PipelineProbe;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.runtime.filestore.TemporaryFiles;
 import io.froe.runtime.filestore.WritableFile;
-import io.froe.storage.wal.write.LogWriter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.froe.server.hosting;
 
+import io.froe.log.LogSettings;
+import io.froe.log.write.LogWriter;
 import io.froe.protocol.CommitRequest;
 import io.froe.protocol.LogTrimmed;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
-import io.froe.storage.wal.LogSettings;
-import io.froe.storage.wal.write.LogWriter;
 import java.util.concurrent.Executor;
 
 /**

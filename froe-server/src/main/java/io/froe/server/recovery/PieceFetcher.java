@@ -1,5 +1,6 @@
 package io.froe.server.recovery;
 
+import io.froe.log.RecordConsumer;
 import io.froe.protocol.FetchBlocksRequest;
 import io.froe.protocol.ServerAddress;
 import io.froe.protocol.SplitTask;
@@ -10,7 +11,6 @@ import io.froe.storage.logsplit.BlockDecoder;
 import io.froe.storage.logsplit.BlockReceiver;
 import io.froe.storage.logsplit.BlockReceiver.BlockConsumer;
 import io.froe.storage.logsplit.SplitSettings;
-import io.froe.storage.wal.RecordConsumer;
 import io.froe.transport.FrameConsumer;
 import io.froe.transport.Transport;
 import java.io.IOException;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import io.froe.log.LogPositions;
 import io.froe.protocol.LogPosition;
 import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryBudget;
@@ -17,7 +18,6 @@ import io.froe.storage.sstable.BlockCache;
 import io.froe.storage.standby.SpoolChunk;
 import io.froe.storage.standby.StandbySnapshot;
 import io.froe.storage.standby.StandbyStore;
-import io.froe.storage.wal.LogPositions;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;

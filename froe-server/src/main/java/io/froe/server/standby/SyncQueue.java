@@ -1,8 +1,8 @@
 package io.froe.server.standby;
 
+import io.froe.log.write.AcknowledgedSync;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.storage.edit.EditReader;
-import io.froe.storage.wal.write.AcknowledgedSync;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

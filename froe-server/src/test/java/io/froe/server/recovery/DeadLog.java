@@ -2,6 +2,8 @@ package io.froe.server.recovery;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import io.froe.log.seal.LogSealer;
+import io.froe.log.write.LogWriter;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
@@ -10,8 +12,6 @@ import io.froe.storage.cell.EntryType;
 import io.froe.storage.edit.EditEncoder;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.token.WriteToken;
-import io.froe.storage.wal.seal.LogSealer;
-import io.froe.storage.wal.write.LogWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

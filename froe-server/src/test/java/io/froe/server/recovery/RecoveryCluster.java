@@ -2,6 +2,7 @@ package io.froe.server.recovery;
 
 import com.google.protobuf.ByteString;
 import io.froe.coordinator.split.SplitTaskQueue;
+import io.froe.log.write.LogWriter;
 import io.froe.protocol.CommitRequest;
 import io.froe.protocol.FamilyDescriptor;
 import io.froe.protocol.FileId;
@@ -31,7 +32,6 @@ import io.froe.storage.row.RowCursor;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.sstable.BlockCache;
 import io.froe.storage.standby.StandbyStore;
-import io.froe.storage.wal.write.LogWriter;
 import io.froe.transport.Transport;
 import io.grpc.Channel;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.froe.coordinator.split.SplitProgress;
+import io.froe.log.copy.PrefixCopy;
 import io.froe.protocol.FetchBlocksRequest;
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.SplitTask;
@@ -13,7 +14,6 @@ import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileOperation;
 import io.froe.simulation.NetworkFault;
 import io.froe.simulation.SimulatedProcess;
-import io.froe.storage.wal.copy.PrefixCopy;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,14 +2,14 @@ package io.froe.server.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.froe.log.LogPositions;
+import io.froe.log.write.AcknowledgedSync;
 import io.froe.runtime.Settings;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryPlan;
 import io.froe.runtime.memory.MemoryPool;
 import io.froe.runtime.memory.MemoryUse;
 import io.froe.simulation.Simulation;
-import io.froe.storage.wal.LogPositions;
-import io.froe.storage.wal.write.AcknowledgedSync;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;

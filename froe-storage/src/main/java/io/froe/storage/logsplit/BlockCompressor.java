@@ -2,11 +2,11 @@ package io.froe.storage.logsplit;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import io.froe.compression.ContentLengths;
+import io.froe.compression.Zstandard;
+import io.froe.log.LogSettings;
+import io.froe.log.RecordConsumer;
 import io.froe.storage.cell.Bytes;
-import io.froe.storage.compression.ContentLengths;
-import io.froe.storage.compression.Zstandard;
-import io.froe.storage.wal.LogSettings;
-import io.froe.storage.wal.RecordConsumer;
 import java.io.IOException;
 
 /**

@@ -1,7 +1,7 @@
 package io.froe.storage.logsplit;
 
+import io.froe.log.LogSettings;
 import io.froe.storage.cell.Bytes;
-import io.froe.storage.wal.LogSettings;
 import java.io.IOException;
 import java.util.zip.CRC32C;
 

@@ -1,10 +1,10 @@
 package io.froe.storage.logsplit;
 
 import com.google.common.primitives.Longs;
+import io.froe.log.RecordConsumer;
 import io.froe.protocol.SplitTask;
 import io.froe.runtime.filestore.ScratchStore.ScratchFile;
 import io.froe.storage.logsplit.SlabAllocator.Slice;
-import io.froe.storage.wal.RecordConsumer;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

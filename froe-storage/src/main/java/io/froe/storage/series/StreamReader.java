@@ -2,8 +2,8 @@ package io.froe.storage.series;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.froe.compression.Zstandard;
 import io.froe.storage.cell.Bytes;
-import io.froe.storage.compression.Zstandard;
 
 /**
  * Reads what a {@link StreamWriter} wrote. Malformed input causes an {@link

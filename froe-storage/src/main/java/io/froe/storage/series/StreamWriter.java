@@ -1,7 +1,7 @@
 package io.froe.storage.series;
 
+import io.froe.compression.Zstandard;
 import io.froe.storage.cell.Bytes;
-import io.froe.storage.compression.Zstandard;
 import java.util.Arrays;
 
 /** Collects the two parts of a payload: bits, lowest first, and literal bytes. Not thread-safe. */

@@ -1,10 +1,10 @@
 package io.froe.storage.sstable;
 
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
+import io.froe.compression.Zstandard;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.Entry;
-import io.froe.storage.compression.Zstandard;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.zip.CRC32C;

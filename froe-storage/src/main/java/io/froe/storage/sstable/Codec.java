@@ -2,10 +2,10 @@ package io.froe.storage.sstable;
 
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import io.froe.compression.ContentLengths;
+import io.froe.compression.Lz4;
+import io.froe.compression.Zstandard;
 import io.froe.storage.cell.Bytes;
-import io.froe.storage.compression.ContentLengths;
-import io.froe.storage.compression.Lz4;
-import io.froe.storage.compression.Zstandard;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,10 +1,10 @@
 package io.froe.storage.standby;
 
 import com.google.protobuf.ByteString;
+import io.froe.compression.ContentLengths;
+import io.froe.compression.Lz4;
+import io.froe.log.RecordConsumer;
 import io.froe.storage.cell.Bytes;
-import io.froe.storage.compression.ContentLengths;
-import io.froe.storage.compression.Lz4;
-import io.froe.storage.wal.RecordConsumer;
 import java.io.IOException;
 import java.util.Arrays;
 import net.jpountz.lz4.LZ4Exception;

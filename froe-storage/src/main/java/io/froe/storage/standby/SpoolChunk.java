@@ -1,6 +1,6 @@
 package io.froe.storage.standby;
 
-import io.froe.storage.wal.RecordConsumer;
+import io.froe.log.RecordConsumer;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

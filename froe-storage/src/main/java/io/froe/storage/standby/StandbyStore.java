@@ -1,6 +1,7 @@
 package io.froe.storage.standby;
 
 import com.google.protobuf.ByteString;
+import io.froe.log.LogPositions;
 import io.froe.protocol.StandbyReport;
 import io.froe.protocol.StandbyUpdate;
 import io.froe.runtime.Environment;
@@ -12,7 +13,6 @@ import io.froe.runtime.memory.MemoryReservation;
 import io.froe.runtime.memory.MemoryUse;
 import io.froe.storage.logsplit.SlabAllocator;
 import io.froe.storage.sstable.SsTableSettings;
-import io.froe.storage.wal.LogPositions;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.time.Duration;

@@ -27,7 +27,11 @@ class ArchitectureTest {
           .withImportOption(location -> !location.contains("io/froe/protocol/"))
           .importPackages("io.froe");
   private static final String[] SIMULATED_PACKAGES = {
-    "io.froe.storage..", "io.froe.coordinator..", "io.froe.server..", "io.froe.client.."
+    "io.froe.log..",
+    "io.froe.storage..",
+    "io.froe.coordinator..",
+    "io.froe.server..",
+    "io.froe.client.."
   };
 
   @Test
@@ -40,6 +44,8 @@ class ArchitectureTest {
         .definedBy("io.froe.transport..")
         .layer("client")
         .definedBy("io.froe.client..")
+        .layer("log")
+        .definedBy("io.froe.log..")
         .layer("storage")
         .definedBy("io.froe.storage..")
         .layer("coordinator")
@@ -60,17 +66,19 @@ class ArchitectureTest {
         .mayOnlyAccessLayers("runtime")
         .whereLayer("client")
         .mayOnlyAccessLayers("runtime", "transport")
-        .whereLayer("storage")
+        .whereLayer("log")
         .mayOnlyAccessLayers("runtime")
+        .whereLayer("storage")
+        .mayOnlyAccessLayers("runtime", "log")
         .whereLayer("coordinator")
-        .mayOnlyAccessLayers("runtime", "transport", "storage")
+        .mayOnlyAccessLayers("runtime", "transport", "log", "storage")
         .whereLayer("server")
-        .mayOnlyAccessLayers("runtime", "transport", "storage", "client")
+        .mayOnlyAccessLayers("runtime", "transport", "log", "storage", "client")
         .whereLayer("hdfs")
-        .mayOnlyAccessLayers("runtime", "storage")
+        .mayOnlyAccessLayers("runtime", "log")
         .whereLayer("daemon")
         .mayOnlyAccessLayers(
-            "runtime", "transport", "storage", "client", "coordinator", "server", "hdfs")
+            "runtime", "transport", "log", "storage", "client", "coordinator", "server", "hdfs")
         .whereLayer("tests")
         .mayNotBeAccessedByAnyLayer()
         .check(CLASSES);
@@ -85,7 +93,7 @@ class ArchitectureTest {
   void storageDoesNotUseGrpc() {
     noClasses()
         .that()
-        .resideInAPackage("io.froe.storage..")
+        .resideInAnyPackage("io.froe.log..", "io.froe.storage..")
         .should()
         .dependOnClassesThat()
         .resideInAPackage("io.grpc..")
@@ -93,12 +101,10 @@ class ArchitectureTest {
   }
 
   @Test
-  void onlyTheFileStoreUsesHadoopOrZooKeeper() {
+  void simulatedCodeUsesNeitherHadoopNorZooKeeper() {
     noClasses()
         .that()
         .resideInAnyPackage(SIMULATED_PACKAGES)
-        .and()
-        .resideOutsideOfPackage("io.froe.storage.filestore..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("org.apache.hadoop..", "org.apache.zookeeper..", "org.apache.curator..")
@@ -110,8 +116,6 @@ class ArchitectureTest {
     noClasses()
         .that()
         .resideInAnyPackage(SIMULATED_PACKAGES)
-        .and()
-        .resideOutsideOfPackage("io.froe.storage.filestore..")
         // It runs inside Google's client, which has no Environment.
         .and(not(belongToAnyOf(IdempotencyTokenInterceptor.class)))
         .should()

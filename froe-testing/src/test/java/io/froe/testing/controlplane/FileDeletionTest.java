@@ -5,6 +5,7 @@ import static io.froe.testing.controlplane.StubServer.getPath;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.bigtable.admin.v2.DeleteTableRequest;
+import io.froe.log.LogFileNames;
 import io.froe.protocol.AcceptLossRequest;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.CheckRequest;
@@ -21,7 +22,6 @@ import io.froe.runtime.filestore.StorePaths;
 import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
-import io.froe.storage.wal.LogFileNames;
 import io.froe.testing.controlplane.StubServer.StubRange;
 import java.io.IOException;
 import java.util.List;

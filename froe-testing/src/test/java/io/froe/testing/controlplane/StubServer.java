@@ -1,6 +1,7 @@
 package io.froe.testing.controlplane;
 
 import com.google.protobuf.ByteString;
+import io.froe.log.write.LogWriter;
 import io.froe.protocol.CommitRequest;
 import io.froe.protocol.CommitResponse;
 import io.froe.protocol.CoordinatorMessage;
@@ -23,7 +24,6 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.runtime.lock.LockService;
 import io.froe.server.hosting.CoordinatorLocator;
-import io.froe.storage.wal.write.LogWriter;
 import io.froe.transport.ProtocolVersion;
 import io.froe.transport.Transport;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.cli.cluster.Node;
-import io.froe.hdfs.HdfsDaemonSettings;
+import io.froe.hdfs.config.HdfsDaemonSettings;
 import io.froe.hdfs.datanode.LengthRecordFile;
 import io.froe.hdfs.datanode.LengthRecordFile.LengthRecord;
 import io.froe.protocol.SealedLog;

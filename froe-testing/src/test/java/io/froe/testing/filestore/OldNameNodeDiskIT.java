@@ -4,10 +4,10 @@ import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.cli.cluster.Node;
+import io.froe.log.write.LogFencedException;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.runtime.process.Polling;
-import io.froe.storage.wal.write.LogFencedException;
 import io.froe.testing.filestore.HdfsFixture.CountingLog;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.froe.log.LogFileNames;
 import io.froe.protocol.AcceptLossRequest;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.LossReport;
@@ -11,7 +12,6 @@ import io.froe.protocol.RangeState;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.simulation.StorageNode;
-import io.froe.storage.wal.LogFileNames;
 import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;

@@ -3,13 +3,13 @@ package io.froe.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.froe.log.LogSettings;
+import io.froe.log.seal.LogSealer;
 import io.froe.runtime.Cancellable;
 import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
 import io.froe.simulation.SimulatedProcess;
-import io.froe.storage.wal.LogSettings;
-import io.froe.storage.wal.seal.LogSealer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;

@@ -1,6 +1,8 @@
 package io.froe.storage.range.context;
 
 import com.google.common.collect.ImmutableSet;
+import io.froe.log.LogSettings;
+import io.froe.log.write.LogWriter;
 import io.froe.runtime.ClusterClock;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
@@ -12,8 +14,6 @@ import io.froe.runtime.memory.MemoryUse;
 import io.froe.storage.range.file.OpenFiles;
 import io.froe.storage.range.file.RangeCatalog;
 import io.froe.storage.sstable.BlockCache;
-import io.froe.storage.wal.LogSettings;
-import io.froe.storage.wal.write.LogWriter;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Set;

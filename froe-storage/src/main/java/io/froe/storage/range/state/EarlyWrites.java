@@ -1,8 +1,8 @@
 package io.froe.storage.range.state;
 
+import io.froe.log.write.LogWriter;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.range.context.RangeContext;
-import io.froe.storage.wal.write.LogWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

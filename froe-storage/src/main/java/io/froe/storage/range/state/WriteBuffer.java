@@ -1,5 +1,6 @@
 package io.froe.storage.range.state;
 
+import io.froe.log.write.LogWriter;
 import io.froe.runtime.memory.MemoryPlan;
 import io.froe.storage.cell.CellSource;
 import io.froe.storage.edit.EditEncoder;
@@ -8,7 +9,6 @@ import io.froe.storage.edit.UnpackingSource;
 import io.froe.storage.memtable.Memtable;
 import io.froe.storage.memtable.RunningTotals;
 import io.froe.storage.row.TableSchema;
-import io.froe.storage.wal.write.LogWriter;
 
 /** A memtable, and what is known about its edits. One thread at a time changes it; any reads it. */
 @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer at a time.

@@ -2,6 +2,7 @@ package io.froe.storage.range.write;
 
 import com.google.bigtable.v2.Mutation;
 import com.google.protobuf.ByteString;
+import io.froe.log.write.LogWriter;
 import io.froe.protocol.cells.CompactCellReader;
 import io.froe.storage.edit.ApiLimits;
 import io.froe.storage.edit.EditEncoder;
@@ -16,7 +17,6 @@ import io.froe.storage.range.state.RangeUnavailableException;
 import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.WriteToken;
-import io.froe.storage.wal.write.LogWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

@@ -1,0 +1,99 @@
+package io.froe.hdfs.client;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.MoreCollectors;
+import com.google.common.reflect.Reflection;
+import io.froe.runtime.filestore.FileStore;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.lang.reflect.Method;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Arrays;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.protocol.ClientProtocol;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider;
+import org.apache.hadoop.hdfs.server.namenode.ha.HAProxyFactory;
+import org.apache.hadoop.ipc.Client;
+import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.net.NetUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hadoop's failover between NameNodes, with a {@link ProbingCallHandler} for each. Hadoop creates
+ * it by reflection. It also refuses two steps of a writer that no property turns off:
+ *
+ * <ul>
+ *   <li>pipeline recovery, which a DataNode starts by announcing its restart, and which could
+ *       replace a fenced replica;
+ *   <li>a block on fewer than three DataNodes, whose sealer would wait for replicas that never
+ *       existed.
+ * </ul>
+ *
+ * <p>Thread-safe.
+ */
+public final class NameNodeProxyProvider<T> extends ConfiguredFailoverProxyProvider<T> {
+  private static final Method ADD_BLOCK_METHOD = findMethod("addBlock");
+  private static final ImmutableSet<Method> PIPELINE_RECOVERY_METHODS =
+      ImmutableSet.of(findMethod("updateBlockForPipeline"), findMethod("getAdditionalDatanode"));
+
+  private static final class NameNodeCallHandler extends ProbingCallHandler {
+    NameNodeCallHandler(Object target, String address, Duration callTimeout) {
+      super(target, address, callTimeout);
+    }
+
+    @Override
+    public @Nullable Object invoke(Object proxy, Method method, Object[] arguments)
+        throws Throwable {
+      if (PIPELINE_RECOVERY_METHODS.contains(method)) {
+        // Without the interrupt, Hadoop repeats the call and the sync blocks until its timeout.
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException(
+            "pipeline recovery is disabled: method=" + method.getName());
+      }
+      Object result = super.invoke(proxy, method, arguments);
+      if (method.equals(ADD_BLOCK_METHOD)
+          && result instanceof LocatedBlock block
+          && block.getLocations().length < FileStore.REPLICA_COUNT) {
+        // Hadoop retries any exception that does not come from the NameNode.
+        throw new RemoteException(
+            IOException.class.getName(),
+            String.format(
+                "block=%s has pipelineLength=%d, expected %d",
+                block.getBlock(), block.getLocations().length, FileStore.REPLICA_COUNT));
+      }
+      return result;
+    }
+  }
+
+  /** Moves the calls off a replaced NameNode, which answers some and withholds others. */
+  private final Duration callTimeout;
+
+  public NameNodeProxyProvider(
+      Configuration configuration, URI uri, Class<T> protocol, HAProxyFactory<T> proxyFactory) {
+    super(configuration, uri, protocol, proxyFactory);
+    callTimeout = Duration.ofMillis(proxies.size() > 1 ? Client.getRpcTimeout(configuration) : 0);
+  }
+
+  @Override
+  protected NNProxyInfo<T> createProxyIfNeeded(NNProxyInfo<T> info) {
+    if (info.proxy == null) {
+      T target = super.createProxyIfNeeded(info).proxy;
+      info.proxy =
+          Reflection.newProxy(
+              xface,
+              new NameNodeCallHandler(
+                  target, NetUtils.getHostPortString(info.getAddress()), callTimeout));
+    }
+    return info;
+  }
+
+  /** Throws if Hadoop has renamed or overloaded the method. */
+  private static Method findMethod(String name) {
+    return Arrays.stream(ClientProtocol.class.getMethods())
+        .filter(method -> method.getName().equals(name))
+        .collect(MoreCollectors.toOptional())
+        .orElseThrow(() -> new NoSuchMethodError("ClientProtocol." + name));
+  }
+}

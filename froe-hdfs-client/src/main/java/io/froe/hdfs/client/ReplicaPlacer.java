@@ -1,0 +1,173 @@
+package io.froe.hdfs.client;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.froe.runtime.filestore.FileStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
+import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.security.AccessControlException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Chooses the DataNodes of a new file, and pings them first: a pipeline through a silent DataNode
+ * blocks for 7 to 17 s. The choice is a hint to the NameNode. Thread-safe; methods block.
+ */
+final class ReplicaPlacer {
+  private static final Logger logger = LoggerFactory.getLogger(ReplicaPlacer.class);
+  private static final long REPORT_LIFETIME_NANOS = SECONDS.toNanos(10);
+  private static final int MAX_QUICK_ROUND_COUNT = 3;
+
+  private record Report(List<DatanodeInfo> nodes, long expiryNanos) {}
+
+  private final DFSClient client;
+  private final DataNodeProber prober;
+  private final Duration responseTimeout;
+  private volatile Report report = new Report(List.of(), System.nanoTime());
+  private volatile boolean isReportDenied;
+
+  ReplicaPlacer(DFSClient client, DataNodeProber prober, Duration responseTimeout) {
+    this.client = client;
+    this.prober = prober;
+    this.responseTimeout = responseTimeout;
+  }
+
+  /**
+   * Returns three responsive DataNodes, or none if this user may not list DataNodes.
+   *
+   * @throws IOException if fewer than three answer
+   */
+  List<DatanodeInfo> chooseNodes(PlacementPreference preference, long blockSize)
+      throws IOException {
+    refreshExpiredReport();
+    if (isReportDenied) {
+      return List.of();
+    }
+    List<DatanodeInfo> candidates = getCandidates(blockSize);
+    for (int round = 0; round < MAX_QUICK_ROUND_COUNT; round++) {
+      candidates.removeIf(prober::isSuspect);
+      List<DatanodeInfo> selected = preference.selectNodes(candidates, prober::getDegradationLevel);
+      if (selected.size() < FileStore.REPLICA_COUNT) {
+        break;
+      }
+      List<DatanodeInfo> responsive = findResponsiveNodes(selected, responseTimeout);
+      // The pings may have revealed a slow disk.
+      if (responsive.size() == selected.size()
+          && selected.equals(preference.selectNodes(candidates, prober::getDegradationLevel))) {
+        return selected;
+      }
+      selected.stream().filter(node -> !responsive.contains(node)).forEach(prober::suspectNode);
+    }
+    return chooseAmongAllNodes(preference, blockSize);
+  }
+
+  /** Returns the live DataNodes of a recent report, or none if this user may not list them. */
+  List<DatanodeInfo> listLiveNodes() throws IOException {
+    refreshExpiredReport();
+    return report.nodes();
+  }
+
+  /** Returns the DataNodes at {@code addresses}, or throws unless all of them answer. */
+  List<DatanodeInfo> getResponsiveNodes(Set<String> addresses) throws IOException {
+    List<DatanodeInfo> nodes =
+        findResponsiveNodes(
+            listLiveNodes().stream()
+                .filter(node -> addresses.contains(node.getXferAddr()))
+                .toList(),
+            Duration.ofMillis(client.getConf().getSocketTimeout()),
+            addresses.size());
+    if (nodes.size() < addresses.size()) {
+      throw new IOException("only nodes=" + nodes + " of " + addresses + " answer");
+    }
+    return nodes;
+  }
+
+  private List<DatanodeInfo> chooseAmongAllNodes(PlacementPreference preference, long blockSize)
+      throws IOException {
+    refreshReport();
+    List<DatanodeInfo> candidates = getCandidates(blockSize);
+    Duration socketTimeout = Duration.ofMillis(client.getConf().getSocketTimeout());
+    int responsiveCount = findResponsiveNodes(candidates, socketTimeout).size();
+    if (responsiveCount < FileStore.REPLICA_COUNT) {
+      throw new IOException(
+          String.format(
+              "three DataNodes are required: liveCount=%d, with room for blockSize=%d: %d,"
+                  + " responsiveCount=%d",
+              report.nodes().size(), blockSize, candidates.size(), responsiveCount));
+    }
+    // Three nodes have answered. The others get a moment, so that the racks can still differ.
+    candidates.removeAll(prober.findSilentNodes(candidates));
+    return preference.selectNodes(
+        findResponsiveNodes(candidates, responseTimeout, candidates.size()),
+        prober::getDegradationLevel);
+  }
+
+  /** Returns as soon as three of {@code nodes} have answered. */
+  private List<DatanodeInfo> findResponsiveNodes(List<DatanodeInfo> nodes, Duration timeout) {
+    return findResponsiveNodes(nodes, timeout, FileStore.REPLICA_COUNT);
+  }
+
+  /** Waits until {@code enoughCount} nodes have answered, all pings have ended, or the timeout. */
+  private List<DatanodeInfo> findResponsiveNodes(
+      List<DatanodeInfo> nodes, Duration timeout, int enoughCount) {
+    List<DatanodeInfo> responsive = new CopyOnWriteArrayList<>();
+    CompletableFuture<Boolean> finished = new CompletableFuture<>();
+    List<CompletableFuture<?>> pings = new ArrayList<>();
+    for (DatanodeInfo node : nodes) {
+      pings.add(
+          prober
+              .pingNode(node)
+              .thenAccept(
+                  hasAnswered -> {
+                    if (hasAnswered && responsive.add(node) && responsive.size() >= enoughCount) {
+                      finished.complete(true);
+                    }
+                  }));
+    }
+    CompletableFuture.allOf(pings.toArray(CompletableFuture<?>[]::new))
+        .thenRun(() -> finished.complete(true));
+    finished.completeOnTimeout(false, timeout.toNanos(), NANOSECONDS).join();
+    return nodes.stream().filter(responsive::contains).toList();
+  }
+
+  private List<DatanodeInfo> getCandidates(long blockSize) {
+    List<DatanodeInfo> candidates = new ArrayList<>(report.nodes());
+    candidates.removeIf(node -> !node.isInService() || node.getRemaining() < blockSize);
+    Collections.shuffle(candidates);
+    return candidates;
+  }
+
+  private void refreshExpiredReport() throws IOException {
+    if (System.nanoTime() - report.expiryNanos() >= 0) {
+      refreshReport();
+    }
+  }
+
+  private void refreshReport() throws IOException {
+    List<DatanodeInfo> nodes = List.of();
+    try {
+      nodes = List.of(client.datanodeReport(DatanodeReportType.LIVE));
+      isReportDenied = false;
+    } catch (RemoteException e) {
+      if (!(e.unwrapRemoteException() instanceof AccessControlException)) {
+        throw e;
+      }
+      if (!isReportDenied) {
+        logger.warn("This user may not list DataNodes, so the NameNode alone places replicas");
+      }
+      isReportDenied = true;
+    }
+    report = new Report(nodes, System.nanoTime() + REPORT_LIFETIME_NANOS);
+  }
+}

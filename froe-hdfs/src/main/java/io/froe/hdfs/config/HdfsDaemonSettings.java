@@ -1,0 +1,90 @@
+package io.froe.hdfs.config;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import com.google.common.net.HostAndPort;
+import io.froe.runtime.Setting;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** Settings of Froe's NameNodes and DataNodes. */
+public final class HdfsDaemonSettings {
+  public static final Setting<List<HostAndPort>> JOURNAL_ENDPOINTS =
+      new Setting<>(
+          "namenode.journal-endpoints",
+          "",
+          "Comma-separated host:port of every JournalNode. Required with more than one NameNode.",
+          Setting::parseEndpoints);
+  public static final Setting<Boolean> TRUST_UNVERIFIED_JOURNAL =
+      Setting.defineBoolean(
+          "journalnode.trust-unverified-disk",
+          false,
+          "Whether a rebooted JournalNode may vote after it has heard from a majority, and not from"
+              + " all. An old disk can then lose writes, so turn it on only while another"
+              + " JournalNode is gone for good.");
+  public static final Setting<Boolean> ACCEPT_OLD_DISK =
+      Setting.defineBoolean(
+          "namenode.accept-old-disk",
+          false,
+          "Whether a single NameNode may start although its disk lacks later edits. It then deletes"
+              + " all later files, so turn it on only if those edits are gone for good.");
+  public static final Setting<Map<String, String>> RACKS_BY_HOST =
+      new Setting<>(
+          "namenode.racks",
+          "",
+          "Comma-separated host=rack of every DataNode. Empty: HDFS's own topology settings apply.",
+          text ->
+              Splitter.on(',')
+                  .trimResults()
+                  .omitEmptyStrings()
+                  .withKeyValueSeparator(Splitter.on('=').trimResults())
+                  .split(text));
+  public static final Setting<Duration> CORRELATED_FAILURE_TIMEOUT =
+      Setting.defineDuration(
+          "namenode.correlated-failure-timeout",
+          "3s",
+          "Silence after which DataNodes that may hold two replicas of one block count as dead, so"
+              + " that their blocks are copied. It is at least ten heartbeat intervals.");
+  public static final Setting<String> DATANODE_HOST_NAME =
+      Setting.defineString(
+          "datanode.host-name", "", "Name of this DataNode in namenode.racks. Empty: node.host.");
+  public static final Setting<String> SYNCED_LENGTH_DIRECTORY =
+      Setting.defineString(
+          "datanode.synced-length-directory",
+          "/dev/shm",
+          "Where an HDFS daemon notes what it has synced or sent. It must not be restored"
+              + " together with the node's disks. A local cluster uses its own directory.");
+  public static final Setting<Boolean> TRUST_UNVERIFIED_REPLICAS =
+      Setting.defineBoolean(
+          "datanode.trust-unverified-replicas",
+          false,
+          "Whether a log may be sealed from a replica that no peer and no synced length confirms."
+              + " It can lose writes, so turn it on only while the other replicas are gone for"
+              + " good.");
+  public static final Setting<Duration> DELETION_PERIOD =
+      Setting.defineDuration(
+          "datanode.deletion-period",
+          "10s",
+          "Time over which a DataNode spreads the freeing of large deleted files, so that it does"
+              + " not delay log syncs. 0: at once.");
+
+  public static final Setting<List<URI>> STATUS_PAGES =
+      new Setting<>(
+          "node.status-pages",
+          "",
+          "Comma-separated URLs of the coordinators' pages, to which an HDFS daemon's page leads.",
+          HdfsDaemonSettings::parsePages);
+
+  private HdfsDaemonSettings() {}
+
+  public static List<URI> parsePages(String text) {
+    List<String> pages = Splitter.on(',').trimResults().omitEmptyStrings().splitToList(text);
+    checkArgument(
+        pages.stream().allMatch(page -> page.matches("https?://[^/]+:[0-9]+/?")),
+        "expected http://HOST:PORT/ or https://HOST:PORT/");
+    return pages.stream().map(URI::create).toList();
+  }
+}

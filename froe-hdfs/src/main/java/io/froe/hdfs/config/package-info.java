@@ -1,0 +1,2 @@
+/** The settings of the HDFS daemons. */
+package io.froe.hdfs.config;

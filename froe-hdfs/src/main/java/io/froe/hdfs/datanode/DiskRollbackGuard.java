@@ -1,0 +1,229 @@
+package io.froe.hdfs.datanode;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.hdfs.client.HdfsDefaults;
+import io.froe.hdfs.client.HdfsSettings;
+import io.froe.runtime.Settings;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.XAttrSetFlag;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a DataNode from rejoining with an old disk image. The stale replica of an open log file
+ * would otherwise pass for an intact one after a reboot.
+ *
+ * <p>Each data directory has a counter that grows while the DataNode runs. Invariant: a value is
+ * fsynced on the disk before the NameNode stores it, so a disk whose value is below the NameNode's
+ * has been rolled back. Such a DataNode sets its replicas of open files aside and takes a new
+ * identity, so that the NameNode no longer counts on its replicas.
+ */
+public final class DiskRollbackGuard {
+  private static final Logger logger = LoggerFactory.getLogger(DiskRollbackGuard.class);
+
+  /** Outside {@link HdfsSettings#ROOT}, because several clusters may share one HDFS. */
+  private static final String COUNTER_DIRECTORY = "/froe-disk-counters";
+
+  /** Has one empty file for each address of the disk. The suffix is the version of the format. */
+  public static final String ADDRESS_DIRECTORY_NAME = "froe-addresses-1";
+
+  /** Has one empty file for each DataNode UUID that the repair of a rollback has replaced. */
+  public static final String FORMER_IDENTITY_DIRECTORY_NAME = "froe-former-identities-1";
+
+  /**
+   * Present under the disk's original id once it has had two addresses, which an old image of it
+   * does not show.
+   */
+  private static final String MOVED_ATTRIBUTE = "user.moved-1";
+
+  /** The address from which the counter was last published. */
+  private static final String ADDRESS_ATTRIBUTE = "user.address-1";
+
+  /** The id that the disk took in the repair of a rollback, which an older image does not show. */
+  private static final String SUCCESSOR_ATTRIBUTE = "user.successor-1";
+
+  /** A successor's {@code UUID@ADDRESS}. One attribute, so that both change atomically. */
+  private static final String IDENTITY_ATTRIBUTE = "user.identity-1";
+
+  private static final Pattern IDENTITY_PATTERN = Pattern.compile("([0-9a-f-]{36})@(.+)");
+  private static final String COUNTER_ATTRIBUTE = "user.counter";
+  private static final Duration READ_RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final DFSClient client;
+  private final DataNodeDisk disk;
+  private final byte[] address;
+  private boolean isFailing;
+  private boolean isAddressPublished;
+  private boolean isMovePublished;
+  private boolean isSuccessionPublished;
+
+  private DiskRollbackGuard(DFSClient client, DataNodeDisk disk, String address) {
+    this.client = client;
+    this.address = address.getBytes(UTF_8);
+    this.disk = disk;
+  }
+
+  /**
+   * Checks and repairs {@code dataDirectories}, then advances their counters for the life of the
+   * process. Blocks until the active NameNode answers. The DataNode must start afterwards.
+   */
+  public static void protectDirectories(
+      Settings settings, List<Path> dataDirectories, String address) throws IOException {
+    Configuration configuration = HdfsDefaults.createClientConfiguration(settings);
+    DFSClient client = new DFSClient(FileSystem.getDefaultUri(configuration), configuration);
+    List<DiskRollbackGuard> guards = new ArrayList<>();
+    for (Path directory : dataDirectories) {
+      guards.add(
+          new DiskRollbackGuard(
+              client, DataNodeDisk.openDirectory(Files.createDirectories(directory)), address));
+    }
+    for (DiskRollbackGuard guard : guards) {
+      guard.repairIfRolledBack(guards);
+    }
+    ScheduledExecutorService timer =
+        Executors.newScheduledThreadPool(
+            guards.size(),
+            new ThreadFactoryBuilder().setDaemon(true).setNameFormat("froe-disk-%d").build());
+    long intervalNanos = settings.get(HdfsSettings.DISK_COUNTER_INTERVAL).toNanos();
+    for (DiskRollbackGuard guard : guards) {
+      timer.scheduleWithFixedDelay(guard::advanceCounter, 0, intervalNanos, NANOSECONDS);
+    }
+  }
+
+  /** The counter is corrected last, so a crash in between repeats the repair. */
+  private void repairIfRolledBack(List<DiskRollbackGuard> allGuards) throws IOException {
+    Map<String, byte[]> attributes = readAttributes(disk.getId());
+    if (!disk.hasSeveralAddresses()
+        && readAttributes(disk.getOriginalId()).containsKey(MOVED_ATTRIBUTE)) {
+      disk.addUnknownAddress();
+    }
+    byte[] value = attributes.get(COUNTER_ATTRIBUTE);
+    long publishedCounter = value == null ? 0 : Longs.fromByteArray(value);
+    if (disk.getCounter() >= publishedCounter) {
+      return;
+    }
+    logger.warn(
+        "dataDirectory={} has been rolled back: counter={}, publishedCounter={}. Its replicas of"
+            + " open files move to rolled-back-*, and this DataNode rejoins with a new identity",
+        disk.getDirectory(),
+        disk.getCounter(),
+        publishedCounter);
+    disk.quarantineOpenReplicas();
+    String dataNodeUuid = UUID.randomUUID().toString();
+    // At another address this may be a clone, whose source still has the replicas.
+    boolean isAtLastAddress =
+        Arrays.equals(attributes.getOrDefault(ADDRESS_ATTRIBUTE, address), address);
+    for (DiskRollbackGuard guard : allGuards) {
+      guard.disk.replaceIdentity(dataNodeUuid, isAtLastAddress);
+    }
+    Optional<String> predecessorId = isAtLastAddress ? Optional.of(disk.getId()) : Optional.empty();
+    // An image that was restored before is also an old image of each identity since then.
+    while ((value = attributes.get(SUCCESSOR_ATTRIBUTE)) != null) {
+      String successorId = new String(value, UTF_8);
+      attributes = readAttributes(successorId);
+      Optional<String> formerUuid = findIdentityAtOwnAddress(attributes);
+      if (formerUuid.isPresent()) {
+        disk.addFormerIdentity(formerUuid.get());
+      }
+      predecessorId = formerUuid.map(unused -> successorId);
+    }
+    disk.restartCounter(predecessorId);
+  }
+
+  private Optional<String> findIdentityAtOwnAddress(Map<String, byte[]> attributes) {
+    String identity = new String(attributes.getOrDefault(IDENTITY_ATTRIBUTE, new byte[0]), UTF_8);
+    Matcher matcher = IDENTITY_PATTERN.matcher(identity);
+    return matcher.matches() && matcher.group(2).equals(new String(address, UTF_8))
+        ? Optional.of(matcher.group(1))
+        : Optional.empty();
+  }
+
+  private void publishSuccession() throws IOException {
+    Optional<String> predecessorId = disk.getPredecessorId();
+    if (predecessorId.isEmpty()) {
+      return;
+    }
+    Optional<String> dataNodeUuid = disk.readIdentity();
+    if (dataNodeUuid.isPresent()) {
+      String identity = dataNodeUuid.get() + "@" + new String(address, UTF_8);
+      setAttribute(disk.getId(), IDENTITY_ATTRIBUTE, identity.getBytes(UTF_8));
+      setAttribute(predecessorId.get(), SUCCESSOR_ATTRIBUTE, disk.getId().getBytes(UTF_8));
+      isSuccessionPublished = true;
+    }
+  }
+
+  private Map<String, byte[]> readAttributes(String diskId) {
+    while (true) {
+      try {
+        return client.getXAttrs(getCounterPath(diskId));
+      } catch (FileNotFoundException e) {
+        return Map.of();
+      } catch (IOException e) {
+        logger.warn("Cannot check dataDirectory={} yet: {}", disk.getDirectory(), e.toString());
+        Uninterruptibles.sleepUninterruptibly(READ_RETRY_DELAY);
+      }
+    }
+  }
+
+  private void advanceCounter() {
+    try {
+      disk.advanceCounter();
+      setAttribute(disk.getId(), COUNTER_ATTRIBUTE, Longs.toByteArray(disk.getCounter()));
+      if (!isAddressPublished) {
+        setAttribute(disk.getId(), ADDRESS_ATTRIBUTE, address);
+        isAddressPublished = true;
+      }
+      if (!isMovePublished && disk.hasSeveralAddresses()) {
+        setAttribute(disk.getOriginalId(), MOVED_ATTRIBUTE, new byte[] {1});
+        isMovePublished = true;
+      }
+      if (!isSuccessionPublished) {
+        publishSuccession();
+      }
+      isFailing = false;
+    } catch (IOException | RuntimeException e) {
+      if (!isFailing) {
+        logger.warn("Cannot advance the counter of {}: {}", disk.getDirectory(), e.toString());
+      }
+      isFailing = true;
+    }
+  }
+
+  private static String getCounterPath(String diskId) {
+    return COUNTER_DIRECTORY + "/" + diskId;
+  }
+
+  private void setAttribute(String diskId, String name, byte[] value) throws IOException {
+    String path = getCounterPath(diskId);
+    EnumSet<XAttrSetFlag> flags = EnumSet.of(XAttrSetFlag.CREATE, XAttrSetFlag.REPLACE);
+    try {
+      client.setXAttr(path, name, value, flags);
+    } catch (FileNotFoundException e) {
+      client.mkdirs(path, /* permission= */ null, /* createParent= */ true);
+      client.setXAttr(path, name, value, flags);
+    }
+  }
+}

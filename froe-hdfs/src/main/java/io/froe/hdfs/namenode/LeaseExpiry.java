@@ -1,0 +1,24 @@
+package io.froe.hdfs.namenode;
+
+import java.lang.reflect.Method;
+import org.apache.hadoop.hdfs.server.namenode.FSNamesystem;
+import org.apache.hadoop.hdfs.server.namenode.LeaseManager;
+
+/**
+ * Keeps a NameNode from starting lease recovery for the open files of a dead writer. Such a file
+ * stays open until Froe has copied and deleted it.
+ */
+public final class LeaseExpiry {
+  private LeaseExpiry() {}
+
+  /** Hadoop has no property for the soft limit, and reads the hard one only from XML files. */
+  public static void disableExpiry(FSNamesystem namesystem) {
+    try {
+      Method getter = FSNamesystem.class.getDeclaredMethod("getLeaseManager");
+      getter.setAccessible(true);
+      ((LeaseManager) getter.invoke(namesystem)).setLeasePeriod(Long.MAX_VALUE, Long.MAX_VALUE);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("this version of Hadoop is not supported", e);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The chunks and batches of one log file. Depends on {@code wal}. */
+package io.froe.log.format;

@@ -1,0 +1,216 @@
+package io.froe.log.seal;
+
+import io.froe.log.CorruptLogException;
+import io.froe.log.format.BatchReader;
+import io.froe.log.format.Chunks;
+import io.froe.log.seal.FenceRound.Response;
+import io.froe.runtime.Backoff;
+import io.froe.runtime.Environment;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.ReadableFile;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fences one open log file, and reads it from a replica that holds every acknowledged byte.
+ *
+ * <p>Not thread-safe; {@link #readFile} blocks.
+ */
+final class FileFence {
+  private static final Logger logger = LoggerFactory.getLogger(FileFence.class);
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** Below the read lease, which runs out meanwhile, and below the time of a copy under load. */
+  private static final Duration ALL_RESPONSES_TIMEOUT = Duration.ofMillis(100);
+
+  private static final Duration ALL_READS_TIMEOUT = Duration.ofMillis(300);
+
+  private final SealContext context;
+  private final Environment environment;
+  private final FencedFile file;
+  private final Consumer<IOException> onDelay;
+  private CompletableFuture<FenceRound> round;
+  private OptionalLong waitStartNanos = OptionalLong.empty();
+
+  /**
+   * Sends the fence requests.
+   *
+   * @param onDelay gets the cause each time that no replica can be used yet
+   */
+  FileFence(SealContext context, FencedFile file, Consumer<IOException> onDelay) {
+    this.context = context;
+    this.file = file;
+    this.onDelay = onDelay;
+    environment = context.environment();
+    round = startRound();
+  }
+
+  /** Waits briefly for the remaining responses, which {@link #readEachReplica} needs. */
+  void awaitAllResponses() throws IOException {
+    awaitRound().awaitAllOutcomes(ALL_RESPONSES_TIMEOUT);
+  }
+
+  /**
+   * Applies {@code read} to each replica alone, concurrently. Called within {@link #readFile}.
+   *
+   * @return empty unless all three nodes have fsynced {@code length} bytes, and the read promptly
+   *     succeeds on each
+   */
+  <T> Optional<T> readEachReplica(long length, FencedFile.FileRead<T> read) throws IOException {
+    FenceRound current = awaitRound();
+    if (!current.isBoundSynced()) {
+      return Optional.empty();
+    }
+    List<CompletableFuture<T>> results = new ArrayList<>();
+    for (Response response : current.getResponses()) {
+      results.add(
+          Environment.submitTask(
+              context.copyExecutor(), () -> readReplicas(List.of(response), length, read)));
+    }
+    CompletableFuture<Boolean> isIntact =
+        CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+            .handle((unused, failure) -> failure == null);
+    environment.schedule(ALL_READS_TIMEOUT, () -> isIntact.complete(false));
+    return environment.await(isIntact)
+        ? Optional.of(environment.await(results.get(0)))
+        : Optional.empty();
+  }
+
+  /**
+   * Waits, without limit, until a replica is known to be complete, and reads it.
+   *
+   * @param linkedLength the acknowledged length, if a later file records it
+   * @return empty if no sync of the file had returned before the rename, so that it is never used
+   */
+  <T> Optional<T> readFile(OptionalLong linkedLength, FencedFile.FileRead<T> read)
+      throws IOException {
+    for (int roundCount = 0; ; roundCount++) {
+      try {
+        FenceRound current = awaitRound();
+        if (!current.hasReplicas()) {
+          return Optional.empty();
+        }
+        Optional<T> result = readCompleteReplica(current, linkedLength, read);
+        if (result.isPresent()) {
+          return result;
+        }
+        reportDelay(
+            "no replica is known to be complete. That takes one noted length or responses from all three DataNodes, and a replica that is not truncated: "
+                + current.describeOutcomes()
+                + ". Start the missing DataNodes. If their disks are gone for good, and no remaining one is an old image, restart the remaining ones once with datanode.trust-unverified-replicas=true");
+      } catch (IOException e) {
+        round = startRound();
+        throw e;
+      }
+      restartRound(roundCount);
+    }
+  }
+
+  private CompletableFuture<FenceRound> startRound() {
+    return Environment.submitTask(
+        context.fenceExecutor(),
+        () -> {
+          environment.reachProbe("wal.fence-file");
+          return new FenceRound(
+              environment,
+              context.fenceExecutor(),
+              context.fileStore().listLogReplicas(file.getPath()));
+        });
+  }
+
+  private void restartRound(int failureCount) {
+    environment.sleep(
+        Backoff.computeDelay(environment, MIN_RETRY_DELAY, MAX_RETRY_DELAY, failureCount));
+    round = startRound();
+  }
+
+  private FenceRound awaitRound() throws FileNotFoundException {
+    for (int failureCount = 0; ; failureCount++) {
+      try {
+        return environment.await(round);
+      } catch (FileNotFoundException e) {
+        throw e;
+      } catch (IOException e) {
+        reportDelay("its replicas cannot be listed: " + e);
+        restartRound(failureCount);
+      }
+    }
+  }
+
+  /** Returns empty if no replica is complete, and throws if the read fails on all that are. */
+  private <T> Optional<T> readCompleteReplica(
+      FenceRound current, OptionalLong linkedLength, FencedFile.FileRead<T> read)
+      throws IOException {
+    IOException failure = null;
+    do {
+      try {
+        OptionalLong length = findCompleteLength(current, linkedLength);
+        if (length.isPresent()) {
+          return Optional.of(readReplicas(current.getResponses(), length.getAsLong(), read));
+        }
+      } catch (CorruptLogException | CombinedReplicas.UnreadableException e) {
+        environment.reachProbe("wal.seal-next-replica");
+        failure = e;
+      }
+    } while (current.awaitOutcome() || (failure != null && current.verifyReplicas(file.getPath())));
+    if (failure != null) {
+      throw failure;
+    }
+    return Optional.empty();
+  }
+
+  /** Returns a length that includes every acknowledged byte, and that some replica has. */
+  private OptionalLong findCompleteLength(FenceRound current, OptionalLong linkedLength) {
+    OptionalLong bound = linkedLength.isPresent() ? linkedLength : findUpperBound(current);
+    // The header has been synced, so a shorter replica is damaged or unreadable.
+    long length = Math.max(Chunks.LENGTH, bound.orElse(Long.MAX_VALUE));
+    return current.getResponses().stream()
+            .anyMatch(response -> response.report().readableLength() >= length)
+        ? OptionalLong.of(length)
+        : OptionalLong.empty();
+  }
+
+  private OptionalLong findUpperBound(FenceRound current) {
+    OptionalLong bound = current.findUpperBound(/* hasWaited= */ false);
+    OptionalLong boundAfterWait = current.findUpperBound(/* hasWaited= */ true);
+    return !bound.equals(boundAfterWait) && hasWaitedForLastReplica(current)
+        ? boundAfterWait
+        : bound;
+  }
+
+  private boolean hasWaitedForLastReplica(FenceRound current) {
+    if (current.getResponses().isEmpty()) {
+      return false;
+    }
+    // The first round may be read late, after the wait for a higher file.
+    long startNanos = context.lastReplicaWait().joinWait(current.getStartNanos());
+    waitStartNanos = OptionalLong.of(waitStartNanos.orElse(startNanos));
+    return current.getResponses().size() >= FileStore.REPLICA_COUNT
+        || (!current.hasPendingRequests()
+            && current.getStartNanos() - waitStartNanos.getAsLong()
+                >= LastReplicaWait.DURATION_NANOS);
+  }
+
+  private <T> T readReplicas(List<Response> responses, long length, FencedFile.FileRead<T> read)
+      throws IOException {
+    try (ReadableFile replicas = new CombinedReplicas(responses, length)) {
+      return read.readFrom(new BatchReader(replicas, file.getPath(), length));
+    }
+  }
+
+  private void reportDelay(String cause) {
+    String message = "Waiting for logFile=" + file.getPath() + ", because " + cause;
+    logger.warn(message);
+    onDelay.accept(new IOException(message));
+  }
+}

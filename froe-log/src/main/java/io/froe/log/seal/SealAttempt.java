@@ -1,0 +1,300 @@
+package io.froe.log.seal;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import io.froe.log.CorruptLogException;
+import io.froe.log.LogFileNames;
+import io.froe.log.LogSettings;
+import io.froe.log.copy.PrefixCopy;
+import io.froe.log.format.BatchReader;
+import io.froe.log.format.Chunks;
+import io.froe.log.format.FileLink;
+import io.froe.log.format.FilePrefix;
+import io.froe.log.seal.FencedFile.Preamble;
+import io.froe.protocol.LogExtent;
+import io.froe.protocol.SealedLog;
+import io.froe.runtime.Environment;
+import io.froe.runtime.RetryPolicy;
+import io.froe.runtime.filestore.FileEntry;
+import io.froe.runtime.filestore.FileStore;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt to fix the content of a renamed log directory.
+ *
+ * <p>It walks down from the highest file to the first one with a link, which is the last file that
+ * the writer used, and follows the links from there. An open file is read only through its {@link
+ * FileFence}, and stays open. Lower files that no link names are never waited for.
+ *
+ * <p>Confined to the calling task, except for the reads of closed files, which run on the read
+ * executor and share only the announced prefixes.
+ */
+final class SealAttempt {
+  private static final Logger logger = LoggerFactory.getLogger(SealAttempt.class);
+  private static final RetryPolicy STEP_RETRY_POLICY =
+      new RetryPolicy(
+          Duration.ofMillis(100),
+          Duration.ofMillis(400),
+          /* maxAttemptCount= */ 4,
+          failure -> !(failure instanceof FileNotFoundException));
+
+  private record LastFile(long number, FileLink link) {}
+
+  private final SealContext context;
+  private final Environment environment;
+  private final FileStore fileStore;
+  private final String directory;
+  private final SealListener listener;
+  private final long startNanos;
+
+  private final Set<PrefixCopy> prefixCopies = new HashSet<>();
+  private final Map<Long, FileFence> fencesByFileNumber = new TreeMap<>();
+  private final Map<Long, CompletableFuture<Preamble>> closedFiles = new TreeMap<>();
+  private final Map<Long, Optional<LogExtent>> prefixExtentsByFileNumber =
+      new ConcurrentHashMap<>();
+
+  SealAttempt(SealContext context, String directory, SealListener listener) {
+    this.context = context;
+    this.directory = directory;
+    this.listener = listener;
+    environment = context.environment();
+    fileStore = context.fileStore();
+    startNanos = environment.getMonotonicNanos();
+  }
+
+  SealedLog sealFiles(long firstFileNumber) throws IOException {
+    NavigableSet<Long> numbers = listFiles(firstFileNumber);
+    NavigableSet<Long> closedNumbers = findClosedFiles(numbers);
+    for (long number : Sets.difference(numbers.descendingSet(), closedNumbers)) {
+      if (!hasPrefixCopy(number, 0)) {
+        fencesByFileNumber.put(
+            number, new FileFence(context, getFile(number), listener::reportUnreadableFile));
+      }
+    }
+    for (long number : closedNumbers) {
+      closedFiles.put(
+          number,
+          Environment.submitTask(
+              context.readExecutor(), () -> readClosedFile(number, closedNumbers)));
+    }
+    Duration listedTime = getElapsedTime();
+    Duration fencedTime;
+    SealedLog.Builder log = SealedLog.newBuilder();
+    try {
+      Optional<LastFile> lastFile = awaitFence(numbers);
+      fencedTime = getElapsedTime();
+      listener.markFenced();
+      if (lastFile.isPresent()) {
+        log.addAllExtents(findLinkedExtents(lastFile.get().link(), firstFileNumber));
+        log.addAllExtents(sealLastFile(lastFile.get().number()));
+      }
+    } finally {
+      for (CompletableFuture<Preamble> closedFile : closedFiles.values()) {
+        environment.await(closedFile.handle((unused, failure) -> true));
+      }
+    }
+    environment.reachProbe("wal.seal-finished");
+    logger.info(
+        "Sealed logDirectory={} with fileCount={}: listed after {} ms, fenced {} ms, finished {} ms",
+        directory,
+        numbers.size(),
+        listedTime.toMillis(),
+        fencedTime.toMillis(),
+        getElapsedTime().toMillis());
+    return log.build();
+  }
+
+  /** Notes the prefix copies, and returns the numbers of the writer's files. */
+  private NavigableSet<Long> listFiles(long firstFileNumber) throws IOException {
+    NavigableSet<Long> numbers = new TreeSet<>();
+    for (FileEntry entry : retryStep(() -> fileStore.listDirectory(directory))) {
+      LogFileNames.parseFileNumber(entry.name()).ifPresent(numbers::add);
+      PrefixCopy.parsePath(directory + "/" + entry.name()).ifPresent(prefixCopies::add);
+    }
+    numbers.headSet(firstFileNumber).clear();
+    boolean mayBeEmpty = firstFileNumber == LogFileNames.FIRST_FILE_NUMBER;
+    long expectedCount = Math.max(numbers.size(), mayBeEmpty ? 0 : 1);
+    for (long number = firstFileNumber; number < firstFileNumber + expectedCount; number++) {
+      if (!numbers.contains(number)) {
+        throw new CorruptLogException(
+            "logFile=" + getFile(number).getPath() + " is missing, so the log cannot be sealed");
+      }
+    }
+    environment.reachProbe("wal.seal-listed");
+    return numbers;
+  }
+
+  private NavigableSet<Long> findClosedFiles(NavigableSet<Long> numbers) throws IOException {
+    NavigableSet<Long> closedNumbers = new TreeSet<>();
+    for (String name : retryStep(() -> fileStore.listClosedFiles(directory))) {
+      LogFileNames.parseFileNumber(name).ifPresent(closedNumbers::add);
+    }
+    closedNumbers.retainAll(numbers);
+    return closedNumbers;
+  }
+
+  /** Announces the predecessor's extent, so that its split can start before the seal ends. */
+  private Preamble readClosedFile(long number, NavigableSet<Long> closedNumbers)
+      throws IOException {
+    Preamble preamble = retryStep(getFile(number)::readClosedPreamble);
+    FileLink link = preamble.link();
+    if (link != null && closedNumbers.contains(link.fileNumber())) {
+      announcePrefix(link.fileNumber(), link.acknowledged());
+    }
+    return preamble;
+  }
+
+  /** Returns the last file that the writer used, once it and all higher files are fenced. */
+  private Optional<LastFile> awaitFence(NavigableSet<Long> numbers) throws IOException {
+    Duration extraLease = Duration.ZERO;
+    Optional<LastFile> lastFile = Optional.empty();
+    for (long number : numbers.descendingSet()) {
+      Preamble preamble =
+          hasPrefixCopy(number, 0) ? Preamble.EMPTY : awaitPreamble(number, OptionalLong.empty());
+      if (preamble.header() != null) {
+        extraLease =
+            preamble.header().readLease().minus(context.settings().get(LogSettings.READ_LEASE));
+      }
+      if (preamble.link() != null) {
+        lastFile = Optional.of(new LastFile(number, preamble.link()));
+        break;
+      }
+    }
+    if (extraLease.compareTo(Duration.ZERO) > 0) {
+      environment.sleep(LogSealer.addClockMargin(extraLease));
+    }
+    return lastFile;
+  }
+
+  private Preamble awaitPreamble(long number, OptionalLong linkedLength) throws IOException {
+    CompletableFuture<Preamble> closedFile = closedFiles.get(number);
+    if (closedFile != null) {
+      return environment.await(closedFile);
+    }
+    FencedFile file = getFile(number);
+    if (linkedLength.isPresent() && hasPrefixCopy(number, linkedLength.getAsLong())) {
+      environment.reachProbe("wal.seal-reads-prefix-copy");
+      return retryStep(file.getPrefixCopy(linkedLength.getAsLong())::readClosedPreamble);
+    }
+    return readFile(number, linkedLength, file::readPreamble).orElse(Preamble.EMPTY);
+  }
+
+  /** Replaces the bytes that may not be on three disks by a copy. */
+  private List<LogExtent> sealLastFile(long number) throws IOException {
+    FencedFile file = getFile(number);
+    FileFence fence = fencesByFileNumber.get(number);
+    if (fence != null) {
+      fence.awaitAllResponses();
+    }
+    FencedFile.Tail tail =
+        readFile(number, OptionalLong.empty(), reader -> keepOrCopyTail(file, fence, reader))
+            .orElseThrow(
+                () ->
+                    new CorruptLogException(
+                        file.getPath(), 0, "its synced header has disappeared"));
+    Optional<LogExtent> prefix = announcePrefix(number, tail.kept());
+    tail.copy().ifPresent(listener::acceptExtent);
+    return Stream.concat(prefix.stream(), tail.copy().stream()).toList();
+  }
+
+  private FencedFile.Tail keepOrCopyTail(
+      FencedFile file, @Nullable FileFence fence, BatchReader reader) throws IOException {
+    Optional<FencedFile.Tail> keptTail =
+        fence == null
+            ? Optional.empty()
+            : fence.readEachReplica(reader.getLength(), file::keepTail);
+    return keptTail.isPresent()
+        ? keptTail.get()
+        : environment.await(
+            Environment.submitTask(context.copyExecutor(), () -> file.copyTail(reader)));
+  }
+
+  private Deque<LogExtent> findLinkedExtents(FileLink lastLink, long firstFileNumber)
+      throws IOException {
+    Deque<LogExtent> extents = new ArrayDeque<>();
+    FileLink link = lastLink;
+    while (link.fileNumber() >= firstFileNumber) {
+      long number = link.fileNumber();
+      FilePrefix prefix = link.acknowledged();
+      link = awaitPreamble(number, OptionalLong.of(prefix.length())).link();
+      if (link == null) {
+        throw new CorruptLogException(
+            getFile(number).getPath(),
+            Chunks.LENGTH,
+            "it ends before acknowledgedLength=" + prefix.length());
+      }
+      announcePrefix(number, prefix).ifPresent(extents::addFirst);
+    }
+    return extents;
+  }
+
+  /** Returns empty for an open file that acknowledged nothing. */
+  private <T> Optional<T> readFile(
+      long number, OptionalLong linkedLength, FencedFile.FileRead<T> read) throws IOException {
+    if (closedFiles.containsKey(number)) {
+      return Optional.of(retryStep(() -> getFile(number).readClosedFile(read)));
+    }
+    FileFence fence = fencesByFileNumber.get(number);
+    return fence == null ? Optional.empty() : retryStep(() -> fence.readFile(linkedLength, read));
+  }
+
+  /** Several links may name one file, always with the same prefix. It is announced once. */
+  private Optional<LogExtent> announcePrefix(long number, FilePrefix prefix) throws IOException {
+    if (!prefixExtentsByFileNumber.containsKey(number)) {
+      Optional<LogExtent> extent = retryStep(() -> createExtent(number, prefix));
+      if (prefixExtentsByFileNumber.putIfAbsent(number, extent) == null) {
+        extent.ifPresent(listener::acceptExtent);
+      }
+    }
+    return requireNonNull(prefixExtentsByFileNumber.get(number));
+  }
+
+  /** The extent of an open file names its prefix copy. */
+  private Optional<LogExtent> createExtent(long number, FilePrefix prefix) throws IOException {
+    FencedFile file = getFile(number);
+    FileFence fence = fencesByFileNumber.get(number);
+    if (fence == null || prefix.recordBytes() == 0) {
+      return file.createExtent(prefix);
+    }
+    PrefixCopy copy = new PrefixCopy(file.getPath(), prefix.length());
+    return file.createExtent(prefix)
+        .map(extent -> extent.toBuilder().setPath(copy.getPath()).build());
+  }
+
+  private boolean hasPrefixCopy(long number, long length) {
+    return prefixCopies.contains(new PrefixCopy(getFile(number).getPath(), length));
+  }
+
+  /** Retries a few times, because a new attempt would repeat every earlier step. */
+  private <T> T retryStep(RetryPolicy.Operation<T> step) throws IOException {
+    return STEP_RETRY_POLICY.runOperation(environment, "seal logDirectory=" + directory, step);
+  }
+
+  private Duration getElapsedTime() {
+    return Duration.ofNanos(environment.getMonotonicNanos() - startNanos);
+  }
+
+  private FencedFile getFile(long number) {
+    return new FencedFile(environment, fileStore, directory, number);
+  }
+}

@@ -1,0 +1,24 @@
+package io.froe.log.seal;
+
+import io.froe.log.copy.PrefixCopier;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
+import java.util.concurrent.Executor;
+
+/**
+ * What all attempts of one {@link LogSealer} share.
+ *
+ * @param readExecutor reads the links of closed files
+ * @param fenceExecutor calls DataNodes, of which a silent one holds a thread until its timeout
+ * @param copyExecutor bounds the memory of the tail copies
+ */
+record SealContext(
+    Environment environment,
+    FileStore fileStore,
+    Settings settings,
+    Executor readExecutor,
+    Executor fenceExecutor,
+    Executor copyExecutor,
+    PrefixCopier prefixCopier,
+    LastReplicaWait lastReplicaWait) {}

@@ -1,0 +1,133 @@
+package io.froe.log.write;
+
+import io.froe.log.LogSettings;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks the NameNode repeatedly whether the log's directory still exists, in a namespace that has
+ * not been restored from an old disk since the log started.
+ *
+ * <p>Invariant: while {@link #isCheckValid} holds, less than {@link
+ * LogSettings#DIRECTORY_CHECK_VALIDITY} has passed since any rename of the directory or restore.
+ * Thread-safe.
+ */
+final class DirectoryMonitor {
+  private static final Logger logger = LoggerFactory.getLogger(DirectoryMonitor.class);
+
+  private final Environment environment;
+  private final FileStore fileStore;
+  private final String directory;
+  private final Duration interval;
+  private final long validityNanos;
+  private final Executor executor;
+  private final Runnable onPresent;
+  private final Consumer<LogFencedException> onFenced;
+
+  private volatile long expiryNanos;
+  private volatile long lastAnswerNanos;
+  private volatile boolean isStopped;
+  private boolean isFailing;
+  private long initialRestoreId;
+
+  DirectoryMonitor(
+      Environment environment,
+      FileStore fileStore,
+      Settings settings,
+      String directory,
+      Runnable onPresent,
+      Consumer<LogFencedException> onFenced) {
+    this.environment = environment;
+    this.fileStore = fileStore;
+    this.directory = directory;
+    this.onPresent = onPresent;
+    this.onFenced = onFenced;
+    interval = settings.get(LogSettings.DIRECTORY_CHECK_INTERVAL);
+    validityNanos = settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY).toNanos();
+    if (interval.isZero() || validityNanos <= interval.toNanos()) {
+      throw new IllegalArgumentException(
+          String.format(
+              "%s must be positive and below %s, or no write is ever acknowledged",
+              LogSettings.DIRECTORY_CHECK_INTERVAL.key(),
+              LogSettings.DIRECTORY_CHECK_VALIDITY.key()));
+    }
+    executor = environment.createExecutor("log-directory-check", 1);
+    expiryNanos = environment.getMonotonicNanos();
+    lastAnswerNanos = expiryNanos;
+  }
+
+  /** Must precede the creation of the log's first file. Blocks, and retries through any outage. */
+  void readInitialRestoreId() {
+    while (true) {
+      try {
+        initialRestoreId = fileStore.getRestoreId();
+        return;
+      } catch (IOException e) {
+        recordFailure(e);
+        environment.sleep(interval);
+      }
+    }
+  }
+
+  void startChecks() {
+    executor.execute(this::runCheck);
+  }
+
+  void stopChecks() {
+    isStopped = true;
+  }
+
+  boolean isCheckValid() {
+    return environment.getMonotonicNanos() - expiryNanos < 0;
+  }
+
+  /** Returns by how much the next answer of the NameNode is overdue. */
+  Duration getNameNodeSilence() {
+    return Duration.ofNanos(
+        Math.max(0, environment.getMonotonicNanos() - lastAnswerNanos - interval.toNanos()));
+  }
+
+  private void runCheck() {
+    if (isStopped) {
+      return;
+    }
+    long startNanos = environment.getMonotonicNanos();
+    try {
+      // Only the expensive check extends the validity; the others notice a fence early.
+      boolean isRenewal = expiryNanos - startNanos < validityNanos - validityNanos / 10;
+      if (!(isRenewal ? fileStore.confirmExists(directory) : fileStore.exists(directory))) {
+        onFenced.accept(new LogFencedException(directory, "no longer exists"));
+        return;
+      }
+      if (isRenewal) {
+        long restoreId = fileStore.getRestoreId();
+        if (restoreId != 0 && restoreId != initialRestoreId) {
+          onFenced.accept(
+              new LogFencedException(directory, "predates the NameNode's start on an old disk"));
+          return;
+        }
+        expiryNanos = startNanos + validityNanos;
+      }
+      lastAnswerNanos = environment.getMonotonicNanos();
+      isFailing = false;
+      onPresent.run();
+    } catch (IOException e) {
+      recordFailure(e);
+    }
+    environment.schedule(interval, this::startChecks);
+  }
+
+  private void recordFailure(IOException cause) {
+    if (!isFailing) {
+      logger.warn("Cannot check logDirectory={}; retrying: {}", directory, cause.toString());
+    }
+    isFailing = true;
+  }
+}

@@ -1,0 +1,413 @@
+package io.froe.log.write;
+
+import com.google.common.collect.ImmutableList;
+import io.froe.log.LogFileNames;
+import io.froe.log.LogSettings;
+import io.froe.log.format.BatchHeader;
+import io.froe.log.format.Chunks;
+import io.froe.log.format.FileLink;
+import io.froe.log.format.FilePrefix;
+import io.froe.log.format.LogFile;
+import io.froe.log.format.RecordBatch;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes batches durable in a sequence of files: one sync at a time on the current file, and a
+ * switch to the standby file when that is full, fails or is slow.
+ *
+ * <p>Invariant: the first sync on a file records {@link #lastSynced}, and no sync on an earlier
+ * file counts from then on. The linked prefixes therefore hold each record exactly once.
+ *
+ * <p>Thread-safe through the monitor of {@code lock}, which every caller holds. Only {@link
+ * #openFirstFile} blocks, and is called without it.
+ */
+final class LogFileChain {
+  private static final Logger logger = LoggerFactory.getLogger(LogFileChain.class);
+
+  /** Older positions map to the first file, which is a valid lower bound. */
+  private static final int MAX_INDEXED_FILE_COUNT = 10_000;
+
+  private static final int SYNC_THREAD_COUNT = 12;
+  private static final long NODE_CHECK_NANOS = SyncTimeout.NODE_CHECK_INTERVAL.toNanos();
+
+  /** One write and sync of batches to one file. */
+  record Sync(
+      LogFile file,
+      long ordinal,
+      long endPosition,
+      long startNanos,
+      long deadlineNanos,
+      CompletableFuture<FilePrefix> result) {}
+
+  private final Environment environment;
+  private final Object lock;
+  private final LogFileSupplier supplier;
+  private final Executor syncExecutor;
+  private final Executor standbyExecutor;
+  private final SyncTimeout syncTimeout;
+  private final long fileSize;
+  private final long maxSyncSize;
+  private final Runnable onChange;
+  private final Timer syncTimer;
+  private final Counter storedBytes;
+
+  private final NavigableMap<Long, Long> fileNumbersByStartPosition = new TreeMap<>();
+  private @Nullable LogFile current;
+  private @Nullable LogFile standby;
+  private @Nullable Sync outstandingSync;
+  private @Nullable Sync finishedSync;
+  private @Nullable Sync abandonedSync;
+  private FileLink lastSynced = FileLink.NO_PREDECESSOR;
+  private long currentFileNumber;
+  private long syncedPosition;
+  private long nextOrdinal;
+  // The last sync that was found to wait for an unresponsive node.
+  private long blockedOrdinal = -1;
+  private Set<String> unhealthyNodes = Set.of();
+  // Set until a standby file has been checked against a change of `unhealthyNodes`.
+  private boolean mayReplaceStandby;
+  private boolean isWatchdogScheduled;
+  private boolean isClosed;
+
+  /** Creates a chain that calls {@code onChange}, without the lock, whenever it may progress. */
+  LogFileChain(
+      Environment environment,
+      FileStore fileStore,
+      Settings settings,
+      String directory,
+      Object lock,
+      Runnable onChange) {
+    this.environment = environment;
+    this.lock = lock;
+    this.onChange = onChange;
+    supplier = new LogFileSupplier(environment, fileStore, settings, directory);
+    syncExecutor = environment.createExecutor("log-sync", SYNC_THREAD_COUNT);
+    standbyExecutor = environment.createExecutor("log-standby", 1);
+    syncTimeout = new SyncTimeout(settings.get(LogSettings.SLOW_SYNC_TIMEOUT));
+    fileSize = settings.get(LogSettings.FILE_SIZE);
+    maxSyncSize = settings.get(LogSettings.MAX_SYNC_SIZE);
+    syncTimer = environment.getMeterRegistry().timer("froe.log.sync");
+    storedBytes = environment.getMeterRegistry().counter("froe.log.stored.bytes");
+  }
+
+  void openFirstFile() throws FileNotFoundException {
+    LogFile file = supplier.createFile(Set.of());
+    synchronized (lock) {
+      switchToFile(file);
+    }
+  }
+
+  long getCurrentFileNumber() {
+    return currentFileNumber;
+  }
+
+  long getFileNumber(long position) {
+    Map.Entry<Long, Long> entry = fileNumbersByStartPosition.lowerEntry(position);
+    return entry == null ? LogFileNames.FIRST_FILE_NUMBER : entry.getValue();
+  }
+
+  SyncRecorder getSyncRecorder() {
+    return supplier.getSyncRecorder();
+  }
+
+  boolean hasStandby() {
+    return standby != null;
+  }
+
+  /** Returns the ordinal of the next sync to start. */
+  long getNextOrdinal() {
+    return nextOrdinal;
+  }
+
+  @Nullable Sync getOutstandingSync() {
+    return outstandingSync;
+  }
+
+  /** Returns the successful sync that has not been acknowledged yet. It holds back the next one. */
+  @Nullable Sync getFinishedSync() {
+    return finishedSync;
+  }
+
+  void clearFinishedSync() {
+    finishedSync = null;
+  }
+
+  /** Starts a sync of the oldest batches in {@code queue}, unless it has to wait for an event. */
+  void startSync(AppendQueue queue, boolean isRollRequested) {
+    abandonSlowSync();
+    if (outstandingSync != null || finishedSync != null) {
+      return;
+    }
+    if (standby != null
+        && (current == null
+            || isRollRequested
+            || isFull(current)
+            || countUnhealthyNodes(standby) < countUnhealthyNodes(current))) {
+      if (current != null) {
+        environment.reachProbe("wal.roll");
+        supplier.retireFile(current, /* isIntact= */ true);
+      }
+      switchToFile(standby);
+    }
+    LogFile file = current;
+    if (file == null) {
+      return;
+    }
+    // Without a standby file, a full file is used up to the end of its block.
+    long room = supplier.getMaxFileLength() - file.getWrittenPrefix().length() - Chunks.LENGTH;
+    boolean hasRecords = queue.getEndPosition() > syncedPosition;
+    ImmutableList<RecordBatch> batches = queue.peekBatches(maxSyncSize, room);
+    if (room >= Chunks.LENGTH && !(hasRecords && batches.isEmpty())) {
+      submitSync(file, batches);
+    }
+  }
+
+  /**
+   * Replaces the standby file if it has lost a replica. HDFS restores no replica of an open file,
+   * and a sealer cannot proceed past an open file that has lost all three.
+   */
+  void checkStandby() {
+    LogFile file = standby;
+    if (file == null || current == null) {
+      return;
+    }
+    standby = null;
+    Set<String> avoidedNodes = current.getOutput().getPipelineNodes();
+    standbyExecutor.execute(
+        () -> {
+          if (supplier.checkFile(file)) {
+            offerStandby(file);
+          } else {
+            createStandby(avoidedNodes);
+          }
+        });
+  }
+
+  /** Makes the log leave {@code nodes} at its next sync, if the file store has others. */
+  void setUnhealthyNodes(Set<String> nodes) {
+    mayReplaceStandby |= !unhealthyNodes.equals(nodes);
+    unhealthyNodes = nodes;
+    replaceUnhealthyStandby();
+  }
+
+  void closeFiles() {
+    isClosed = true;
+    supplier.stopRetries();
+    if (outstandingSync != null) {
+      supplier.retireFileAfterSync(outstandingSync.file(), outstandingSync.result());
+    } else if (current != null) {
+      supplier.retireFile(current, /* isIntact= */ true);
+    }
+    if (standby != null) {
+      supplier.retireFile(standby, /* isIntact= */ true);
+    }
+    outstandingSync = null;
+    finishedSync = null;
+    current = null;
+    standby = null;
+  }
+
+  /** Tries once for each change, because the file store may have no better nodes. */
+  private void replaceUnhealthyStandby() {
+    LogFile file = standby;
+    if (file == null || current == null || !mayReplaceStandby) {
+      return;
+    }
+    mayReplaceStandby = false;
+    if (countUnhealthyNodes(file) > 0) {
+      environment.reachProbe("wal.replace-unhealthy-standby");
+      standby = null;
+      supplier.retireFile(file, /* isIntact= */ true);
+      Set<String> avoidedNodes = current.getOutput().getPipelineNodes();
+      standbyExecutor.execute(() -> createStandby(avoidedNodes));
+    }
+  }
+
+  private long countUnhealthyNodes(LogFile file) {
+    return unhealthyNodes.isEmpty()
+        ? 0
+        : file.getOutput().getPipelineNodes().stream().filter(unhealthyNodes::contains).count();
+  }
+
+  private boolean isFull(LogFile file) {
+    FilePrefix written = file.getWrittenPrefix();
+    return file.getNumber() == lastSynced.fileNumber()
+        && Math.max(written.length(), written.recordBytes()) >= fileSize;
+  }
+
+  private void submitSync(LogFile file, ImmutableList<RecordBatch> batches) {
+    long endPosition =
+        batches.isEmpty() ? syncedPosition : batches.get(batches.size() - 1).getEndPosition();
+    long nowNanos = environment.getMonotonicNanos();
+    long deadlineNanos =
+        syncTimeout.computeDeadline(
+            nowNanos, endPosition - syncedPosition, supplier.getOverloadDetector().getMinTimeout());
+    Sync sync =
+        new Sync(
+            file, nextOrdinal++, endPosition, nowNanos, deadlineNanos, new CompletableFuture<>());
+    FileLink link = file.getNumber() == lastSynced.fileNumber() ? null : lastSynced;
+    outstandingSync = sync;
+    syncExecutor.execute(() -> runSync(sync, link, batches));
+    scheduleWatchdog(sync);
+  }
+
+  private void runSync(Sync sync, @Nullable FileLink link, ImmutableList<RecordBatch> batches) {
+    LogFile file = sync.file();
+    long oldLength = file.getWrittenPrefix().length();
+    boolean isSynced = false;
+    try {
+      if (link != null) {
+        file.writeControlBatch(BatchHeader.Type.LINK, link.encodePayload());
+      }
+      file.writeRecordBatches(batches);
+      environment.reachProbe("wal.sync");
+      file.syncBatches();
+      isSynced = true;
+      long durationNanos = environment.getMonotonicNanos() - sync.startNanos();
+      long byteCount = file.getWrittenPrefix().length() - oldLength;
+      syncTimer.record(Duration.ofNanos(durationNanos));
+      storedBytes.increment((double) byteCount);
+      supplier.getOverloadDetector().recordSync(file.getNumber(), durationNanos, byteCount);
+      sync.result().complete(file.getWrittenPrefix());
+    } catch (IOException e) {
+      logger.warn(
+          "A sync of logFile={} on nodes={} failed: {}",
+          file.getPath(),
+          file.getOutput().getPipelineNodes(),
+          e.toString());
+      sync.result().completeExceptionally(e);
+    }
+    synchronized (lock) {
+      if (outstandingSync != null && outstandingSync.ordinal() == sync.ordinal()) {
+        finishSync(sync, isSynced);
+      }
+    }
+    onChange.run();
+  }
+
+  private void finishSync(Sync sync, boolean isSynced) {
+    outstandingSync = null;
+    if (isSynced) {
+      boolean hasOvertaken =
+          abandonedSync != null
+              && (!abandonedSync.result().isDone()
+                  || abandonedSync.result().isCompletedExceptionally());
+      syncTimeout.recordSuccess(sync.startNanos(), environment.getMonotonicNanos(), hasOvertaken);
+      abandonedSync = null;
+      finishedSync = sync;
+      syncedPosition = sync.endPosition();
+      sync.file().markAcknowledged();
+      lastSynced = new FileLink(sync.file().getNumber(), sync.file().getWrittenPrefix());
+    } else {
+      environment.reachProbe("wal.switch-after-failed-sync");
+      current = null;
+      supplier.retireFile(sync.file(), /* isIntact= */ false);
+    }
+  }
+
+  private void abandonSlowSync() {
+    Sync sync = outstandingSync;
+    long nowNanos = environment.getMonotonicNanos();
+    if (sync == null
+        || (nowNanos - sync.deadlineNanos() < 0 && sync.ordinal() != blockedOrdinal)
+        || standby == null
+        || !supplier.canAbandonSync()) {
+      return;
+    }
+    environment.reachProbe("wal.switch-after-slow-sync");
+    logger.warn(
+        "Leaving logFile={} on nodes={}: a sync has been outstanding for {} ms",
+        sync.file().getPath(),
+        sync.file().getOutput().getPipelineNodes(),
+        Duration.ofNanos(nowNanos - sync.startNanos()).toMillis());
+    syncTimeout.recordSwitch(nowNanos);
+    abandonedSync = sync;
+    supplier.retireFileAfterSync(sync.file(), sync.result());
+    outstandingSync = null;
+    current = null;
+  }
+
+  /** Keeps one timer for all syncs, instead of scheduling and cancelling one for each. */
+  private void scheduleWatchdog(Sync sync) {
+    long nowNanos = environment.getMonotonicNanos();
+    long remainingNanos = sync.deadlineNanos() - nowNanos;
+    if (isWatchdogScheduled || remainingNanos <= 0) {
+      return;
+    }
+    isWatchdogScheduled = true;
+    long checkDelayNanos = NODE_CHECK_NANOS - (nowNanos - sync.startNanos()) % NODE_CHECK_NANOS;
+    environment.schedule(
+        Duration.ofNanos(Math.min(remainingNanos, checkDelayNanos)),
+        () -> syncExecutor.execute(this::checkOutstandingSync));
+  }
+
+  private void checkOutstandingSync() {
+    Sync sync;
+    synchronized (lock) {
+      isWatchdogScheduled = false;
+      sync = outstandingSync;
+      if (sync == null) {
+        return;
+      }
+      scheduleWatchdog(sync);
+    }
+    if (environment.getMonotonicNanos() - sync.startNanos() >= NODE_CHECK_NANOS
+        && sync.file().getOutput().hasUnresponsiveNode()) {
+      synchronized (lock) {
+        if (syncTimeout.allowsEarlySwitch()
+            && supplier.getOverloadDetector().getMinTimeout().isZero()) {
+          blockedOrdinal = sync.ordinal();
+        }
+      }
+    }
+    onChange.run();
+  }
+
+  private void switchToFile(LogFile file) {
+    current = file;
+    standby = null;
+    currentFileNumber = file.getNumber();
+    fileNumbersByStartPosition.put(syncedPosition, file.getNumber());
+    if (fileNumbersByStartPosition.size() > MAX_INDEXED_FILE_COUNT) {
+      fileNumbersByStartPosition.pollFirstEntry();
+    }
+    Set<String> avoidedNodes = file.getOutput().getPipelineNodes();
+    standbyExecutor.execute(() -> createStandby(avoidedNodes));
+  }
+
+  private void createStandby(Set<String> avoidedNodes) {
+    try {
+      offerStandby(supplier.createFile(avoidedNodes));
+    } catch (FileNotFoundException e) {
+      logger.debug("No standby file: the writer is closed, or its next check finds it fenced", e);
+    }
+  }
+
+  private void offerStandby(LogFile file) {
+    synchronized (lock) {
+      if (isClosed) {
+        supplier.retireFile(file, /* isIntact= */ true);
+      } else {
+        standby = file;
+        replaceUnhealthyStandby();
+      }
+    }
+    onChange.run();
+  }
+}

@@ -1,0 +1,317 @@
+package io.froe.log.write;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import io.froe.log.LogFileNames;
+import io.froe.log.LogSettings;
+import io.froe.log.copy.PrefixCopier;
+import io.froe.log.copy.PrefixCopy;
+import io.froe.log.format.BatchHeader;
+import io.froe.log.format.Chunks;
+import io.froe.log.format.LogFile;
+import io.froe.runtime.Backoff;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Creates a log's files, and closes or copies those that the writer has left.
+ *
+ * <p>Invariants: file numbers have no gaps, because a number is left behind only once its file is
+ * known to exist; a returned file had a synced header before any rename of the directory, so a
+ * sealer finds its replicas. Thread-safe, but one creation runs at a time.
+ */
+final class LogFileSupplier {
+  private static final Logger logger = LoggerFactory.getLogger(LogFileSupplier.class);
+
+  /** Bounds the threads that are blocked in syncs of abandoned files. */
+  private static final int MAX_ABANDONED_SYNC_COUNT = 8;
+
+  private static final int MAX_FAILED_PIPELINE_COUNT = 12;
+
+  private static final int CLOSE_THREAD_COUNT = 4;
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final Environment environment;
+  private final FileStore fileStore;
+  private final Settings settings;
+  private final String directory;
+  private final SyncRecorder syncRecorder;
+  private final OverloadDetector overloadDetector;
+  private final long maxFileLength;
+  private final HeaderSyncTimeout headerSyncTimeout;
+  private final Executor syncExecutor;
+  private final Executor closeExecutor;
+  private final PrefixCopier prefixCopier;
+  private final AtomicInteger abandonedSyncCount = new AtomicInteger();
+
+  private long nextFileNumber = LogFileNames.FIRST_FILE_NUMBER;
+  private volatile boolean isStopped;
+
+  LogFileSupplier(
+      Environment environment, FileStore fileStore, Settings settings, String directory) {
+    this.environment = environment;
+    this.fileStore = fileStore;
+    this.settings = settings;
+    this.directory = directory;
+    syncRecorder = new SyncRecorder(environment);
+    overloadDetector = new OverloadDetector(settings.get(LogSettings.SLOW_SYNC_TIMEOUT));
+    maxFileLength = computeMaxFileLength(settings);
+    headerSyncTimeout = new HeaderSyncTimeout(settings.get(LogSettings.SLOW_SYNC_TIMEOUT));
+    syncExecutor = environment.createExecutor("log-header", MAX_ABANDONED_SYNC_COUNT + 1);
+    closeExecutor = environment.createExecutor("log-close", CLOSE_THREAD_COUNT);
+    prefixCopier = new PrefixCopier(environment, fileStore);
+  }
+
+  /** A file below the size limit has room for a link and for the longest batch. */
+  static long computeMaxFileLength(Settings settings) {
+    return Chunks.roundUpToChunk(settings.get(LogSettings.FILE_SIZE))
+        + 3 * Chunks.LENGTH
+        + Chunks.getStoredLength(BatchHeader.MAX_UNCOMPRESSED_LENGTH);
+  }
+
+  SyncRecorder getSyncRecorder() {
+    return syncRecorder;
+  }
+
+  OverloadDetector getOverloadDetector() {
+    return overloadDetector;
+  }
+
+  long getMaxFileLength() {
+    return maxFileLength;
+  }
+
+  boolean canAbandonSync() {
+    return abandonedSyncCount.get() < MAX_ABANDONED_SYNC_COUNT;
+  }
+
+  void stopRetries() {
+    isStopped = true;
+  }
+
+  /**
+   * Creates the next file, retrying through any outage. Blocks.
+   *
+   * @throws FileNotFoundException if the directory is gone, or after {@link #stopRetries}
+   */
+  LogFile createFile(Set<String> avoidedNodes) throws FileNotFoundException {
+    Queue<Set<String>> failedPipelines = EvictingQueue.create(MAX_FAILED_PIPELINE_COUNT);
+    for (int failureCount = 0; !isStopped; failureCount++) {
+      String path = LogFileNames.getPath(directory, nextFileNumber);
+      // Each abandoned file stays until the log is trimmed, so further attempts need a trial first.
+      if (failedPipelines.size() == MAX_FAILED_PIPELINE_COUNT
+          && !TrialLogFile.tryWriteFile(environment, fileStore, settings, Set.of())) {
+        sleepBeforeRetry(failureCount);
+        continue;
+      }
+      try {
+        environment.reachProbe("wal.create-file");
+        LogFile file =
+            new LogFile(
+                path,
+                nextFileNumber,
+                syncRecorder.observeFile(
+                    fileStore.createLogFile(path, maxFileLength, avoidedNodes)));
+        nextFileNumber++;
+        if (syncHeader(file)) {
+          confirmDirectory(file);
+          return file;
+        }
+        confirmAbandonedFile(path);
+        failedPipelines.add(file.getOutput().getPipelineNodes());
+        avoidedNodes = findSuspects(failedPipelines);
+        headerSyncTimeout.recordAbandonedFile();
+      } catch (FileNotFoundException e) {
+        throw e;
+      } catch (FileAlreadyExistsException e) {
+        environment.reachProbe("wal.skip-file-of-unknown-create");
+        confirmAbandonedFile(path);
+        nextFileNumber++;
+      } catch (IOException e) {
+        logger.warn("Cannot create logFile={}; retrying: {}", path, e.toString());
+      }
+      sleepBeforeRetry(failureCount);
+    }
+    throw new FileNotFoundException("the writer of logDirectory=" + directory + " has stopped");
+  }
+
+  /**
+   * A NameNode answers a repeated creation from its memory, and a failover can then lose the file.
+   * An empty one replaces it, because a sealer treats a gap in the numbers as lost data.
+   */
+  private void confirmAbandonedFile(String path) throws FileNotFoundException {
+    for (int failureCount = 0; !isStopped; failureCount++) {
+      try {
+        if (fileStore.confirmDurable(path)) {
+          return;
+        }
+        environment.reachProbe("wal.replace-lost-file");
+        fileStore.createLogFile(path, maxFileLength, Set.of()).close();
+      } catch (FileNotFoundException e) {
+        throw e;
+      } catch (IOException e) {
+        logger.warn("Cannot confirm logFile={}; retrying: {}", path, e.toString());
+        sleepBeforeRetry(failureCount);
+      }
+    }
+  }
+
+  /** A file that was created before a rename can get its replicas after the sealer has looked. */
+  private void confirmDirectory(LogFile file) throws FileNotFoundException {
+    for (int failureCount = 0; !isStopped; failureCount++) {
+      try {
+        if (fileStore.confirmExists(directory)) {
+          return;
+        }
+        break;
+      } catch (IOException e) {
+        logger.warn("Cannot confirm logDirectory={}; retrying: {}", directory, e.toString());
+        sleepBeforeRetry(failureCount);
+      }
+    }
+    retireFile(file, /* isIntact= */ true);
+    throw new FileNotFoundException(
+        "the writer of logDirectory=" + directory + " is fenced or closed");
+  }
+
+  private void sleepBeforeRetry(int failureCount) {
+    environment.sleep(
+        Backoff.computeDelay(environment, MIN_RETRY_DELAY, MAX_RETRY_DELAY, failureCount));
+  }
+
+  /** Returns whether an unused file still syncs on three replicas, or else retires it. Blocks. */
+  boolean checkFile(LogFile file) {
+    return syncHeader(file);
+  }
+
+  /** Closes {@code file}, on which nothing is outstanding, in the background. */
+  void retireFile(LogFile file, boolean isIntact) {
+    retireFile(file, CompletableFuture.completedFuture(isIntact));
+  }
+
+  /** HDFS restores the replicas of closed files only, so a file that does not close is copied. */
+  private void retireFile(LogFile file, CompletableFuture<Boolean> isIntact) {
+    CompletableFuture<Boolean> isClosed =
+        isIntact.thenApplyAsync(intact -> closeFile(file, intact), closeExecutor);
+    prefixCopier.scheduleCopy(
+        new PrefixCopy(file.getPath(), file.getAcknowledgedLength()),
+        () -> isStopped || isClosed.getNow(false));
+  }
+
+  /** Closes {@code file} in the background, once its outstanding {@code sync} has ended. */
+  void retireFileAfterSync(LogFile file, CompletableFuture<?> sync) {
+    abandonedSyncCount.incrementAndGet();
+    retireFile(
+        file,
+        sync.handle(
+            (unused, failure) -> {
+              abandonedSyncCount.decrementAndGet();
+              return failure == null;
+            }));
+  }
+
+  /** Writes the header if it is missing, and syncs. A file that fails or is slow is retired. */
+  private boolean syncHeader(LogFile file) {
+    long submitNanos = environment.getMonotonicNanos();
+    CompletableFuture<@Nullable Void> sync =
+        Environment.submitTask(
+            syncExecutor,
+            () -> {
+              if (file.getWrittenPrefix().length() == 0) {
+                file.writeFileHeader(settings);
+              }
+              long startNanos = environment.getMonotonicNanos();
+              file.syncBatches();
+              overloadDetector.recordSync(
+                  file.getNumber(),
+                  environment.getMonotonicNanos() - startNanos,
+                  /* byteCount= */ 0);
+              return null;
+            });
+    try {
+      awaitHeaderSync(
+          file,
+          sync,
+          Comparators.max(headerSyncTimeout.getTimeout(), overloadDetector.getMinTimeout()));
+      if (sync.isDone() || !canAbandonSync()) {
+        environment.await(sync);
+        headerSyncTimeout.recordSuccess(
+            Duration.ofNanos(environment.getMonotonicNanos() - submitNanos));
+        return true;
+      }
+      logger.warn(
+          "Abandoning logFile={}: its header sync on nodes={} is overdue",
+          file.getPath(),
+          file.getOutput().getPipelineNodes());
+    } catch (IOException e) {
+      logger.warn("Abandoning logFile={}: {}", file.getPath(), e.toString());
+    }
+    environment.reachProbe("wal.abandon-unused-file");
+    retireFileAfterSync(file, sync);
+    return false;
+  }
+
+  /** With a doubled timeout it ignores unresponsive nodes, which may be the only ones. */
+  private void awaitHeaderSync(LogFile file, CompletableFuture<?> sync, Duration timeout)
+      throws IOException {
+    CompletableFuture<?> end = CompletableFuture.anyOf(sync, environment.createDelay(timeout));
+    do {
+      environment.await(
+          CompletableFuture.anyOf(end, environment.createDelay(SyncTimeout.NODE_CHECK_INTERVAL)));
+    } while (!end.isDone()
+        && !(timeout.equals(headerSyncTimeout.getBaseTimeout())
+            && file.getOutput().hasUnresponsiveNode()));
+  }
+
+  /**
+   * Returns the fewest nodes whose faults explain all failures, or else the last pipeline. If only
+   * that were avoided, the rack preference could select its faulty node in every attempt.
+   */
+  private static Set<String> findSuspects(Queue<Set<String>> failedPipelines) {
+    Set<String> nodes = ImmutableSet.copyOf(Iterables.concat(failedPipelines));
+    int maxCount =
+        failedPipelines.size() == 1 ? 0 : Math.min(nodes.size(), FileStore.REPLICA_COUNT - 1);
+    for (int count = 1; count <= maxCount; count++) {
+      for (Set<String> suspects : Sets.combinations(nodes, count)) {
+        if (failedPipelines.stream()
+            .noneMatch(pipeline -> Collections.disjoint(pipeline, suspects))) {
+          return suspects;
+        }
+      }
+    }
+    return requireNonNull(Iterables.getLast(failedPipelines));
+  }
+
+  private static boolean closeFile(LogFile file, boolean isIntact) {
+    if (isIntact) {
+      try {
+        file.getOutput().close();
+        return true;
+      } catch (IOException e) {
+        logger.warn("Cannot close logFile={}: {}", file.getPath(), e.toString());
+      }
+    }
+    file.getOutput().abort();
+    return false;
+  }
+}

@@ -1,0 +1,55 @@
+package io.froe.log.write;
+
+import com.google.common.collect.Maps;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.StorePaths;
+import io.froe.runtime.filestore.WritableFile;
+import java.io.IOException;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tests whether the file store accepts a new log file. The sync of an open one does not show that,
+ * because its space is reserved.
+ */
+public final class TrialLogFile {
+  private static final Logger logger = LoggerFactory.getLogger(TrialLogFile.class);
+
+  private TrialLogFile() {}
+
+  /**
+   * Returns whether a temporary file with the block size of a log file could be synced. Blocks.
+   *
+   * @param avoidedHosts hosts whose storage nodes are left out where enough others exist
+   */
+  public static boolean tryWriteFile(
+      Environment environment, FileStore fileStore, Settings settings, Set<String> avoidedHosts) {
+    String path =
+        StorePaths.PROBE_ROOT + "/trial-" + Long.toHexString(environment.nextRandomLong());
+    try {
+      fileStore.createDirectories(StorePaths.PROBE_ROOT);
+      Set<String> avoidedNodes =
+          Maps.filterValues(fileStore.listStorageNodes(), avoidedHosts::contains).keySet();
+      WritableFile file =
+          fileStore.createLogFile(
+              path, LogFileSupplier.computeMaxFileLength(settings), avoidedNodes);
+      try {
+        file.write(new byte[1], 0, 1);
+        file.sync();
+        file.close();
+        return true;
+      } catch (IOException e) {
+        file.abort();
+        throw e;
+      } finally {
+        fileStore.delete(path);
+      }
+    } catch (IOException e) {
+      logger.warn("The file store accepts no new log file: {}", e.toString());
+      return false;
+    }
+  }
+}

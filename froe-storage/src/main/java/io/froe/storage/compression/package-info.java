@@ -1,5 +1,0 @@
-/** The compression that logs and SSTables share. Depends on no other package of Froe. */
-@NullMarked
-package io.froe.storage.compression;
-
-import org.jspecify.annotations.NullMarked;

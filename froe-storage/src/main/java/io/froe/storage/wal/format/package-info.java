@@ -1,2 +1,0 @@
-/** The chunks and batches of one log file. Depends on {@code wal}. */
-package io.froe.storage.wal.format;

@@ -1,2 +1,0 @@
-/** Reads the records of log files. Depends on {@code wal}, {@code format} and {@code copy}. */
-package io.froe.storage.wal.read;

@@ -1,5 +1,0 @@
-/**
- * Group commit, file switches and the read lease. Depends on {@code wal}, {@code format} and {@code
- * copy}.
- */
-package io.froe.storage.wal.write;
