@@ -35,6 +35,7 @@ import io.froe.protocol.ServerState;
 import io.froe.protocol.ServerStatus;
 import io.froe.protocol.TableUsage;
 import io.froe.protocol.TableUsageList;
+import io.froe.runtime.ErrorSummaries;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -251,7 +252,13 @@ public final class StatusQueries {
 
   private CapturedRange captureRange(RangeDescriptor range) {
     RangeLoad load = loads.getLoad(range.getId());
-    return new CapturedRange(range, load.getReport(), load.getOperationsPerSecond());
+    CatalogServer owner = catalog.findServer(range.getOwner());
+    RangeReport report = load.getReport();
+    if (owner != null && !owner.isLive()) {
+      String reason = "its owner, " + owner.getAddress().getName() + ", is being fenced";
+      report = report.toBuilder().setBlockingError(reason).build();
+    }
+    return new CapturedRange(range, report, load.getOperationsPerSecond());
   }
 
   private Map<Long, String> getNamesByLiveOwner() {
@@ -307,15 +314,17 @@ public final class StatusQueries {
     if (state == RangeState.RANGE_STATE_UNSPECIFIED) {
       state = ownerName == null ? RangeState.UNASSIGNED : RangeState.OPENING;
     }
-    RangeReport report = range.report;
-    if (ownerName == null && range.descriptor.getOwner() != 0) {
-      String reason = "its owner, incarnation=" + range.descriptor.getOwner() + ", is being fenced";
-      report = report.toBuilder().setBlockingError(reason).build();
-    }
     String isolatedWork = WorkFailures.describeIsolation(range.descriptor);
-    if (WorkFailures.isRangeIsolated(range.descriptor)) {
-      report = report.toBuilder().setBlockingError(isolatedWork).build();
-    }
+    String blockingError =
+        WorkFailures.isRangeIsolated(range.descriptor)
+            ? isolatedWork
+            : range.report.getBlockingError();
+    RangeReport report =
+        blockingError.isEmpty()
+            ? range.report
+            : range.report.toBuilder()
+                .setBlockingError(ErrorSummaries.summarizeMessage(blockingError))
+                .build();
     return RangeStatus.newBuilder()
         .setIsolatedWork(isolatedWork)
         .setRoute(RoutingHistory.createRoute(range.descriptor, ownerName != null))

@@ -207,8 +207,9 @@ final class LinkAnalysis {
           server,
           Finding.formatFinding(
               broken.getLinks(server).size() > 1 ? Cause.PARTITIONED : Cause.BROKEN_LINK,
-              "it has no connection with peers=%s",
-              broken.getLinks(server).keySet().stream().map(NodeId::name).toList()));
+              "it has no connection with %s",
+              String.join(
+                  ", ", broken.getLinks(server).keySet().stream().map(NodeId::name).toList())));
       broken.removeServer(server);
     }
     return findings;

@@ -106,7 +106,7 @@ final class PipelineAnalysis {
                     new LinkedHashSet<>(ownSamples),
                     Finding.formatFinding(
                         Cause.SLOW_SYNCS,
-                        "syncs take at least %.0f ms in its pipelineCount=%d, against %.1f ms without it",
+                        "syncs take at least %.0f ms in %d of its pipelines, against %.1f ms without it",
                         ownSamples.get(0).millis,
                         ownSamples.size(),
                         peerMillis)));

@@ -147,8 +147,8 @@ final class SilenceRules {
       return Optional.of(
           Finding.formatFinding(
               Cause.HOST_SILENT,
-              "its host has not answered witnesses=%s for %d ms",
-              witnesses,
+              "its host has not answered %s for %d ms",
+              String.join(", ", witnesses),
               NANOSECONDS.toMillis(hostTimeoutNanos)));
     }
     long processTimeoutNanos = Math.max(server.sessionTimeoutNanos * 2 / 3, 3 * heartbeatNanos);
@@ -160,8 +160,8 @@ final class SilenceRules {
       return Optional.of(
           Finding.formatFinding(
               Cause.PROCESS_HUNG,
-              "its process has not answered witnesses=%s for %d ms",
-              witnesses,
+              "its process has not answered %s for %d ms",
+              String.join(", ", witnesses),
               NANOSECONDS.toMillis(processTimeoutNanos)));
     }
     return Optional.empty();

@@ -50,8 +50,7 @@ final class StallRules {
             server,
             Finding.formatFinding(
                 Cause.LOG_STALLED,
-                "it cannot sync its log or use its disk: logStallMillis=%d, nameNodeSilenceMillis=%d,"
-                    + " scratchStallMillis=%d",
+                "it has waited %d ms for its log, %d ms for a NameNode and %d ms for its disk",
                 server.heartbeat.getLogStallMillis(),
                 server.nameNodeSilenceMillis,
                 server.heartbeat.getScratchStallMillis()));

@@ -20,6 +20,7 @@ import io.froe.protocol.RecoveryEvent.Phase;
 import io.froe.protocol.RecoveryStatus;
 import io.froe.protocol.ServerDead;
 import io.froe.runtime.Environment;
+import io.froe.runtime.ErrorSummaries;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -320,7 +321,7 @@ public final class RecoveryTimelines implements CatalogListener {
                 ? 0
                 : recovery.convertToLogBytes(progress.totalBytes() - progress.finishedBytes()))
         .setAttemptCount(progress.attemptCount())
-        .setBlockingError(blockingError)
+        .setBlockingError(ErrorSummaries.summarizeMessage(blockingError))
         .build();
   }
 

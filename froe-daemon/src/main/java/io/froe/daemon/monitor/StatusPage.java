@@ -15,6 +15,7 @@ import io.froe.protocol.RangeQuery;
 import io.froe.protocol.RecoveryQuery;
 import io.froe.protocol.ServerQuery;
 import io.froe.protocol.TableQuery;
+import io.froe.runtime.ErrorSummaries;
 import io.froe.runtime.Failures;
 import io.froe.transport.Transport;
 import io.froe.transport.UnaryCalls;
@@ -57,7 +58,15 @@ final class StatusPage {
     addFile(endpoints, "/status.css", "status.css", "text/css");
     for (String script :
         List.of(
-            "api", "elements", "keys", "ranges", "recoveries", "servers", "status", "timeline")) {
+            "api",
+            "elements",
+            "keys",
+            "lookup",
+            "ranges",
+            "recoveries",
+            "servers",
+            "status",
+            "timeline")) {
       addFile(endpoints, "/" + script + ".js", script + ".js", "text/javascript");
     }
     addCall(endpoints, "GetVerdict", verdictPermits, json -> tracker.refreshVerdict());
@@ -105,6 +114,15 @@ final class StatusPage {
         });
   }
 
+  /** Only a status of the local transport has a cause. */
+  private static String describeStatus(Status status) {
+    return status.getCode() == Status.Code.DEADLINE_EXCEEDED
+            || status.getCause() != null
+            || status.getDescription() == null
+        ? "the coordinator does not answer"
+        : ErrorSummaries.summarizeMessage(status.getDescription());
+  }
+
   private static void addCall(HttpEndpoints endpoints, String name, Semaphore permits, Call call) {
     endpoints.addRoute(
         "/api/" + name,
@@ -126,11 +144,7 @@ final class StatusPage {
           } catch (InvalidProtocolBufferException e) {
             return Response.createText(HTTP_BAD_REQUEST, "invalid query: " + e.getMessage());
           } catch (StatusRuntimeException e) {
-            return Response.createText(
-                HTTP_UNAVAILABLE,
-                e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED
-                    ? "the coordinator does not answer"
-                    : String.valueOf(e.getMessage()));
+            return Response.createText(HTTP_UNAVAILABLE, describeStatus(e.getStatus()));
           } finally {
             permits.release();
           }

@@ -6,6 +6,7 @@ import io.froe.hdfs.client.HdfsDefaults;
 import io.froe.hdfs.client.HdfsFileStore;
 import io.froe.hdfs.config.HdfsDaemonSettings;
 import io.froe.hdfs.journalnode.JournalNodeClient;
+import io.froe.log.LogSettings;
 import io.froe.protocol.ClusterProblem.Cause;
 import io.froe.protocol.ClusterVerdict;
 import io.froe.protocol.NodeReport;
@@ -30,6 +31,7 @@ public final class CoordinatorVerdictSource implements VerdictSource {
 
   private final Environment environment;
   private final String name;
+  private final Duration directoryCheckValidity;
   private final String endpoint;
   private final Coordinator coordinator;
   private final HdfsWatcher hdfs;
@@ -50,6 +52,7 @@ public final class CoordinatorVerdictSource implements VerdictSource {
     this.environment = environment;
     this.coordinator = coordinator;
     name = RuntimeSettings.getNodeName(settings);
+    directoryCheckValidity = settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY);
     endpoint = RuntimeSettings.getEndpoint(settings);
     hdfs = new HdfsWatcher(environment, fileStore);
     nameNodes =
@@ -140,12 +143,12 @@ public final class CoordinatorVerdictSource implements VerdictSource {
   private String describeTakeover() {
     return coordinator
         .getTakeoverFailure()
-        .map(failure -> "the takeover by " + name + " fails with " + failure)
+        .map(failure -> "the takeover by " + name + " fails: " + failure)
         .orElse(name + " is taking over");
   }
 
   private void addProbes(VerdictBuilder builder) {
-    hdfs.addEvidence(builder);
+    hdfs.addEvidence(builder, directoryCheckValidity);
     builder.addNodes(
         Cause.NAMENODE_DOWN, "NameNodes do not answer", MemberProbe.listDownMembers(nameNodes));
     builder.addNodes(

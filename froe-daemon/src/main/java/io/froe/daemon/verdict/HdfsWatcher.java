@@ -47,8 +47,8 @@ final class HdfsWatcher {
         });
   }
 
-  void addEvidence(VerdictBuilder builder) {
-    builder.addNameNodeSilence(getSilence());
+  void addEvidence(VerdictBuilder builder, Duration directoryCheckValidity) {
+    builder.addNameNodeSilence(getSilence(), directoryCheckValidity);
     getCurrentStatus().ifPresent(builder::addHdfsStatus);
   }
 

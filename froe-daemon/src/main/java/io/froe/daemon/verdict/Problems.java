@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import io.froe.protocol.ClusterProblem;
 import io.froe.protocol.ClusterProblem.Cause;
 import io.froe.protocol.ClusterVerdict.Level;
+import io.froe.runtime.ErrorSummaries;
 
 /** The level and the next step of each cause. */
 public final class Problems {
@@ -11,14 +12,13 @@ public final class Problems {
 
   private Problems() {}
 
-  /** Keeps the first line of {@code description}, since errors of HDFS include a stack trace. */
   public static ClusterProblem createProblem(Cause cause, String description) {
     return ClusterProblem.newBuilder()
         .setCause(cause)
         .setLevel(getLevel(cause))
         .setDescription(
             Ascii.truncate(
-                description.lines().findFirst().orElse(""), MAX_DESCRIPTION_LENGTH, "..."))
+                ErrorSummaries.summarizeMessage(description), MAX_DESCRIPTION_LENGTH, "..."))
         .setNextStep(getNextStep(cause))
         .build();
   }

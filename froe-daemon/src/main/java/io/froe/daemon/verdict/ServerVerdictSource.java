@@ -1,5 +1,6 @@
 package io.froe.daemon.verdict;
 
+import io.froe.log.LogSettings;
 import io.froe.protocol.ClusterVerdict;
 import io.froe.protocol.NodeReport;
 import io.froe.protocol.ServerCondition;
@@ -14,10 +15,12 @@ import java.util.concurrent.CompletableFuture;
 /** The evidence of a table server, which decides only while no coordinator answers. */
 public final class ServerVerdictSource implements VerdictSource {
   private final String name;
+  private final Duration directoryCheckValidity;
   private final TableServer server;
 
   public ServerVerdictSource(Settings settings, TableServer server) {
     name = RuntimeSettings.getNodeName(settings);
+    directoryCheckValidity = settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY);
     this.server = server;
   }
 
@@ -35,7 +38,8 @@ public final class ServerVerdictSource implements VerdictSource {
     ServerCondition condition = server.getCondition();
     VerdictBuilder builder = new VerdictBuilder(name);
     coordinatorFailure.ifPresent(builder::addMissingCoordinator);
-    builder.addNameNodeSilence(Duration.ofMillis(condition.getNameNodeSilenceMillis()));
+    builder.addNameNodeSilence(
+        Duration.ofMillis(condition.getNameNodeSilenceMillis()), directoryCheckValidity);
     builder.addServers(Map.of(name, condition), /* isComplete= */ false);
     return CompletableFuture.completedFuture(builder.buildVerdict());
   }

@@ -6,7 +6,6 @@ import com.google.errorprone.annotations.FormatMethod;
 import io.froe.coordinator.admin.TermCondition;
 import io.froe.coordinator.session.ClusterTime;
 import io.froe.hdfs.client.HdfsStatus;
-import io.froe.log.LogSettings;
 import io.froe.protocol.ClusterProblem;
 import io.froe.protocol.ClusterProblem.Cause;
 import io.froe.protocol.ClusterVerdict;
@@ -45,13 +44,13 @@ final class VerdictBuilder {
     return server.getLogStallMillis() >= STOP_DELAY.toMillis();
   }
 
-  void addNameNodeSilence(Duration silence) {
+  void addNameNodeSilence(Duration silence, Duration directoryCheckValidity) {
     if (isPersistent(silence)) {
       addProblem(
           Cause.NO_NAMENODE,
-          "No active NameNode has answered for %d s. Reads and writes stop after %s.",
+          "No active NameNode has answered for %d s. Reads and writes stop after %d s without one.",
           silence.toSeconds(),
-          LogSettings.DIRECTORY_CHECK_VALIDITY.key());
+          directoryCheckValidity.toSeconds());
     }
   }
 
@@ -211,11 +210,7 @@ final class VerdictBuilder {
             .filter(recovery -> !recovery.getBlockingError().isEmpty())
             .map(
                 recovery ->
-                    "%s incarnation=%s (%s)"
-                        .formatted(
-                            recovery.getServer().getName(),
-                            recovery.getServer().getIncarnation(),
-                            recovery.getBlockingError()))
+                    recovery.getServer().getName() + " (" + recovery.getBlockingError() + ")")
             .toList());
     if (status.getIsolatedRangeCount() > 0) {
       addProblem(

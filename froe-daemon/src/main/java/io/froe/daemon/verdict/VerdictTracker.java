@@ -11,7 +11,6 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.lock.LockService;
 import io.froe.transport.Transport;
 import io.froe.transport.UnaryCalls;
-import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.Optional;
@@ -114,10 +113,7 @@ public final class VerdictTracker extends VerdictServiceGrpc.VerdictServiceImplB
         .exceptionallyCompose(
             failure ->
                 deriveVerdict(
-                    ownSource,
-                    Optional.of(
-                        "the elected one at %s does not answer (%s)"
-                            .formatted(endpoint, Status.fromThrowable(failure).getCode()))));
+                    ownSource, Optional.of("the elected one at " + endpoint + " does not answer")));
   }
 
   /** Keeps a coordinator whose event thread is stuck from repeating its last verdict. */
@@ -131,7 +127,7 @@ public final class VerdictTracker extends VerdictServiceGrpc.VerdictServiceImplB
               String name = ownSource.createReport().getName();
               VerdictBuilder builder = new VerdictBuilder(name);
               builder.addMissingCoordinator(
-                  "the status query of " + name + " fails with " + Failures.unwrapFailure(failure));
+                  "the status query of " + name + " fails: " + Failures.unwrapFailure(failure));
               return builder.buildVerdict();
             });
   }

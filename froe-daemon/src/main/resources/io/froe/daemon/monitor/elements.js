@@ -2,7 +2,12 @@
 
 const countFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 // The address holds the selection, so that it can be shared.
-export const selection = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+export const selection = {};
+
+export function loadSelection() {
+  Object.keys(selection).forEach((kind) => delete selection[kind]);
+  Object.assign(selection, Object.fromEntries(new URLSearchParams(location.hash.slice(1))));
+}
 
 export function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
@@ -38,9 +43,34 @@ export function createSelector(kind, value, targetId, properties, ...children) {
   return createElement("button", { id: `${kind}:${value}`, onclick, ariaPressed: selection[kind] === value, ...properties }, ...children);
 }
 
+// A value of undefined removes its kind from the selection.
 export function changeSelection(values, targetId) {
-  history.replaceState(null, "", `#${new URLSearchParams(Object.assign(selection, values))}`);
+  const entries = Object.entries({ ...selection, ...values }).filter(([, value]) => value !== undefined);
+  history.replaceState(null, "", `#${new URLSearchParams(entries)}`);
+  loadSelection();
   dispatchEvent(new CustomEvent("selection", { detail: targetId }));
+}
+
+// Returns the function that refreshes the element with the given id, which only ever shows the
+// answer to the current getQuery(), or its error. The query undefined has an empty answer.
+export function createQueryRenderer(id, getQuery, fetchNodes) {
+  let currentQueryJson;
+  let startedCount = 0;
+  let renderedNumber = 0;
+  return async () => {
+    const query = getQuery();
+    const callNumber = ++startedCount;
+    if (JSON.stringify(query) !== currentQueryJson) {
+      currentQueryJson = JSON.stringify(query);
+      renderedNumber = callNumber;
+      renderInto(id);
+    }
+    if (query === undefined) return;
+    const nodes = await fetchNodes(query).catch((error) => [createElement("p", { className: "error" }, error.message)]);
+    if (callNumber < renderedNumber) return;
+    renderedNumber = callNumber;
+    renderInto(id, ...nodes);
+  };
 }
 
 // On a narrow screen each row becomes a block, whose cells show their headings.
@@ -66,6 +96,10 @@ export function formatCount(value) {
 export function formatSize(value) {
   const exponent = Math.min(4, Math.floor(Math.log2(Math.max(1, Number(value))) / 10));
   return `${(value / 1024 ** exponent).toFixed(exponent > 0 ? 1 : 0)}\u00a0${["B", "KB", "MB", "GB", "TB"][exponent]}`;
+}
+
+export function formatTime(micros) {
+  return new Date(micros / 1000).toLocaleString("sv-SE");
 }
 
 export function formatSeconds(micros) {

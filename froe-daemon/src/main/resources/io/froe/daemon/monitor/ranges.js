@@ -1,16 +1,15 @@
 // Draws the tables, and the lists of ranges. No call fetches all ranges.
 
 import { callApi } from "./api.js";
-import { createElement, createSelector, createTable, formatCount, formatSize, renderInto, selection } from "./elements.js";
-import { createKeyInterval, parseKey } from "./keys.js";
+import { createElement, createQueryRenderer, createSelector, createTable, formatCount, formatSize, renderInto, selection } from "./elements.js";
+import { createKeyInterval } from "./keys.js";
 
 const MAX_RANGE_ROWS = 500;
 const MAX_UNAVAILABLE_ROWS = 50;
 const MAX_TABLE_ROWS = 50;
 let namesByTableId = new Map();
 
-export async function renderTables() {
-  const { tables } = await callApi("ListTableUsage");
+export function renderTables(tables) {
   const getLastPart = (table) => table.name.split("/").at(-1);
   const tablesByLastPart = Map.groupBy(tables, getLastPart);
   namesByTableId = new Map(tables.map((table) => [table.tableId, tablesByLastPart.get(getLastPart(table)).length > 1 ? table.name : getLastPart(table)]));
@@ -29,29 +28,29 @@ export async function renderTables() {
     createElement("h2", {}, "Tables ", createElement("small", {}, `${rows.length} of ${tables.length}, largest first. Sizes count the open ranges.`)),
     createTable(["Table", "Files", "Unflushed", "Ranges open", "Operations/s", "Hottest ranges"], rows),
   );
-  const createOption = (table) => createElement("option", { value: table.name, defaultSelected: table.name === selection.table }, namesByTableId.get(table.tableId));
-  renderInto("table", ...tables.toSorted((first, second) => first.name.localeCompare(second.name)).map(createOption));
+}
+
+export function getTableLabel(tableId) {
+  return namesByTableId.get(tableId) ?? `id ${tableId}`;
 }
 
 export async function renderUnavailableRanges(status) {
   const { ranges } = await callApi("ListRanges", { isUnavailable: true, limit: MAX_UNAVAILABLE_ROWS });
-  const note = ranges.length < MAX_UNAVAILABLE_ROWS ? "" : `the first ${ranges.length} of ${formatCount(status.rangeCount - status.servingRangeCount)}`;
-  renderInto("unavailable", ...(ranges.length ? [createElement("h2", {}, "Unavailable ranges ", createElement("small", {}, note)), createOwnerTable("unavailable", ranges)] : []));
-}
-
-export async function renderKeyOwner() {
-  if (!selection.table || selection.key === undefined) return;
-  try {
-    const { ranges } = await callApi("ListRanges", { table: selection.table, rowKey: parseKey(selection.key) });
-    renderInto("owner", createOwnerTable("owner", ranges));
-  } catch (error) {
-    renderInto("owner", createElement("p", { className: "error" }, error.message));
+  if (ranges.length === 0) {
+    renderInto("unavailable");
+    return;
   }
+  const note = ranges.length < MAX_UNAVAILABLE_ROWS ? `${ranges.length}` : `the first ${ranges.length} of ${formatCount(Math.max(ranges.length, status.rangeCount - status.servingRangeCount))}`;
+  renderInto(
+    "unavailable",
+    createElement("h2", {}, "Unavailable ranges ", createElement("small", {}, note)),
+    createElement("div", { className: "scrollable" }, createOwnerTable("unavailable", ranges)),
+  );
 }
 
-export async function renderServerRanges() {
-  const server = selection.server;
-  if (!server) return;
+export const renderServerRanges = createQueryRenderer("ranges", () => selection.server || undefined, fetchServerRanges);
+
+async function fetchServerRanges(server) {
   const { ranges } = await callApi("ListRanges", { server });
   ranges.sort((first, second) => second.operationsPerSecond - first.operationsPerSecond);
   const unflushedBytes = ranges.reduce((sum, range) => sum + Number(range.report?.unflushedBytes ?? 0), 0);
@@ -61,21 +60,20 @@ export async function renderServerRanges() {
     formatSize(range.report?.unflushedBytes ?? 0),
     `${formatSize(range.report?.fileBytes ?? 0)} in ${range.fileCount}`,
   ]);
-  renderInto(
-    "ranges",
+  return [
     createElement("h2", {}, `Ranges of ${server} `, createElement("small", {}, `${rows.length} of ${ranges.length}, busiest first, with ${formatSize(unflushedBytes)} unflushed`)),
     createTable(["Table", "Keys", "State", "Operations/s", "Unflushed", "Files"], rows),
-  );
+  ];
 }
 
-function createOwnerTable(idPrefix, ranges) {
+export function createOwnerTable(idPrefix, ranges) {
   const createOwner = (range) => createSelector("server", range.server, "ranges", { id: `${idPrefix}:${range.route.rangeId}:${range.server}` }, range.server);
   return createTable(["Table", "Keys", "State", "Owner"], ranges.map((range) => [...describeRange(range), range.server ? createOwner(range) : "none"]));
 }
 
 function describeRange(range) {
   return [
-    namesByTableId.get(range.route.tableId) ?? `id ${range.route.tableId}`,
+    getTableLabel(range.route.tableId),
     createKeyInterval(range.route),
     createElement("span", { className: range.state }, range.report?.blockingError || range.state.toLowerCase()),
   ];

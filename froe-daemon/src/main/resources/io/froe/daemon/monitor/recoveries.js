@@ -1,26 +1,42 @@
 // Draws the list of recoveries, and the timeline of the selected one.
 
 import { callApi } from "./api.js";
-import { createElement, createSelector, createTable, formatSeconds, formatSize, renderInto, selection } from "./elements.js";
+import { changeSelection, createElement, createQueryRenderer, createSelector, createTable, formatSeconds, formatSize, formatTime, renderInto, selection } from "./elements.js";
 import { createTimeline, findEventMicros, getPhaseName, getStartMicros, isHealed } from "./timeline.js";
 
 const MAX_RECOVERY_ROWS = 25;
 const NOT_RECORDED = "not recorded";
+// Those of the last poll, unhealed and latest first.
+let listedRecoveries;
+
+export const renderTimeline = createQueryRenderer("timeline", getSelectedIncarnation, fetchTimeline);
 
 export async function renderRecoveries() {
   const { recoveries } = await callApi("ListRecoveries");
-  if (recoveries.length === 0) {
-    renderInto("recoveries", createElement("span", { className: "muted" }, "No server has failed."));
-    renderInto("timeline");
-    return;
-  }
   recoveries.sort((first, second) => isHealed(first) - isHealed(second) || getStartMicros(second) - getStartMicros(first));
+  const knownIncarnations = new Set((listedRecoveries ?? recoveries).map((recovery) => recovery.server.incarnation));
+  listedRecoveries = recoveries;
+  if (selection.recovery && recoveries.some((recovery) => !knownIncarnations.has(recovery.server.incarnation))) changeSelection({ recovery: undefined });
   const headings = ["Server", "Start", "Reason", "Last phase", "Log", "Left to split", "Tasks done", "Ranges serving", "Healed in"];
-  renderInto("recoveries", createTable(headings, recoveries.slice(0, MAX_RECOVERY_ROWS).map(createRow)));
-  const incarnation = selection.recovery ?? recoveries[0].server.incarnation;
-  const detailed = await callApi("ListRecoveries", { attemptsOf: incarnation });
-  const selected = detailed.recoveries.find((recovery) => recovery.server.incarnation === incarnation);
-  renderInto("timeline", ...(selected ? createTimeline(selected) : []));
+  renderInto(
+    "recoveries",
+    recoveries.length ? createTable(headings, recoveries.slice(0, MAX_RECOVERY_ROWS).map(createRow)) : createElement("span", { className: "muted" }, "No server has failed."),
+  );
+}
+
+function getSelectedIncarnation() {
+  return selection.recovery ?? listedRecoveries?.[0]?.server.incarnation;
+}
+
+async function fetchTimeline(incarnation) {
+  const { recoveries } = await callApi("ListRecoveries", { attemptsOf: incarnation });
+  const selected = recoveries.find((recovery) => recovery.server.incarnation === incarnation);
+  if (!selected) throw new Error("The selected recovery is no longer recorded.");
+  const isSuperseded = recoveries.some((other) => other.server.name === selected.server.name && getStartMicros(other) > getStartMicros(selected));
+  const title = `Recovery of ${selected.server.name} at ${formatTime(getStartMicros(selected))}${isSuperseded ? " (not its latest)" : ""}`;
+  const legend = createElement("small", {}, " Phases, then split attempts by worker: finished in green, running in amber, abandoned in red.");
+  const errors = selected.blockingError ? [createElement("p", { className: "error" }, selected.blockingError)] : [];
+  return [createElement("h2", {}, title, legend), ...errors, ...createTimeline(selected)];
 }
 
 function createRow(recovery) {
@@ -31,10 +47,10 @@ function createRow(recovery) {
     `${recovery.finishedTaskCount} of ${recovery.taskCount}`,
   ];
   return [
-    createSelector("recovery", recovery.server.incarnation, "timeline", {}, recovery.server.name),
-    new Date(getStartMicros(recovery) / 1000).toLocaleString("sv-SE"),
+    createSelector("recovery", recovery.server.incarnation, "timeline", { ariaPressed: recovery.server.incarnation === getSelectedIncarnation() }, recovery.server.name),
+    formatTime(getStartMicros(recovery)),
     recovery.reason,
-    recovery.blockingError ? createElement("span", { className: "error" }, recovery.blockingError) : getPhaseName(recovery.events.at(-1)?.phase),
+    recovery.blockingError ? createElement("span", { className: "error", title: recovery.blockingError }, "Blocked") : getPhaseName(recovery.events.at(-1)?.phase),
     ...figures.map((figure) => (recovery.isIncomplete ? NOT_RECORDED : isSealed ? figure : "not sealed")),
     `${recovery.servingRangeCount} of ${recovery.rangeCount}`,
     formatHealTime(recovery),

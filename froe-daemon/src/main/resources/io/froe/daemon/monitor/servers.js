@@ -32,7 +32,7 @@ export function renderRacks(incarnations) {
   // A large cluster gets small tiles, so that a rack of 20 servers fits on one line.
   const isCompact = servers.length > MAX_LARGE_TILES;
   const createTile = (server) => {
-    const { name, endpoint, incarnation } = server.address;
+    const { name, endpoint } = server.address;
     const state = getDisplayedState(server);
     const heading = state === "LIVE" ? name : `${name} ${state.toLowerCase()}`;
     const details = [`${server.rangeCount} ranges, ${formatCount(server.operationsPerSecond)} op/s`, `${formatSize(getBacklog(server))} unflushed`];
@@ -41,7 +41,7 @@ export function renderRacks(incarnations) {
       "server",
       name,
       "ranges",
-      { className: `server ${state}${isCompact ? " compact" : ""}`, title: `${heading} at ${endpoint}, incarnation ${incarnation}` },
+      { className: `server ${state}${isCompact ? " compact" : ""}`, title: `${heading} at ${endpoint}` },
       createElement("b", {}, label),
       ...lines.map((line) => createElement("small", {}, line)),
       createElement("progress", { max: maxBacklog, value: getBacklog(server) }),

@@ -1,9 +1,10 @@
 // Polls the verdict and the details separately, because in an outage only the verdict arrives.
 
 import { callApi } from "./api.js";
-import { changeSelection, createElement, createPageLink, renderInto, selection } from "./elements.js";
-import { renderKeyOwner, renderServerRanges, renderTables, renderUnavailableRanges } from "./ranges.js";
-import { renderRecoveries } from "./recoveries.js";
+import { createElement, createPageLink, loadSelection, renderInto } from "./elements.js";
+import { copySelectionToForm, renderKeyOwner, setLookupTables } from "./lookup.js";
+import { renderServerRanges, renderTables, renderUnavailableRanges } from "./ranges.js";
+import { renderRecoveries, renderTimeline } from "./recoveries.js";
 import { renderRacks, renderSummary } from "./servers.js";
 
 const POLL_MILLIS = 1000;
@@ -36,23 +37,29 @@ function refreshVerdict() {
   return refreshState(verdict, () => callApi("GetVerdict"));
 }
 
-function refreshDetails() {
-  return refreshState(details, async () => {
+async function refreshDetails() {
+  if (document.hidden) return;
+  await refreshState(details, async () => {
     const status = verdict.value?.coordinator;
     if (verdict.error || !status) throw new Error(verdict.error ?? "no coordinator is active");
     const { servers } = await callApi("ListServers");
     renderSummary(status, servers);
     renderRacks(servers);
     if (Date.now() - tablesMillis >= TABLE_POLL_MILLIS) {
-      await renderTables();
+      const { tables } = await callApi("ListTableUsage");
+      renderTables(tables);
+      setLookupTables(tables);
       tablesMillis = Date.now();
     }
     await renderUnavailableRanges(status);
     await renderRecoveries();
-    await renderKeyOwner();
-    await renderServerRanges();
+    await renderSelection();
     return servers;
   });
+}
+
+function renderSelection() {
+  return Promise.all([renderKeyOwner(), renderServerRanges(), renderTimeline()]);
 }
 
 function isStale(state) {
@@ -98,24 +105,34 @@ function describeSilentNode() {
   ];
 }
 
-async function repeatWhileVisible(task) {
-  if (!document.hidden) await task();
-  setTimeout(() => repeatWhileVisible(task), POLL_MILLIS);
+async function repeatTask(task) {
+  await task();
+  setTimeout(() => repeatTask(task), POLL_MILLIS);
 }
 
 addEventListener("selection", async (event) => {
-  await refreshDetails();
-  document.getElementById(event.detail).scrollIntoView({ block: "nearest" });
+  refreshDetails();
+  await renderSelection();
+  if (event.detail) document.getElementById(event.detail).scrollIntoView({ block: "nearest" });
+});
+addEventListener("hashchange", () => {
+  loadSelection();
+  copySelectionToForm();
+  dispatchEvent(new CustomEvent("selection"));
+});
+document.addEventListener("visibilitychange", renderStates);
+// A frozen tab runs no timer, so its title could not follow the verdict.
+document.addEventListener("freeze", () => {
+  verdict.error = "The browser has suspended this page";
+  renderStates();
 });
 document.getElementById("login").onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", document.getElementById("token").value.trim());
 };
-document.getElementById("key").value = selection.key ?? "";
-document.getElementById("lookup").onsubmit = (event) => {
-  event.preventDefault();
-  changeSelection({ table: document.getElementById("table").value, key: document.getElementById("key").value }, "owner");
-};
-await repeatWhileVisible(refreshVerdict);
-repeatWhileVisible(refreshDetails);
-repeatWhileVisible(renderStates);
+loadSelection();
+copySelectionToForm();
+// A hidden tab polls the verdict too, for its title.
+await repeatTask(refreshVerdict);
+repeatTask(refreshDetails);
+repeatTask(renderStates);

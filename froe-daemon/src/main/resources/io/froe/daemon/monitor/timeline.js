@@ -69,8 +69,7 @@ export function createTimeline(recovery) {
       lane.style.minHeight = `${(rowEnds.length + 1) * ATTEMPT_ROW_PIXELS}px`;
       return lane;
     });
-  const legend = createElement("small", {}, " Phases, then split attempts by worker: finished in green, running in amber, abandoned in red.");
-  return [createElement("h2", {}, `Recovery of ${recovery.server.name}`, legend), ...phaseLanes, ...workerLanes];
+  return [...phaseLanes, ...workerLanes];
 }
 
 function createLane(name, bars) {

@@ -12,6 +12,7 @@ import io.froe.protocol.ClusterVerdict.Level;
 import io.froe.protocol.CoordinatorStatus;
 import io.froe.protocol.DurabilityReport;
 import io.froe.protocol.RecoveryStatus;
+import io.froe.protocol.ServerAddress;
 import io.froe.protocol.ServerCondition;
 import java.time.Duration;
 import java.util.Collections;
@@ -49,10 +50,21 @@ final class VerdictBuilderTest {
     addTerm(
         9,
         Duration.ZERO,
-        List.of(RecoveryStatus.newBuilder().setBlockingError("no replica of 100%").build()));
+        List.of(
+            RecoveryStatus.newBuilder()
+                .setServer(ServerAddress.newBuilder().setName("server-3").setIncarnation(7))
+                .setBlockingError("no replica of 100%")
+                .build()));
     assertVerdict(Level.CRITICAL, Cause.RECOVERY_BLOCKED, Cause.RANGES_UNAVAILABLE);
     assertThat(builder.buildVerdict().getProblems(0).getDescription())
-        .contains("no replica of 100%");
+        .isEqualTo("Recoveries are blocked: server-3 (no replica of 100%).");
+  }
+
+  @Test
+  void statesDurationAfterWhichRequestsNeedNameNode() {
+    builder.addNameNodeSilence(Duration.ofSeconds(6), Duration.ofSeconds(20));
+    assertThat(builder.buildVerdict().getProblems(0).getDescription())
+        .contains("for 6 s", "stop after 20 s");
   }
 
   @Test

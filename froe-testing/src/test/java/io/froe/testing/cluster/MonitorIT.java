@@ -74,7 +74,7 @@ class MonitorIT {
           .contains("href=\"http://" + cluster.getNode("coordinator-0").getHttpEndpoint())
           .contains(KEYS.stream().map(key -> '"' + key + '"').toList())
           .containsSubsequence(
-              "id=\"owner\"", KEYS.get(2), "<bdi>\"\"", "server-1", "id=\"recoveries\"");
+              "id=\"owner\"", KEYS.get(2), "<bdi>\"\"", "server-1", "id=\"racks\"");
     }
   }
 

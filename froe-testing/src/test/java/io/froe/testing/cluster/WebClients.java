@@ -13,6 +13,10 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.remote.RemoteWebDriver;
+import org.openqa.selenium.remote.service.DriverCommandExecutor;
 
 /** Reads the HTTP ports of nodes, directly or with the Chromium of {@code .ci/install-clients}. */
 final class WebClients {
@@ -40,10 +44,29 @@ final class WebClients {
 
   /** Returns the page's DOM after its scripts have run. */
   static String renderPage(Path directory, String url) throws Exception {
-    List<String> command =
+    List<String> command = new ArrayList<>(List.of(ClientTools.getTool("chromium").toString()));
+    command.addAll(listBrowserArguments(directory));
+    command.addAll(List.of("--virtual-time-budget=3500", "--dump-dom", url));
+    return runProgram(command);
+  }
+
+  /** Starts a browser for interactive tests. The caller must quit it. */
+  static RemoteWebDriver startBrowser(Path directory) {
+    ChromeDriverService service =
+        new ChromeDriverService.Builder()
+            .usingDriverExecutable(ClientTools.getTool("chromedriver").toFile())
+            .build();
+    return new RemoteWebDriver(
+        new DriverCommandExecutor(service),
+        new ChromeOptions()
+            .setBinary(ClientTools.getTool("chromium").toFile())
+            .addArguments(listBrowserArguments(directory)));
+  }
+
+  private static List<String> listBrowserArguments(Path directory) {
+    List<String> arguments =
         new ArrayList<>(
             List.of(
-                ClientTools.getTool("chromium").toString(),
                 "--headless",
                 "--disable-gpu",
                 "--disable-quic",
@@ -52,14 +75,11 @@ final class WebClients {
                 "--disable-component-update",
                 "--disable-sync",
                 "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                "--user-data-dir=" + directory.resolve("browser"),
-                "--virtual-time-budget=3500",
-                "--dump-dom",
-                url));
+                "--user-data-dir=" + directory.resolve("browser")));
     if (System.getProperty("user.name").equals("root")) {
-      command.add("--no-sandbox");
+      arguments.add("--no-sandbox");
     }
-    return runProgram(command);
+    return arguments;
   }
 
   static String runProgram(List<String> command) throws Exception {

@@ -77,7 +77,7 @@ final class GrayFailureTest {
 
       assertThat(load.measureMaxLatency(5)).isBetween(1.0, 2.0);
       assertThat(load.cluster.getAdmin().listRecoveries().get(0).getReason())
-          .startsWith("its host has not answered witnesses=[server-");
+          .startsWith("its host has not answered server-");
       assertThat(load.listEvictedNodes())
           .extracting(NodeHealth::getCause)
           .containsExactly(Cause.HOST_SILENT);
@@ -286,7 +286,7 @@ final class GrayFailureTest {
 
       assertThat(load.listEvictedNodes())
           .extracting(NodeHealth::getEvidence)
-          .containsExactly("it has no connection with peers=[server-6]");
+          .containsExactly("it has no connection with server-6");
       assertThat(load.countVerdicts("evict")).isEqualTo(1);
     }
   }

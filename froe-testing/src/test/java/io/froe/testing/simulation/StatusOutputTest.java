@@ -98,6 +98,8 @@ final class StatusOutputTest {
     cluster.getProcess(owner).crash();
     cluster.runUntilProbe("recovery.fencing-durable");
 
+    assertThat(table.findRange("row-0").getReport().getBlockingError())
+        .isEqualTo("its owner, " + owner + ", is being fenced");
     assertThat(listRangeIds(query)).isNotEmpty().isEqualTo(expectedIds);
     admin.awaitServing();
     assertThat(listRangeIds(query)).isEmpty();
