@@ -8,7 +8,7 @@ import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import com.google.rpc.Code;
 import io.froe.runtime.Environment;
-import io.froe.server.api.direct.WriteTokens;
+import io.froe.server.write.WriteTokens;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;

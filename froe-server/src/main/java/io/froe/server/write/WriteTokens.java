@@ -1,4 +1,4 @@
-package io.froe.server.api.direct;
+package io.froe.server.write;
 
 import com.google.bigtable.v2.Idempotency;
 import com.google.bigtable.v2.MutateRowsRequest;
@@ -40,7 +40,7 @@ public final class WriteTokens {
   }
 
   /** Returns the token at {@code index} in {@code run}, or null if it has none. */
-  static @Nullable WriteToken findToken(TokenRun run, int index) {
+  public static @Nullable WriteToken findToken(TokenRun run, int index) {
     return run.getClientId() == 0 || index >= run.getEpochsCount()
         ? null
         : new WriteToken(

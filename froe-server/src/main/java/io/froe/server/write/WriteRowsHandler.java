@@ -1,4 +1,4 @@
-package io.froe.server.api.direct;
+package io.froe.server.write;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +13,8 @@ import io.froe.protocol.WriteRowsRequest;
 import io.froe.protocol.WriteRowsResponse;
 import io.froe.protocol.cells.CompactCellReader;
 import io.froe.server.hosting.RangeHost;
+import io.froe.server.scheduling.Rejections;
+import io.froe.server.scheduling.RequestScheduler;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.edit.MutationTranslator;
 import io.froe.storage.range.MultiRangeWriter;
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * Applies one request's blind writes, with one wait for the log. An entry that its range cannot
  * take now is rejected, so it delays no other. Never blocks; used once.
  */
-final class WriteRowsHandler {
+public final class WriteRowsHandler {
   private final RangeHost host;
   private final RequestScheduler scheduler;
   private final int entryCount;
@@ -51,7 +53,7 @@ final class WriteRowsHandler {
   /** The rejection for a follower of the last entry; null if that entry is settled. */
   private @Nullable Rejection followerRejection;
 
-  WriteRowsHandler(
+  public WriteRowsHandler(
       RangeHost host,
       RequestScheduler scheduler,
       int entryCount,
@@ -65,7 +67,7 @@ final class WriteRowsHandler {
   }
 
   /** Does not retain {@code request}, which no budget counts during the wait for the log. */
-  CompletableFuture<WriteRowsResponse> writeEntries(WriteRowsRequest request) {
+  public CompletableFuture<WriteRowsResponse> writeEntries(WriteRowsRequest request) {
     TableSchema table =
         host.findTable(
             request.getTableName(), request.getTableId(), request.getValidity().getOwner());
@@ -122,7 +124,7 @@ final class WriteRowsHandler {
   }
 
   /** Returns the response in which every entry that has no rejection yet has this one. */
-  WriteRowsResponse rejectRemainingEntries(Rejection rejection) {
+  public WriteRowsResponse rejectRemainingEntries(Rejection rejection) {
     for (int index = 0; index < entryCount; index++) {
       if (!isRejectedByIndex.get(index)) {
         rejectEntry(index, rejection);

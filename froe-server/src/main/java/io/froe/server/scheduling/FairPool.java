@@ -1,4 +1,4 @@
-package io.froe.server.api.direct;
+package io.froe.server.scheduling;
 
 import static java.util.Objects.requireNonNull;
 

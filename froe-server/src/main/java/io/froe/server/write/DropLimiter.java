@@ -1,10 +1,11 @@
-package io.froe.server.api.direct;
+package io.froe.server.write;
 
 import com.google.rpc.Code;
 import io.froe.protocol.KeyInterval;
 import io.froe.protocol.RangeState;
 import io.froe.protocol.Rejection;
 import io.froe.runtime.memory.MemoryPlan;
+import io.froe.server.scheduling.Rejections;
 import io.froe.storage.cell.RangeEdit;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * Bounds the memory of dropped row ranges. A flush does not free it, because a file keeps its drops
  * in memory until a compaction has applied them. Thread-safe.
  */
-final class DropLimiter {
+public final class DropLimiter {
   private static final Logger logger = LoggerFactory.getLogger(DropLimiter.class);
   private static final int POOL_BYTES_PER_DROP_BYTE = 16;
 
@@ -34,14 +35,14 @@ final class DropLimiter {
   private final Set<Range> rangesWithDrops = new LinkedHashSet<>();
   private long unmeasuredBytes;
 
-  DropLimiter(MemoryPlan plan) {
+  public DropLimiter(MemoryPlan plan) {
     maxDropBytes = plan.getPoolBytes() / POOL_BYTES_PER_DROP_BYTE;
   }
 
   /**
    * Returns null if {@code range} may drop {@code interval}. Blocks only if {@code mode} allows it.
    */
-  @Nullable Rejection checkDrop(Range range, KeyInterval interval, ReadMode mode)
+  public @Nullable Rejection checkDrop(Range range, KeyInterval interval, ReadMode mode)
       throws WouldBlockException {
     long dropBytes = RangeEdit.estimateMemoryBytes(interval.getSerializedSize());
     List<Range> ranges;

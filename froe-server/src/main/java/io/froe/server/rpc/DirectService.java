@@ -1,4 +1,4 @@
-package io.froe.server.api.direct;
+package io.froe.server.rpc;
 
 import static io.froe.transport.UnaryCalls.sendResponse;
 
@@ -21,6 +21,7 @@ import io.froe.server.api.metrics.RequestLabels;
 import io.froe.server.api.metrics.RequestMetrics;
 import io.froe.server.api.stream.PacedStream;
 import io.froe.server.api.stream.StalledScans;
+import io.froe.server.read.PageSource;
 import io.grpc.Context;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;

@@ -1,4 +1,4 @@
-package io.froe.server.api.direct;
+package io.froe.server.scheduling;
 
 import com.google.rpc.Code;
 import io.froe.protocol.Deferral;
@@ -19,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Converts the failures of storage to what a client needs in order to choose its next step. */
-final class Rejections {
-  static final Rejection WRONG_OWNER =
+public final class Rejections {
+  public static final Rejection WRONG_OWNER =
       createRejection(
           Rejection.Reason.WRONG_OWNER,
           "the range is moving to another server, or its table is being changed");
@@ -32,7 +32,7 @@ final class Rejections {
           .setMessage("the range is about to move, or another write has reserved the row")
           .build();
 
-  static final Rejection EXPIRED =
+  public static final Rejection EXPIRED =
       createRejection(
           Rejection.Reason.EXPIRED,
           "the request reached its range too late, or from a server that has left the cluster");
@@ -48,15 +48,15 @@ final class Rejections {
 
   private Rejections() {}
 
-  static Rejection createUnavailable(String message) {
+  public static Rejection createUnavailable(String message) {
     return createRejection(Rejection.Reason.UNAVAILABLE, message);
   }
 
-  static Rejection createPermanent(int code, String message) {
+  public static Rejection createPermanent(int code, String message) {
     return createRejection(Rejection.Reason.PERMANENT, message).toBuilder().setCode(code).build();
   }
 
-  static Rejection convertOutcome(WriteOutcome outcome, RangeState rangeState) {
+  public static Rejection convertOutcome(WriteOutcome outcome, RangeState rangeState) {
     return switch (outcome) {
       case NOT_READY -> rangeState == RangeState.SERVING ? WRITE_PAUSED : AWAITING_REPLAY;
       case EXPIRED -> EXPIRED;
@@ -73,14 +73,14 @@ final class Rejections {
    * Converts the refusal of a write that has a caller's token. The caller chose its start time, so
    * a refusal of that time is permanent.
    */
-  static Rejection convertExternalTokenRefusal(InvalidRequestException refusal) {
+  public static Rejection convertExternalTokenRefusal(InvalidRequestException refusal) {
     return refusal.getCode() == Code.FAILED_PRECONDITION
         ? createPermanent(Code.FAILED_PRECONDITION_VALUE, getMessage(refusal))
         : convertException(refusal, /* isWrite= */ true);
   }
 
   /** Converts an exception that a call to a range threw. */
-  static Rejection convertException(Exception exception, boolean isWrite) {
+  public static Rejection convertException(Exception exception, boolean isWrite) {
     if (exception instanceof RangeUnavailableException unavailable) {
       return convertOutcome(unavailable.getOutcome(), unavailable.getRangeState());
     }
@@ -125,18 +125,18 @@ final class Rejections {
   }
 
   /** Converts the failure of a write that the range had accepted. */
-  static Rejection convertLateFailure(Throwable failure) {
+  public static Rejection convertLateFailure(Throwable failure) {
     Throwable cause = Failures.unwrapFailure(failure);
     return cause instanceof InvalidRequestException invalid
         ? convertException(invalid, /* isWrite= */ true)
         : createRejection(Rejection.Reason.OUTCOME_UNKNOWN, getMessage(cause));
   }
 
-  static RangeResponse createLateResponse(Throwable failure) {
+  public static RangeResponse createLateResponse(Throwable failure) {
     return createResponse(convertLateFailure(failure));
   }
 
-  static RangeResponse createResponse(Rejection rejection) {
+  public static RangeResponse createResponse(Rejection rejection) {
     return RangeResponse.newBuilder().setRejection(rejection).build();
   }
 

@@ -1,4 +1,4 @@
-package io.froe.server.api.direct;
+package io.froe.server.rpc;
 
 import io.froe.client.dispatch.SharedStream;
 import io.grpc.SynchronizationContext;

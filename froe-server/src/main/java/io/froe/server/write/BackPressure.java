@@ -1,4 +1,4 @@
-package io.froe.server.api.direct;
+package io.froe.server.write;
 
 import io.froe.protocol.Rejection;
 import io.froe.runtime.Cancellable;
@@ -6,6 +6,7 @@ import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryUse;
 import io.froe.server.hosting.RangeHost;
+import io.froe.server.scheduling.Rejections;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -20,7 +21,7 @@ import java.util.concurrent.Executor;
  *
  * <p>Thread-safe. All waiters share one callback, so an expired request leaves nothing behind.
  */
-final class BackPressure {
+public final class BackPressure {
 
   private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
@@ -38,7 +39,7 @@ final class BackPressure {
 
   private record Waiter(CompletableFuture<Boolean> result, long bytes, Cancellable timer) {}
 
-  BackPressure(Environment environment, RangeHost host, Duration timeout) {
+  public BackPressure(Environment environment, RangeHost host, Duration timeout) {
     this.environment = environment;
     executor = environment.createExecutor("back-pressure", environment.getProcessorCount());
     this.host = host;
@@ -49,7 +50,7 @@ final class BackPressure {
   /**
    * Completes with true when the write may proceed, after a wait on a pool; with false at a limit.
    */
-  CompletableFuture<Boolean> awaitCapacity(long heapBytes) {
+  public CompletableFuture<Boolean> awaitCapacity(long heapBytes) {
     if (host.tryBypassThrottle(heapBytes)) {
       return CompletableFuture.completedFuture(true);
     }
@@ -73,7 +74,7 @@ final class BackPressure {
     return result;
   }
 
-  Rejection createRejection() {
+  public Rejection createRejection() {
     return Rejections.createUnavailable("the server is overloaded: " + host.describeOverload());
   }
 

@@ -1,4 +1,4 @@
-package io.froe.server.api.direct;
+package io.froe.server.scheduling;
 
 import io.froe.runtime.Setting;
 import java.time.Duration;

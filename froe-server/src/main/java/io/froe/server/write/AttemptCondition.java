@@ -1,4 +1,4 @@
-package io.froe.server.api.direct;
+package io.froe.server.write;
 
 import io.froe.client.routing.RoutingTable;
 import io.froe.protocol.AttemptValidity;
@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the {@link AttemptValidity} of one request. Not thread-safe. */
-final class AttemptCondition implements CommitCondition {
+public final class AttemptCondition implements CommitCondition {
   private final Environment environment;
   private final RoutingTable routingTable;
   private final AttemptValidity validity;
@@ -25,7 +25,7 @@ final class AttemptCondition implements CommitCondition {
   private int entryIndex;
   private boolean isFirstAttempt;
 
-  AttemptCondition(
+  public AttemptCondition(
       Environment environment,
       RoutingTable routingTable,
       AttemptValidity validity,
@@ -44,12 +44,12 @@ final class AttemptCondition implements CommitCondition {
   }
 
   /** Sets whether no earlier attempt had the token of the selected entry. */
-  void setFirstAttempt(boolean isFirst) {
+  public void setFirstAttempt(boolean isFirst) {
     isFirstAttempt = isFirst;
   }
 
   /** Returns a separate condition for the selected entry, which also ends with {@code mustStop}. */
-  AttemptCondition copyCondition(BooleanSupplier mustStop) {
+  public AttemptCondition copyCondition(BooleanSupplier mustStop) {
     AttemptCondition copy =
         new AttemptCondition(
             environment,
@@ -63,7 +63,7 @@ final class AttemptCondition implements CommitCondition {
   }
 
   /** Returns whether the execution of a request to one range may begin. */
-  boolean allowsStart() {
+  public boolean allowsStart() {
     return isUnlimited || isValidFor(validity.getArrivalTimeoutMillis());
   }
 
@@ -126,7 +126,7 @@ final class AttemptCondition implements CommitCondition {
   }
 
   /** Returns {@code rejection}, with its times if it is a deferral. */
-  Rejection addDeferralTimes(Rejection rejection) {
+  public Rejection addDeferralTimes(Rejection rejection) {
     if (!rejection.hasDeferral()) {
       return rejection;
     }

@@ -1,4 +1,4 @@
-package io.froe.server.api.direct;
+package io.froe.server.routing;
 
 import io.froe.client.routing.RoutingTable;
 import io.froe.protocol.CatalogVersion;

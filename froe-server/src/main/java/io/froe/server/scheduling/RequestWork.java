@@ -1,4 +1,4 @@
-package io.froe.server.api.direct;
+package io.froe.server.scheduling;
 
 import com.google.common.hash.Funnels;
 import com.google.common.hash.Hasher;

@@ -1,4 +1,4 @@
-package io.froe.server.api.direct;
+package io.froe.server.rpc;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -33,6 +33,15 @@ import io.froe.runtime.memory.MemoryUse;
 import io.froe.server.api.stream.StalledScans;
 import io.froe.server.filter.CompiledFilter;
 import io.froe.server.hosting.RangeHost;
+import io.froe.server.read.PageReader;
+import io.froe.server.scheduling.ApiSettings;
+import io.froe.server.scheduling.Rejections;
+import io.froe.server.scheduling.RequestScheduler;
+import io.froe.server.write.AttemptCondition;
+import io.froe.server.write.BackPressure;
+import io.froe.server.write.DropLimiter;
+import io.froe.server.write.WriteRowsHandler;
+import io.froe.server.write.WriteTokens;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.ApiLimits;
 import io.froe.storage.edit.InvalidRequestException;

@@ -1,4 +1,4 @@
-package io.froe.server.api.direct;
+package io.froe.server.read;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;

@@ -1,4 +1,4 @@
-package io.froe.server.api.direct;
+package io.froe.server.scheduling;
 
 import static java.util.Objects.requireNonNull;
 
@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * large row or a slow filter then moves to a small pool of its own, so that such requests cannot
  * take all processors. Thread-safe.
  */
-final class RequestScheduler {
+public final class RequestScheduler {
   // Few threads, because each may hold a 256 MB row or compute for seconds.
   private static final int LARGE_ROW_THREADS = 2;
   private static final int MAX_QUEUED_LARGE_ROWS = 16;
@@ -65,7 +65,7 @@ final class RequestScheduler {
   private static final int MAX_UNPACED_BACKLOG_COUNT = 64;
 
   /** One attempt at a request. It throws {@link WouldBlockException} to get the next mode. */
-  interface Attempt {
+  public interface Attempt {
     CompletableFuture<RangeResponse> execute(ReadBudget budget)
         throws InvalidRequestException, RangeUnavailableException, IOException;
 
@@ -83,7 +83,7 @@ final class RequestScheduler {
   private final FairPool largeRowPool;
 
   /** {@code rejectionHandler} answers a request whose attempt has failed. */
-  RequestScheduler(
+  public RequestScheduler(
       Environment environment,
       Settings settings,
       RangeContext context,
@@ -122,7 +122,7 @@ final class RequestScheduler {
    *
    * @param allowsLargeRows if false, a request that needs the last pool gets an empty response
    */
-  CompletableFuture<RangeResponse> runRequest(
+  public CompletableFuture<RangeResponse> runRequest(
       Range range,
       RangeRequest request,
       BooleanSupplier isCancelled,
@@ -184,7 +184,7 @@ final class RequestScheduler {
     return () -> pacer.awaitTurn(() -> false);
   }
 
-  static long estimateHeapBytes(RangeRequest request) {
+  public static long estimateHeapBytes(RangeRequest request) {
     RowFilter filter =
         request.hasScan()
             ? request.getScan().getFilter()

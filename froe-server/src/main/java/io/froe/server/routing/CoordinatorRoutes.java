@@ -1,4 +1,4 @@
-package io.froe.server.api.direct;
+package io.froe.server.routing;
 
 import io.froe.client.routing.RoutingSource;
 import io.froe.client.routing.RoutingTable;

@@ -1,4 +1,4 @@
-package io.froe.server.api.direct;
+package io.froe.server.read;
 
 import com.google.protobuf.ByteString;
 import io.froe.protocol.RangeResponse;
@@ -13,14 +13,14 @@ import java.util.concurrent.CompletableFuture;
  * The messages of one {@code ReadPage} call. A page with a large row takes several, so that neither
  * end needs a buffer of the row's size, or serializes it at one go. Not thread-safe.
  */
-final class PageSource implements PacedStream.Source<RangeResponse> {
+public final class PageSource implements PacedStream.Source<RangeResponse> {
   /** A message ends at this size, which is above that of a page of small rows. */
   private static final int MESSAGE_BYTES = 640 << 10;
 
   private final CompletableFuture<RangeResponse> response;
   private boolean isFetched;
 
-  PageSource(CompletableFuture<RangeResponse> response) {
+  public PageSource(CompletableFuture<RangeResponse> response) {
     this.response = response;
   }
 

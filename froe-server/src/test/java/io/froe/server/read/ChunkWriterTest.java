@@ -1,4 +1,4 @@
-package io.froe.server.api.direct;
+package io.froe.server.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.froe.server.api.direct;
+package io.froe.server.read;
 
 import static java.util.Objects.requireNonNull;
 
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A read in {@link ReadMode#CACHED_ONLY} stops after a little work, and a blocking one then
  * continues from there. Not thread-safe.
  */
-final class PageReader {
+public final class PageReader {
   private static final long MAX_PAGE_BYTES = 256L << 20;
 
   /** The work that a network thread may do, in bytes of rows and their overhead. */
@@ -49,7 +49,7 @@ final class PageReader {
   private static final int MAX_UNRESERVED_BYTES = 4 << 10;
 
   /** The size and the duration after which a page ends, and the memory for unfinished pages. */
-  record Limits(long pageBytes, long pageNanos, MemoryBudget queueBudget) {}
+  public record Limits(long pageBytes, long pageNanos, MemoryBudget queueBudget) {}
 
   private final Environment environment;
   private final Limits limits;
@@ -68,7 +68,7 @@ final class PageReader {
   private long nextClockCheckStepCount;
   private long deadlineNanos;
 
-  PageReader(Environment environment, Limits limits, Range range, ScanRequest request) {
+  public PageReader(Environment environment, Limits limits, Range range, ScanRequest request) {
     this.environment = environment;
     this.limits = limits;
     this.range = range;
@@ -82,7 +82,7 @@ final class PageReader {
   }
 
   /** Reads the page. The caller must check the read lease afterwards. */
-  ScanPage readPage(ReadBudget budget)
+  public ScanPage readPage(ReadBudget budget)
       throws RangeUnavailableException, InvalidRequestException, IOException {
     try {
       return readIntervals(budget);
@@ -110,7 +110,7 @@ final class PageReader {
    * Must be called when no queue holds this reader any more, which can be long after a
    * cancellation.
    */
-  void releaseMemory() {
+  public void releaseMemory() {
     if (queuedBytes > 0) {
       limits.queueBudget.releaseBytes(queuedBytes);
     }

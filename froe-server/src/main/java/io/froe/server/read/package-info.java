@@ -1,0 +1,2 @@
+/** Reads pages of rows from this server's ranges. Depends on storage and filter. */
+package io.froe.server.read;

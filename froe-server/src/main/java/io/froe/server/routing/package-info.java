@@ -1,0 +1,2 @@
+/** Relays the coordinator's routes to clients. */
+package io.froe.server.routing;

@@ -1,0 +1,5 @@
+/**
+ * Runs requests on worker threads within the memory budget, and turns their failures into
+ * rejections.
+ */
+package io.froe.server.scheduling;

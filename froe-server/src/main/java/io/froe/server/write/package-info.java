@@ -1,0 +1,2 @@
+/** Applies writes to this server's ranges. Depends on storage, hosting and scheduling. */
+package io.froe.server.write;
