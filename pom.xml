@@ -11,6 +11,8 @@
   <modules>
     <module>froe-runtime</module>
     <module>froe-protocol</module>
+    <module>froe-rpc-client</module>
+    <module>froe-rpc-server</module>
     <module>froe-simulation</module>
     <module>froe-client</module>
     <module>froe-compression</module>
@@ -87,6 +89,16 @@
       <dependency>
         <groupId>io.froe</groupId>
         <artifactId>froe-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.froe</groupId>
+        <artifactId>froe-rpc-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.froe</groupId>
+        <artifactId>froe-rpc-server</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

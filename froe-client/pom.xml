@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.froe</groupId>
-      <artifactId>froe-protocol</artifactId>
+      <artifactId>froe-rpc-client</artifactId>
     </dependency>
     <!-- Direct, so that a dependent project gets this version and not the older one of gRPC. -->
     <dependency>

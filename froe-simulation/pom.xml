@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.froe</groupId>
-      <artifactId>froe-protocol</artifactId>
+      <artifactId>froe-rpc-server</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -5,8 +5,8 @@ import io.froe.client.routing.RoutingPoller;
 import io.froe.client.status.FroeException;
 import io.froe.runtime.CancellableFutures;
 import io.froe.runtime.Environment;
+import io.froe.transport.ClientTransport;
 import io.froe.transport.Refusals;
-import io.froe.transport.Transport;
 import io.froe.transport.UnaryCalls;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
@@ -20,11 +20,11 @@ final class AnyServerCaller {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   private final Environment environment;
-  private final Transport transport;
+  private final ClientTransport transport;
   private final RoutingPoller poller;
   private final Queue<CompletableFuture<Void>> retryDelays = new ConcurrentLinkedQueue<>();
 
-  AnyServerCaller(Environment environment, Transport transport, RoutingPoller poller) {
+  AnyServerCaller(Environment environment, ClientTransport transport, RoutingPoller poller) {
     this.environment = environment;
     this.transport = transport;
     this.poller = poller;

@@ -33,12 +33,12 @@ import io.froe.client.status.FroeException;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.ScanRequest;
+import io.froe.rpc.client.GrpcClientTransport;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
-import io.froe.transport.ClusterTransport;
-import io.froe.transport.GrpcTransport;
-import io.froe.transport.Transport;
+import io.froe.transport.ClientTransport;
+import io.froe.transport.ClusterClientTransport;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.Arrays;
@@ -90,25 +90,28 @@ public final class FroeClient implements AutoCloseable {
           endpoint);
     }
     SystemEnvironment environment = SystemEnvironment.createEmbedded();
-    GrpcTransport transport = GrpcTransport.create(settings);
+    GrpcClientTransport transport = new GrpcClientTransport(settings);
     return create(
         environment, settings, transport, endpoints, transport::close, environment::close);
   }
 
   /** Creates a client that uses, and does not close, {@code environment} and {@code transport}. */
   public static FroeClient create(
-      Environment environment, Settings settings, Transport transport, List<String> endpoints) {
+      Environment environment,
+      Settings settings,
+      ClientTransport transport,
+      List<String> endpoints) {
     return create(environment, settings, transport, endpoints, () -> {}, () -> {});
   }
 
   private static FroeClient create(
       Environment environment,
       Settings settings,
-      Transport processTransport,
+      ClientTransport processTransport,
       List<String> endpoints,
       Runnable closeTransport,
       Runnable closeEnvironment) {
-    Transport transport = new ClusterTransport(processTransport);
+    ClientTransport transport = new ClusterClientTransport(processTransport);
     RoutingTable routingTable = new RoutingTable();
     RoutingPoller poller =
         new RoutingPoller(

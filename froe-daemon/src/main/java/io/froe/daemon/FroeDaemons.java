@@ -13,6 +13,7 @@ import io.froe.daemon.verdict.VerdictTracker;
 import io.froe.hdfs.client.HdfsFileStore;
 import io.froe.log.seal.SealWarmUp;
 import io.froe.log.write.LogWriter;
+import io.froe.rpc.server.GrpcTransport;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
@@ -21,7 +22,6 @@ import io.froe.runtime.lock.LockService;
 import io.froe.runtime.memory.MemoryPlan;
 import io.froe.server.TableServer;
 import io.froe.storage.range.Range;
-import io.froe.transport.GrpcTransport;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -53,7 +53,6 @@ final class FroeDaemons {
     transport.addService(tracker.bindService());
     ClassPreloader.preloadJars(
         List.of(
-            GrpcTransport.class,
             Zstandard.class,
             LogWriter.class,
             Range.class,
@@ -118,7 +117,7 @@ final class FroeDaemons {
     LockService lockService = CuratorLockService.connect(settings);
     VerdictTracker tracker = new VerdictTracker(settings, transport);
     transport.addService(tracker.bindService());
-    ClassPreloader.preloadJars(List.of(GrpcTransport.class, Coordinator.class));
+    ClassPreloader.preloadJars(List.of(Coordinator.class));
     Coordinator coordinator =
         Coordinator.start(environment, settings, fileStore, lockService, transport);
     ExitNotices.startReceiver(

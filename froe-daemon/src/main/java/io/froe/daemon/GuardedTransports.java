@@ -1,14 +1,17 @@
 package io.froe.daemon;
 
 import io.froe.daemon.config.DaemonSettings;
+import io.froe.rpc.client.GrpcClientTransport;
+import io.froe.rpc.server.GrpcTransport;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
 import io.froe.runtime.memory.MemoryPlan;
 import io.froe.runtime.memory.MemoryPool;
 import io.froe.server.api.admission.RequestAdmission;
-import io.froe.transport.GrpcTransport;
+import io.froe.transport.Transport;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.util.List;
 import java.util.Map;
 
 /** Creates transports on which no client's request reaches a service without an admission. */
@@ -36,6 +39,8 @@ final class GuardedTransports {
                 Map.of(RuntimeSettings.SERVER_MEMORY.key(), (planBytes >> 20) + "MB")));
     RequestAdmission admission =
         new RequestAdmission(environment, new MemoryPool(environment, plan, cacheBytes -> {}));
+    ClassPreloader.preloadJars(
+        List.of(Transport.class, GrpcClientTransport.class, GrpcTransport.class));
     GrpcTransport transport = GrpcTransport.create(settings);
     transport.setServiceGuard(admission::guardAdminService);
     return transport;

@@ -15,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
  * repeat while a call that changes anything is open. Thread-safe; no callback runs under the lock.
  */
 public final class CallerLease {
+  /** Differs from the payloads of gRPC's own pings. */
+  public static final long PING_PAYLOAD = 0x66726f65;
+
   /** Shorter than the time after which deploy/haproxy.cfg leaves a silent server. */
   private static final long DURATION_NANOS = Duration.ofMillis(750).toNanos();
 
@@ -61,7 +64,7 @@ public final class CallerLease {
   }
 
   /** Returns the age of the last acknowledged ping, as if it had taken one round trip. */
-  long getAgeNanos() {
+  public long getAgeNanos() {
     return connection.getMonotonicNanos() - ageOriginNanos;
   }
 
@@ -76,11 +79,11 @@ public final class CallerLease {
   }
 
   /** Keeps the lease renewed until {@link #removeCall}. */
-  synchronized void addCall() {
+  public synchronized void addCall() {
     openCallCount++;
   }
 
-  synchronized void removeCall() {
+  public synchronized void removeCall() {
     openCallCount--;
   }
 
@@ -88,7 +91,7 @@ public final class CallerLease {
    * Runs {@code waiter} once half of the lease remains, and it rests on a ping that was sent at
    * most {@code maxAgeNanos} before now. Waiters run in their order.
    */
-  void runWhenConfirmed(long maxAgeNanos, Runnable waiter) {
+  public void runWhenConfirmed(long maxAgeNanos, Runnable waiter) {
     boolean isConfirmed;
     synchronized (this) {
       long nowNanos = connection.getMonotonicNanos();
@@ -110,7 +113,7 @@ public final class CallerLease {
     return confirmation;
   }
 
-  synchronized void removeWaiter(Runnable waiter) {
+  public synchronized void removeWaiter(Runnable waiter) {
     minConfirmedNanosByWaiter.remove(waiter);
   }
 

@@ -2,6 +2,8 @@ package io.froe.transport;
 
 import io.froe.protocol.FenceServerRequest;
 import io.froe.protocol.MoveRangeRequest;
+import io.froe.transport.security.AccessPolicy;
+import io.froe.transport.security.AccessRole;
 import io.grpc.MethodDescriptor;
 import java.util.Set;
 
@@ -22,9 +24,13 @@ public final class ChangeOutcomes {
 
   private ChangeOutcomes() {}
 
+  public static boolean isAdministrativeChange(MethodDescriptor<?, ?> method) {
+    return AccessPolicy.getRequiredRole(method.getFullMethodName()) == AccessRole.ADMIN;
+  }
+
   /** Returns whether a second execution has the effect and the answer of the first. */
   public static boolean isIdempotent(MethodDescriptor<?, ?> method, Object request) {
-    return !CallerConfirmer.isAdministrativeChange(method)
+    return !isAdministrativeChange(method)
         || IDEMPOTENT_METHODS.contains(method.getBareMethodName())
         || (request instanceof FenceServerRequest fence && fence.getIncarnation() != 0)
         || (request instanceof MoveRangeRequest move && !move.getServer().isEmpty());

@@ -1,2 +1,2 @@
-/** The injected network, and its gRPC implementation. Depends on runtime and protocol. */
+/** The interfaces of the injected network, and the conventions that both ends of a call share. */
 package io.froe.transport;

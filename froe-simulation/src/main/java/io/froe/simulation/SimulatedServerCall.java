@@ -2,8 +2,8 @@ package io.froe.simulation;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.froe.rpc.server.lease.CallerConfirmer;
 import io.froe.runtime.Cancellable;
-import io.froe.transport.CallerConfirmer;
 import io.froe.transport.CallerLease;
 import io.grpc.Attributes;
 import io.grpc.Context;

@@ -2,9 +2,9 @@ package io.froe.simulation;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.froe.rpc.server.lease.CallerConfirmer;
 import io.froe.runtime.network.PortState;
 import io.froe.transport.BulkStreams;
-import io.froe.transport.CallerConfirmer;
 import io.froe.transport.Transport;
 import io.grpc.CallOptions;
 import io.grpc.Channel;

@@ -1,3 +1,4 @@
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.google.bigtable.admin.v2.BigtableTableAdminGrpc.BigtableTableAdminImplBase;
@@ -13,6 +14,11 @@ import org.junit.jupiter.api.Test;
 
 /** Fails if Maven selects library versions that the client's classes cannot run with. */
 final class ClientDependencyTest {
+  @Test
+  void receivesNoServerCode() {
+    assertNull(ClassLoader.getSystemResource("io/froe/rpc/server"));
+  }
+
   @Test
   void callsServer() throws Exception {
     Server server =

@@ -25,13 +25,13 @@ import io.froe.protocol.ServerState;
 import io.froe.protocol.ServerStatus;
 import io.froe.protocol.VerdictQuery;
 import io.froe.protocol.VerdictServiceGrpc;
+import io.froe.rpc.client.GrpcClientTransport;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.transport.ChangeOutcomes;
-import io.froe.transport.ClusterTransport;
-import io.froe.transport.GrpcTransport;
+import io.froe.transport.ClusterClientTransport;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -55,17 +55,17 @@ public final class AdminClient implements AutoCloseable {
   private static final int MAX_VERDICT_COUNT = 3;
 
   private final List<String> endpoints;
-  private final GrpcTransport transport;
+  private final GrpcClientTransport transport;
   private volatile int preferredIndex;
 
-  private AdminClient(List<String> endpoints, GrpcTransport transport) {
+  private AdminClient(List<String> endpoints, GrpcClientTransport transport) {
     this.endpoints = endpoints;
     this.transport = transport;
   }
 
   public static AdminClient create(List<String> endpoints, Settings settings) {
     checkArgument(!endpoints.isEmpty(), "an admin client needs at least one endpoint");
-    return new AdminClient(List.copyOf(endpoints), GrpcTransport.create(settings));
+    return new AdminClient(List.copyOf(endpoints), new GrpcClientTransport(settings));
   }
 
   /** Connects as the command line says, makes {@code call} and disconnects. */
@@ -146,7 +146,7 @@ public final class AdminClient implements AutoCloseable {
   public <T> T queryClusterOfStore(
       FileStore fileStore, Duration timeout, Function<AdminServiceBlockingStub, T> call)
       throws IOException {
-    ClusterTransport cluster = new ClusterTransport(transport);
+    ClusterClientTransport cluster = new ClusterClientTransport(transport);
     T response =
         callAdmin(
             timeout, stub -> call.apply(stub.withInterceptors(cluster.getClientInterceptor())));

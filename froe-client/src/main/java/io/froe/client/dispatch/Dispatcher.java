@@ -18,7 +18,7 @@ import io.froe.protocol.Rejection;
 import io.froe.protocol.ServerAddress;
 import io.froe.runtime.Environment;
 import io.froe.transport.CallerLease;
-import io.froe.transport.Transport;
+import io.froe.transport.ClientTransport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -54,7 +54,7 @@ public final class Dispatcher implements AutoCloseable {
 
   private final Environment environment;
   private final DispatchOptions options;
-  private final Transport transport;
+  private final ClientTransport transport;
   private final RoutingTable routingTable;
   private final RoutingSource routingSource;
   private final BiFunction<ServerAddress, OwnerConnection, OwnerConnection> connectionSelector;
@@ -71,7 +71,7 @@ public final class Dispatcher implements AutoCloseable {
   public Dispatcher(
       Environment environment,
       DispatchOptions options,
-      Transport transport,
+      ClientTransport transport,
       RoutingTable routingTable,
       RoutingSource routingSource,
       BiFunction<ServerAddress, OwnerConnection, OwnerConnection> connectionSelector) {

@@ -8,7 +8,7 @@ import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.ScanRequest;
 import io.froe.runtime.memory.MemoryBudget;
-import io.froe.transport.Transport;
+import io.froe.transport.ClientTransport;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -31,13 +31,13 @@ final class ReadConnections {
 
   private static final int MAX_STREAMED_REQUEST_BYTES = 32 << 10;
 
-  private final Transport transport;
+  private final ClientTransport transport;
   private final String endpoint;
   private final @Nullable MemoryBudget largePageBudget;
   private final Connection[] connections;
   private volatile int lastScanIndex;
 
-  ReadConnections(Transport transport, String endpoint, DispatchOptions options) {
+  ReadConnections(ClientTransport transport, String endpoint, DispatchOptions options) {
     largePageBudget = options.largePageBudget();
     this.transport = transport;
     this.endpoint = endpoint;

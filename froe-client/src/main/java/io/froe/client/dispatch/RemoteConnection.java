@@ -9,7 +9,7 @@ import io.froe.protocol.RangeResponse;
 import io.froe.protocol.WriteRowsRequest;
 import io.froe.protocol.WriteRowsResponse;
 import io.froe.runtime.Environment;
-import io.froe.transport.Transport;
+import io.froe.transport.ClientTransport;
 import io.froe.transport.UnaryCalls;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -30,14 +30,17 @@ import org.jspecify.annotations.Nullable;
  * each: {@link Destination} abandons them.
  */
 public final class RemoteConnection implements OwnerConnection {
-  private final Transport transport;
+  private final ClientTransport transport;
   private final String endpoint;
   private final ReadConnections reads;
   private final WriteConnections writes;
   private final OwnerClock clock;
 
   RemoteConnection(
-      Environment environment, Transport transport, String endpoint, DispatchOptions options) {
+      Environment environment,
+      ClientTransport transport,
+      String endpoint,
+      DispatchOptions options) {
     this.transport = transport;
     this.endpoint = endpoint;
     reads = new ReadConnections(transport, endpoint, options);

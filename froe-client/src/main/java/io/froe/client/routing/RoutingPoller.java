@@ -9,7 +9,7 @@ import io.froe.protocol.GetRoutesResponse;
 import io.froe.protocol.RoutingServiceGrpc;
 import io.froe.runtime.Backoff;
 import io.froe.runtime.Environment;
-import io.froe.transport.Transport;
+import io.froe.transport.ClientTransport;
 import io.froe.transport.UnaryCalls;
 import io.grpc.Status;
 import java.time.Duration;
@@ -35,7 +35,7 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
   private static final int MAX_TIMEOUT_DOUBLINGS = 4;
 
   private final Environment environment;
-  private final Transport transport;
+  private final ClientTransport transport;
   private final RoutingTable routingTable;
   private final List<String> bootstrapEndpoints;
   private final Duration pollInterval;
@@ -51,7 +51,7 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
 
   public RoutingPoller(
       Environment environment,
-      Transport transport,
+      ClientTransport transport,
       RoutingTable routingTable,
       List<String> bootstrapEndpoints,
       Duration pollInterval) {

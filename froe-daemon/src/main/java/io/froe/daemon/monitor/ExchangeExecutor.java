@@ -1,7 +1,7 @@
 package io.froe.daemon.monitor;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import io.froe.transport.security.AnonymousConnections;
+import io.froe.rpc.server.security.AnonymousConnections;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;

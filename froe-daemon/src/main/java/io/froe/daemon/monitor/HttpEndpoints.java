@@ -16,8 +16,8 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsExchange;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
+import io.froe.rpc.server.security.NodeCredentials;
 import io.froe.transport.security.AccessRole;
-import io.froe.transport.security.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -31,7 +31,7 @@ final class HttpEndpoints {
   private static final int BACKLOG = 1024;
   private static final String CONTENT_POLICY = "default-src 'self'; frame-ancestors 'none'";
 
-  private final Credentials credentials;
+  private final NodeCredentials credentials;
   private final InetSocketAddress address;
   private final ExchangeExecutor exchanges = new ExchangeExecutor();
   private final Map<String, Route> routesByPath = new ConcurrentHashMap<>();
@@ -52,7 +52,7 @@ final class HttpEndpoints {
 
   private record Route(AccessRole requiredRole, Handler handler) {}
 
-  HttpEndpoints(Credentials credentials, InetSocketAddress address) {
+  HttpEndpoints(NodeCredentials credentials, InetSocketAddress address) {
     this.credentials = credentials;
     this.address = address;
   }

@@ -9,12 +9,12 @@ import io.froe.daemon.verdict.Problems;
 import io.froe.daemon.verdict.VerdictTracker;
 import io.froe.protocol.ClusterProblem;
 import io.froe.protocol.ClusterVerdict;
+import io.froe.rpc.server.security.NodeCredentials;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.transport.Transport;
 import io.froe.transport.security.AccessRole;
-import io.froe.transport.security.Credentials;
 import io.froe.transport.security.SecuritySettings;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -41,7 +41,7 @@ public final class Monitor {
     System.setProperty("sun.net.httpserver.maxRspTime", "60");
     endpoints =
         new HttpEndpoints(
-            Credentials.loadFrom(settings),
+            new NodeCredentials(settings),
             new InetSocketAddress(
                 settings.get(RuntimeSettings.NODE_HOST),
                 settings.get(RuntimeSettings.NODE_PORT) + RuntimeSettings.HTTP_PORT_OFFSET));

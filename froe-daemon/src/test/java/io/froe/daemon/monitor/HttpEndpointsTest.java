@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
 import io.froe.daemon.monitor.HttpEndpoints.Response;
+import io.froe.rpc.server.security.NodeCredentials;
 import io.froe.runtime.Settings;
 import io.froe.runtime.process.PortRange;
 import io.froe.transport.security.AccessRole;
-import io.froe.transport.security.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -22,7 +22,7 @@ final class HttpEndpointsTest {
         Closer closer = Closer.create()) {
       InetSocketAddress address =
           new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.getFirstPort());
-      HttpEndpoints endpoints = new HttpEndpoints(Credentials.loadFrom(Settings.DEFAULTS), address);
+      HttpEndpoints endpoints = new HttpEndpoints(new NodeCredentials(Settings.DEFAULTS), address);
       endpoints.addRoute("/metrics", AccessRole.READ, uri -> Response.createOk("text/plain", "1"));
       var server = endpoints.start();
       closer.register(() -> server.stop(0));

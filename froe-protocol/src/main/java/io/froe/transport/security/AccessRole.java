@@ -13,7 +13,7 @@ public enum AccessRole {
   NODE;
 
   /** Returns {@link #ANONYMOUS} for an unknown name. */
-  static AccessRole parseName(String name) {
+  public static AccessRole parseName(String name) {
     return Arrays.stream(values())
         .filter(role -> Ascii.equalsIgnoreCase(role.name(), name))
         .findFirst()

@@ -1,2 +1,2 @@
-/** TLS, authentication and the role that each call needs. Depends on runtime and protocol. */
+/** The security settings, and the role that each call needs. */
 package io.froe.transport.security;

@@ -1,9 +1,9 @@
 package io.froe.server.admin;
 
 import io.froe.protocol.AdminServiceGrpc;
+import io.froe.rpc.server.lease.CallRelay;
+import io.froe.rpc.server.lease.CallerConfirmer;
 import io.froe.server.hosting.CoordinatorLocator;
-import io.froe.transport.CallRelay;
-import io.froe.transport.CallerConfirmer;
 import io.froe.transport.ChangeOutcomes;
 import io.froe.transport.Refusals;
 import io.froe.transport.UnaryCalls;
@@ -39,7 +39,7 @@ public final class AdminProxy {
   /** Calls the coordinator with the deadline of the call that the current thread handles. */
   <Q, R> CompletableFuture<R> forwardCall(MethodDescriptor<Q, R> method, Q request) {
     Deadline deadline = CallerConfirmer.findClientDeadline();
-    return CallerConfirmer.isAdministrativeChange(method)
+    return ChangeOutcomes.isAdministrativeChange(method)
         ? relayChange(method, request, deadline, new CallRelay())
         : locator.forwardCall(method, request, computeTimeout(deadline));
   }

@@ -41,7 +41,7 @@ class ArchitectureTest {
         .layer("runtime")
         .definedBy("io.froe.runtime..")
         .layer("transport")
-        .definedBy("io.froe.transport..")
+        .definedBy("io.froe.transport..", "io.froe.rpc..")
         .layer("client")
         .definedBy("io.froe.client..")
         .layer("log")

@@ -10,8 +10,8 @@ import com.google.common.hash.Hashing;
 import io.froe.cli.Main;
 import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
+import io.froe.rpc.server.security.NodeCredentials;
 import io.froe.runtime.Settings;
-import io.froe.transport.security.Credentials;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
@@ -80,7 +80,7 @@ class MonitorIT {
 
   @Test
   void servesAndRecoversWithTls() throws Exception {
-    Path directory = TestClusters.createDirectory(Credentials.class);
+    Path directory = TestClusters.createDirectory(NodeCredentials.class);
     Path keys = directory.resolve("keys");
     runProgram(List.of("../deploy/create-certificate", keys.toString(), "node", "127.0.0.1"));
     Path token = Files.writeString(keys.resolve("token"), "secret\n");
@@ -111,7 +111,7 @@ class MonitorIT {
           HttpClient.newBuilder()
               .version(HttpClient.Version.HTTP_1_1)
               .followRedirects(HttpClient.Redirect.NORMAL)
-              .sslContext(Credentials.loadFrom(Settings.createFrom(reader)).createSslContext())
+              .sslContext(new NodeCredentials(Settings.createFrom(reader)).createSslContext())
               .build();
       String base = "https://" + cluster.getNode("coordinator-0").getHttpEndpoint();
       for (String path : List.of("/metrics", "/api/ListServers")) {

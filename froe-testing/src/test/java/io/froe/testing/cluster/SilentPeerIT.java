@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.PingAndWarmRequest;
+import io.froe.rpc.server.GrpcTransport;
 import io.froe.runtime.Settings;
 import io.froe.runtime.process.Polling;
 import io.froe.runtime.process.PortRange;
 import io.froe.runtime.process.Ports;
-import io.froe.transport.GrpcTransport;
 import io.froe.transport.UnaryCalls;
 import io.grpc.Status;
 import java.io.IOException;

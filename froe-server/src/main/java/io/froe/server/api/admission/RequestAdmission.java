@@ -1,11 +1,11 @@
 package io.froe.server.api.admission;
 
 import com.google.protobuf.MessageLite;
+import io.froe.rpc.server.security.AnonymousConnections;
 import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryPool;
 import io.froe.runtime.memory.MemoryUse;
 import io.froe.transport.security.AccessPolicy;
-import io.froe.transport.security.AnonymousConnections;
 import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.Marshaller;

@@ -1,7 +1,7 @@
 package io.froe.server.api.bigtable;
 
+import io.froe.rpc.server.lease.CallerConfirmer;
 import io.froe.runtime.Environment;
-import io.froe.transport.CallerConfirmer;
 import io.grpc.Context;
 import io.grpc.Deadline;
 import java.time.Duration;

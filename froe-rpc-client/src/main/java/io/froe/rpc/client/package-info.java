@@ -1,0 +1,2 @@
+/** The gRPC channels of applications and nodes. */
+package io.froe.rpc.client;

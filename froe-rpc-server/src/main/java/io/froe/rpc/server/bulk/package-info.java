@@ -1,0 +1,2 @@
+/** Large transfers between nodes, on plain sockets. */
+package io.froe.rpc.server.bulk;

@@ -1,0 +1,2 @@
+/** The gRPC server of a node. */
+package io.froe.rpc.server;

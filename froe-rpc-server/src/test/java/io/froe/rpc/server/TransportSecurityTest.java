@@ -1,0 +1,284 @@
+package io.froe.rpc.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.CheckAndMutateRowRequest;
+import com.google.bigtable.v2.MutateRowRequest;
+import com.google.common.hash.Hashing;
+import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.Empty;
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.CommitRequest;
+import io.froe.protocol.CoordinatorServiceGrpc;
+import io.froe.protocol.DirectServiceGrpc;
+import io.froe.protocol.FenceServerRequest;
+import io.froe.protocol.NodeReport;
+import io.froe.protocol.RangeRequest;
+import io.froe.protocol.ScanRequest;
+import io.froe.protocol.VerdictQuery;
+import io.froe.protocol.VerdictServiceGrpc;
+import io.froe.rpc.server.bulk.BulkStreamsTest;
+import io.froe.rpc.server.limit.AnonymousCallLimiter;
+import io.froe.runtime.Settings;
+import io.froe.transport.UnaryCalls;
+import io.grpc.Deadline;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import io.grpc.protobuf.ProtoUtils;
+import io.grpc.stub.ServerCalls;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import okhttp3.tls.HeldCertificate;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The services implement nothing, so UNIMPLEMENTED shows that a call was allowed. */
+class TransportSecurityTest {
+  private static final HeldCertificate CA =
+      new HeldCertificate.Builder().certificateAuthority(0).build();
+  private static final MethodDescriptor<Empty, Empty> WATCH =
+      MethodDescriptor.newBuilder(
+              ProtoUtils.marshaller(Empty.getDefaultInstance()),
+              ProtoUtils.marshaller(Empty.getDefaultInstance()))
+          .setType(MethodDescriptor.MethodType.UNARY)
+          .setFullMethodName("grpc.health.v1.Health/Watch")
+          .build();
+
+  @TempDir static Path directory;
+  private static GrpcTransport server;
+  private static String endpoint;
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    StringBuilder tokens = new StringBuilder("# role hash\r\n\r\n");
+    for (String role : List.of("read", "write", "admin")) {
+      tokens.append(
+          role + "  " + Hashing.sha256().hashString(role + "-token", UTF_8) + " name\r\n");
+    }
+    server =
+        GrpcTransport.create(
+            createCertificateSettings("node", CA)
+                .withValues(Map.of("security.accepted-tokens-file", writeFile(tokens.toString()))));
+    endpoint = TestEndpoints.reserveEndpoint();
+    server.listen(
+        endpoint,
+        List.of(
+            new BigtableGrpc.BigtableImplBase() {}.bindService(),
+            ServerServiceDefinition.builder("grpc.health.v1.Health")
+                .addMethod(WATCH, ServerCalls.asyncUnaryCall((request, responses) -> {}))
+                .build(),
+            new DirectServiceGrpc.DirectServiceImplBase() {}.bindService(),
+            new VerdictServiceGrpc.VerdictServiceImplBase() {}.bindService(),
+            new AdminServiceGrpc.AdminServiceImplBase() {}.bindService(),
+            new CoordinatorServiceGrpc.CoordinatorServiceImplBase() {}.bindService()));
+  }
+
+  @AfterAll
+  static void stopServer() {
+    server.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"read, ADDDD", "write, AAADD", "admin, AAAAD", "node, AAAAA", "other, UUUUU"})
+  void allowsCallsByCertificateRole(String role, String expected) throws IOException {
+    assertThat(callEachKind(createCertificateSettings(role, CA))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"read, ADDDD", "write, AAADD", "admin, AAAAD", "node, UUUUU"})
+  void allowsCallsByTokenRole(String role, String expected) throws IOException {
+    assertThat(callEachKind(createTokenSettings(role))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"read, AD", "admin, AD", "node, AA"})
+  void acceptsNodeReportsOnlyFromNodes(String role, String expected) throws IOException {
+    try (GrpcTransport client = GrpcTransport.create(createCertificateSettings(role, CA))) {
+      String query =
+          callMethod(
+              client, VerdictServiceGrpc.getGetVerdictMethod(), VerdictQuery.getDefaultInstance());
+      String report =
+          callMethod(
+              client, VerdictServiceGrpc.getReportNodeMethod(), NodeReport.getDefaultInstance());
+      assertThat(query + report).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void refusesPlaintextAndUntrustedCertificates() throws IOException {
+    HeldCertificate otherCa = new HeldCertificate.Builder().certificateAuthority(0).build();
+    assertThat(callEachKind(Settings.DEFAULTS)).doesNotContain("A");
+    assertThat(callEachKind(createCertificateSettings("node", otherCa))).doesNotContain("A");
+  }
+
+  @Test
+  void servesBulkStreamsOnlyToNodes() throws IOException {
+    String bulkEndpoint =
+        BulkStreamsTest.startListener(
+            server, (request, response) -> response.acceptFrame(request, 0, 1));
+    HeldCertificate otherCa = new HeldCertificate.Builder().certificateAuthority(0).build();
+
+    assertThat(countBulkFrames(bulkEndpoint, createCertificateSettings("node", CA))).isOne();
+    assertThatThrownBy(() -> countBulkFrames(bulkEndpoint, createCertificateSettings("admin", CA)))
+        .hasMessageContaining("role=admin");
+    for (Settings settings :
+        List.of(Settings.DEFAULTS, createCertificateSettings("node", otherCa))) {
+      assertThatThrownBy(() -> countBulkFrames(bulkEndpoint, settings))
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void servesBulkStreamsBesideMoreIdleConnectionsThanItHasThreads() throws IOException {
+    String bulkEndpoint =
+        BulkStreamsTest.startListener(
+            server, (request, response) -> response.acceptFrame(request, 0, 1));
+    try (Closer closer = Closer.create()) {
+      for (int index = 0; index < 530; index++) {
+        closer.register(
+            new Socket(
+                InetAddress.getLoopbackAddress(), HostAndPort.fromString(bulkEndpoint).getPort()));
+      }
+
+      assertThat(countBulkFrames(bulkEndpoint, createCertificateSettings("node", CA))).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"read, false", "unknown, true"})
+  void limitsTheOpenCallsOnlyOfAConnectionWithoutARole(String role, boolean isClosed)
+      throws IOException {
+    try (GrpcTransport client = GrpcTransport.create(createTokenSettings(role))) {
+      Deadline deadline = client.createDeadline(Duration.ofSeconds(60));
+      List<CompletableFuture<Empty>> watches =
+          Stream.generate(
+                  () ->
+                      UnaryCalls.startCall(
+                          client.getChannel(endpoint), WATCH, Empty.getDefaultInstance(), deadline))
+              .limit(2L * AnonymousCallLimiter.MAX_STREAM_COUNT)
+              .toList();
+      if (isClosed) {
+        assertThatThrownBy(watches.get(0)::join).hasMessageNotContaining("DEADLINE_EXCEEDED");
+      } else {
+        VerdictQuery query = VerdictQuery.getDefaultInstance();
+        assertThat(callMethod(client, VerdictServiceGrpc.getGetVerdictMethod(), query))
+            .isEqualTo("A");
+        assertThat(watches).noneMatch(CompletableFuture::isDone);
+      }
+    }
+  }
+
+  @Test
+  void refusesToListenBeyondLoopbackWithoutTls() {
+    try (GrpcTransport transport = GrpcTransport.create(Settings.DEFAULTS)) {
+      assertThatThrownBy(() -> transport.listen("0.0.0.0:0", List.of()))
+          .hasMessageContaining("--insecure");
+    }
+  }
+
+  @Test
+  void namesTheLineOfAnInvalidToken() throws IOException {
+    Settings settings =
+        createCertificateSettings("node", CA)
+            .withValues(
+                Map.of("security.accepted-tokens-file", writeFile("\nnode " + "0".repeat(64))));
+    assertThatThrownBy(() -> GrpcTransport.create(settings)).hasMessageContaining("line 2");
+  }
+
+  /** Returns a letter for a read, two writes, an admin call and an internal call. */
+  private static String callEachKind(Settings settings) {
+    RangeRequest scan = RangeRequest.newBuilder().setScan(ScanRequest.getDefaultInstance()).build();
+    RangeRequest write =
+        RangeRequest.newBuilder()
+            .setCheckAndMutate(CheckAndMutateRowRequest.getDefaultInstance())
+            .build();
+    try (GrpcTransport client = GrpcTransport.create(settings)) {
+      return callMethod(client, DirectServiceGrpc.getReadPageMethod(), scan)
+          + callMethod(client, DirectServiceGrpc.getWriteConditionallyMethod(), write)
+          + callMethod(
+              client, BigtableGrpc.getMutateRowMethod(), MutateRowRequest.getDefaultInstance())
+          + callMethod(
+              client,
+              AdminServiceGrpc.getFenceServerMethod(),
+              FenceServerRequest.getDefaultInstance())
+          + callMethod(
+              client, CoordinatorServiceGrpc.getCommitMethod(), CommitRequest.getDefaultInstance());
+    }
+  }
+
+  private static <Q> String callMethod(
+      GrpcTransport client, MethodDescriptor<Q, ?> method, Q request) {
+    Status.Code code =
+        UnaryCalls.startCall(
+                client.getChannel(endpoint),
+                method,
+                request,
+                client.createDeadline(Duration.ofSeconds(60)))
+            .handle((response, failure) -> Status.fromThrowable(failure).getCode())
+            .join();
+    return switch (code) {
+      case UNIMPLEMENTED -> "A";
+      case PERMISSION_DENIED -> "D";
+      case UNAUTHENTICATED -> "U";
+      default -> "-";
+    };
+  }
+
+  private static Settings createTokenSettings(String role) throws IOException {
+    return Settings.createFrom(
+        Map.of(
+            "security.ca-file", writeFile(CA.certificatePem()),
+            "security.token-file", writeFile(role + "-token\n")));
+  }
+
+  private static Settings createCertificateSettings(String role, HeldCertificate issuer)
+      throws IOException {
+    HeldCertificate certificate =
+        new HeldCertificate.Builder()
+            .organizationalUnit(role)
+            .addSubjectAlternativeName("127.0.0.1")
+            .signedBy(issuer)
+            .build();
+    return Settings.createFrom(
+        Map.of(
+            "security.ca-file", writeFile(CA.certificatePem()),
+            "security.certificate-file", writeFile(certificate.certificatePem()),
+            "security.key-file", writeFile(certificate.privateKeyPkcs8Pem())));
+  }
+
+  private static int countBulkFrames(String bulkEndpoint, Settings settings) throws IOException {
+    int[] frameCount = {0};
+    try (GrpcTransport client = GrpcTransport.create(settings)) {
+      client
+          .getBulkStreams()
+          .readResponse(
+              bulkEndpoint,
+              new byte[1],
+              Duration.ofSeconds(30),
+              new CompletableFuture<>(),
+              (buffer, offset, length) -> frameCount[0]++);
+    }
+    return frameCount[0];
+  }
+
+  private static String writeFile(String content) throws IOException {
+    return Files.writeString(Files.createTempFile(directory, "", ""), content).toString();
+  }
+}
