@@ -5,7 +5,7 @@ import io.froe.log.format.BatchReader;
 import io.froe.log.format.Chunks;
 import io.froe.runtime.Backoff;
 import io.froe.runtime.Environment;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogStore;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.WritableFile;
 import java.io.FileNotFoundException;
@@ -37,10 +37,10 @@ public final class PrefixCopier {
   private static final int SYNC_LENGTH = 1 << 20;
 
   private final Environment environment;
-  private final FileStore fileStore;
+  private final LogStore fileStore;
   private final Executor executor;
 
-  public PrefixCopier(Environment environment, FileStore fileStore) {
+  public PrefixCopier(Environment environment, LogStore fileStore) {
     this.environment = environment;
     this.fileStore = fileStore;
     executor = environment.createExecutor("log-prefix-copy", THREAD_COUNT);

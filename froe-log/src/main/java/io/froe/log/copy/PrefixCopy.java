@@ -2,7 +2,7 @@ package io.froe.log.copy;
 
 import io.froe.log.LogFileNames;
 import io.froe.runtime.filestore.FileEntry;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogStore;
 import io.froe.runtime.filestore.ReadableFile;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -35,7 +35,7 @@ public record PrefixCopy(String sourcePath, long length) {
   }
 
   /** Lists the files of a log in order, each replaced by its longest copy if it has one. */
-  public static List<String> listReadPaths(FileStore fileStore, String directory)
+  public static List<String> listReadPaths(LogStore fileStore, String directory)
       throws IOException {
     List<String> sourcePaths = new ArrayList<>();
     Map<String, PrefixCopy> copiesBySource = new HashMap<>();
@@ -60,7 +60,7 @@ public record PrefixCopy(String sourcePath, long length) {
   }
 
   /** Opens the file of a log extent, or its source if it is a copy that is yet to be written. */
-  public static ReadableFile openExtentFile(FileStore fileStore, String path) throws IOException {
+  public static ReadableFile openExtentFile(LogStore fileStore, String path) throws IOException {
     try {
       return fileStore.openSelfCheckedFile(path);
     } catch (FileNotFoundException e) {

@@ -11,7 +11,7 @@ import io.froe.log.format.BatchReader;
 import io.froe.log.format.Chunks;
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.SealedLog;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogStore;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.memory.MemoryReservation;
 import java.io.IOException;
@@ -37,7 +37,7 @@ public final class LogReader {
   }
 
   /** Delivers every record of {@code log} in order. Blocks. */
-  public static void readAll(FileStore fileStore, SealedLog log, RecordConsumer consumer)
+  public static void readAll(LogStore fileStore, SealedLog log, RecordConsumer consumer)
       throws IOException {
     for (LogExtent extent : log.getExtentsList()) {
       read(fileStore, extent, 0, extent.getLength(), consumer);
@@ -52,14 +52,14 @@ public final class LogReader {
    *     been delivered
    */
   public static void read(
-      FileStore fileStore, LogExtent extent, long start, long end, RecordConsumer consumer)
+      LogStore fileStore, LogExtent extent, long start, long end, RecordConsumer consumer)
       throws IOException {
     read(fileStore, extent, start, end, /* reservation= */ null, consumer);
   }
 
   /** Also waits until {@code reservation} holds each large batch, and one copy of its records. */
   public static void read(
-      FileStore fileStore,
+      LogStore fileStore,
       LogExtent extent,
       long start,
       long end,
@@ -85,7 +85,7 @@ public final class LogReader {
    * @throws IOException also if the last batch is incomplete; earlier records have been delivered
    */
   public static long readUnsealed(
-      FileStore fileStore, String path, long start, RecordConsumer consumer) throws IOException {
+      LogStore fileStore, String path, long start, RecordConsumer consumer) throws IOException {
     try (ReadableFile file = fileStore.openFile(path)) {
       BatchReader batches = new BatchReader(file, path, file.getLength());
       new LogReader(path, batches, consumer)

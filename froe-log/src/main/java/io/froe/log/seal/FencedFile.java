@@ -12,7 +12,7 @@ import io.froe.log.format.FilePrefix;
 import io.froe.log.format.LogFile;
 import io.froe.protocol.LogExtent;
 import io.froe.runtime.Environment;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogStore;
 import io.froe.runtime.filestore.ReadableFile;
 import java.io.IOException;
 import java.util.Optional;
@@ -46,15 +46,15 @@ final class FencedFile {
   }
 
   private final Environment environment;
-  private final FileStore fileStore;
+  private final LogStore fileStore;
   private final String path;
   private final long number;
 
-  FencedFile(Environment environment, FileStore fileStore, String directory, long number) {
+  FencedFile(Environment environment, LogStore fileStore, String directory, long number) {
     this(environment, fileStore, number, LogFileNames.getPath(directory, number));
   }
 
-  private FencedFile(Environment environment, FileStore fileStore, long number, String path) {
+  private FencedFile(Environment environment, LogStore fileStore, long number, String path) {
     this.environment = environment;
     this.fileStore = fileStore;
     this.path = path;

@@ -10,7 +10,7 @@ import io.froe.protocol.LostFile;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileEntry;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogStore;
 import io.froe.runtime.filestore.ReadableFile;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -35,19 +35,19 @@ public final class LogSalvager {
 
   private static final long UNKNOWN_LENGTH = -1;
 
-  private final FileStore fileStore;
+  private final LogStore fileStore;
   private final Set<String> lostNodes;
   private final List<LostFile> lostFiles = new ArrayList<>();
   private final SealedLog.Builder log = SealedLog.newBuilder().setHasGaps(true);
 
-  private LogSalvager(FileStore fileStore, Set<String> lostNodes) {
+  private LogSalvager(LogStore fileStore, Set<String> lostNodes) {
     this.fileStore = fileStore;
     this.lostNodes = lostNodes;
   }
 
   /** Shortens the extents of {@code sealedLog} to their readable prefixes. */
   public static Salvage salvageSealedLog(
-      FileStore fileStore, SealedLog sealedLog, Set<String> lostNodes) throws IOException {
+      LogStore fileStore, SealedLog sealedLog, Set<String> lostNodes) throws IOException {
     LogSalvager salvager = new LogSalvager(fileStore, lostNodes);
     for (LogExtent extent : sealedLog.getExtentsList()) {
       long length = salvager.findReadableLength(extent.getPath(), extent.getLength());
@@ -65,7 +65,7 @@ public final class LogSalvager {
    */
   public static Salvage salvageDirectory(
       Environment environment,
-      FileStore fileStore,
+      LogStore fileStore,
       String directory,
       long firstFileNumber,
       Set<String> lostNodes,
@@ -99,7 +99,7 @@ public final class LogSalvager {
     return salvager.finishSalvage();
   }
 
-  private static List<FileEntry> listIfPresent(FileStore fileStore, String directory)
+  private static List<FileEntry> listIfPresent(LogStore fileStore, String directory)
       throws IOException {
     try {
       return fileStore.listDirectory(directory);

@@ -5,7 +5,7 @@ import io.froe.log.copy.PrefixCopier;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogStore;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
@@ -39,10 +39,10 @@ public final class LogSealer {
   private static final Duration RENAME_RETRY_DELAY = Duration.ofMillis(100);
 
   private final Environment environment;
-  private final FileStore fileStore;
+  private final LogStore fileStore;
   private final SealContext context;
 
-  public LogSealer(Environment environment, FileStore fileStore, Settings settings) {
+  public LogSealer(Environment environment, LogStore fileStore, Settings settings) {
     this.environment = environment;
     this.fileStore = fileStore;
     context =

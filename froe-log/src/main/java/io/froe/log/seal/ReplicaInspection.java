@@ -7,6 +7,7 @@ import io.froe.log.format.Chunks;
 import io.froe.log.seal.FenceRound.Response;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.LogReplica;
+import io.froe.runtime.filestore.LogStore;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.ReplicaLostException;
 import io.froe.runtime.filestore.ReplicaReport;
@@ -28,14 +29,14 @@ final class ReplicaInspection {
   /** Stands for the stopped nodes that a restarted NameNode has forgotten. */
   private static final String UNLISTED_NODE_NAME = "unlisted";
 
-  private final FileStore fileStore;
+  private final LogStore fileStore;
   private final String path;
   private final List<Response> responses = new ArrayList<>();
   private final Set<String> unresponsiveNodes = new TreeSet<>();
   private int lostReplicaCount;
 
   /** Fences each replica of the file. */
-  ReplicaInspection(FileStore fileStore, String path) throws IOException {
+  ReplicaInspection(LogStore fileStore, String path) throws IOException {
     this.fileStore = fileStore;
     this.path = path;
     for (LogReplica replica : listReplicas()) {

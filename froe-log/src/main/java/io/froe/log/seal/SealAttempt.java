@@ -17,7 +17,7 @@ import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RetryPolicy;
 import io.froe.runtime.filestore.FileEntry;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogStore;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
@@ -62,7 +62,7 @@ final class SealAttempt {
 
   private final SealContext context;
   private final Environment environment;
-  private final FileStore fileStore;
+  private final LogStore fileStore;
   private final String directory;
   private final SealListener listener;
   private final long startNanos;

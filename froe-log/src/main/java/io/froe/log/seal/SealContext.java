@@ -3,7 +3,7 @@ package io.froe.log.seal;
 import io.froe.log.copy.PrefixCopier;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogStore;
 import java.util.concurrent.Executor;
 
 /**
@@ -15,7 +15,7 @@ import java.util.concurrent.Executor;
  */
 record SealContext(
     Environment environment,
-    FileStore fileStore,
+    LogStore fileStore,
     Settings settings,
     Executor readExecutor,
     Executor fenceExecutor,

@@ -11,7 +11,7 @@ import io.froe.log.read.LogReader;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.runtime.filestore.TemporaryFiles;
 import java.io.IOException;
@@ -32,7 +32,7 @@ public final class SealWarmUp {
   private static final Duration START_DELAY = Duration.ofSeconds(10);
 
   private final Environment environment;
-  private final FileStore fileStore;
+  private final LogStore fileStore;
   private final Settings settings;
   private final LogSealer sealer;
   private final Executor executor;
@@ -40,7 +40,7 @@ public final class SealWarmUp {
   private Set<String> lastNodes = Set.of();
   private int logCount;
 
-  SealWarmUp(Environment environment, FileStore fileStore, Settings settings, String nodeName) {
+  SealWarmUp(Environment environment, LogStore fileStore, Settings settings, String nodeName) {
     this.environment = environment;
     this.fileStore = fileStore;
     this.settings = settings;
@@ -51,7 +51,7 @@ public final class SealWarmUp {
 
   /** Runs in the background, once the process has had time to start. A failure is retried. */
   public static void scheduleWarmUp(
-      Environment environment, FileStore fileStore, Settings settings, String nodeName) {
+      Environment environment, LogStore fileStore, Settings settings, String nodeName) {
     new SealWarmUp(environment, fileStore, settings, nodeName).scheduleRounds(START_DELAY);
   }
 

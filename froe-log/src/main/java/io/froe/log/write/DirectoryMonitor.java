@@ -3,7 +3,7 @@ package io.froe.log.write;
 import io.froe.log.LogSettings;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Executor;
@@ -23,7 +23,7 @@ final class DirectoryMonitor {
   private static final Logger logger = LoggerFactory.getLogger(DirectoryMonitor.class);
 
   private final Environment environment;
-  private final FileStore fileStore;
+  private final LogStore fileStore;
   private final String directory;
   private final Duration interval;
   private final long validityNanos;
@@ -39,7 +39,7 @@ final class DirectoryMonitor {
 
   DirectoryMonitor(
       Environment environment,
-      FileStore fileStore,
+      LogStore fileStore,
       Settings settings,
       String directory,
       Runnable onPresent,

@@ -11,7 +11,7 @@ import io.froe.log.format.LogFile;
 import io.froe.log.format.RecordBatch;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogStore;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.io.FileNotFoundException;
@@ -88,7 +88,7 @@ final class LogFileChain {
   /** Creates a chain that calls {@code onChange}, without the lock, whenever it may progress. */
   LogFileChain(
       Environment environment,
-      FileStore fileStore,
+      LogStore fileStore,
       Settings settings,
       String directory,
       Object lock,

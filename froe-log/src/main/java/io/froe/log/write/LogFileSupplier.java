@@ -18,6 +18,7 @@ import io.froe.runtime.Backoff;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogStore;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -52,7 +53,7 @@ final class LogFileSupplier {
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
 
   private final Environment environment;
-  private final FileStore fileStore;
+  private final LogStore fileStore;
   private final Settings settings;
   private final String directory;
   private final SyncRecorder syncRecorder;
@@ -68,7 +69,7 @@ final class LogFileSupplier {
   private volatile boolean isStopped;
 
   LogFileSupplier(
-      Environment environment, FileStore fileStore, Settings settings, String directory) {
+      Environment environment, LogStore fileStore, Settings settings, String directory) {
     this.environment = environment;
     this.fileStore = fileStore;
     this.settings = settings;

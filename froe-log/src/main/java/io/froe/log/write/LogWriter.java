@@ -7,7 +7,7 @@ import io.froe.protocol.LogPosition;
 import io.froe.runtime.Cancellable;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -35,7 +35,7 @@ public final class LogWriter implements AutoCloseable {
   private static final double RECENT_SYNC_WINDOW_NANOS = 0.5e9;
 
   private final Environment environment;
-  private final FileStore fileStore;
+  private final LogStore fileStore;
   private final String directory;
   private final Consumer<Exception> onFenced;
   private final long leaseNanos;
@@ -69,7 +69,7 @@ public final class LogWriter implements AutoCloseable {
 
   private LogWriter(
       Environment environment,
-      FileStore fileStore,
+      LogStore fileStore,
       Settings settings,
       String directory,
       Consumer<Exception> onFenced) {
@@ -99,7 +99,7 @@ public final class LogWriter implements AutoCloseable {
    */
   public static LogWriter create(
       Environment environment,
-      FileStore fileStore,
+      LogStore fileStore,
       Settings settings,
       String directory,
       Consumer<Exception> onFenced)

@@ -3,7 +3,7 @@ package io.froe.log.write;
 import com.google.common.collect.Maps;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.runtime.filestore.WritableFile;
 import java.io.IOException;
@@ -26,7 +26,7 @@ public final class TrialLogFile {
    * @param avoidedHosts hosts whose storage nodes are left out where enough others exist
    */
   public static boolean tryWriteFile(
-      Environment environment, FileStore fileStore, Settings settings, Set<String> avoidedHosts) {
+      Environment environment, LogStore fileStore, Settings settings, Set<String> avoidedHosts) {
     String path =
         StorePaths.PROBE_ROOT + "/trial-" + Long.toHexString(environment.nextRandomLong());
     try {

@@ -15,7 +15,7 @@ public final class TemporaryFiles {
 
   /** Blocks until {@code directory} is deleted, however long the file store fails. */
   public static void deleteDirectory(
-      Environment environment, FileStore fileStore, String directory) {
+      Environment environment, FileNamespace fileStore, String directory) {
     try {
       RETRY_POLICY.runOperation(
           environment,

@@ -16,7 +16,7 @@ import io.froe.protocol.ServerAddress;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogStore;
 import io.froe.runtime.memory.WorkPacer;
 import io.froe.server.hosting.CoordinatorLocator;
 import io.froe.transport.Transport;
@@ -77,7 +77,7 @@ public final class HealthReporter {
       Environment environment,
       Settings settings,
       Transport transport,
-      FileStore fileStore,
+      LogStore fileStore,
       ServerAddress address,
       CoordinatorLocator locator,
       Dispatcher dispatcher,

@@ -4,7 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import io.froe.log.write.LogWriter;
 import io.froe.protocol.PipelineProbe;
 import io.froe.runtime.Environment;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.runtime.filestore.TemporaryFiles;
 import io.froe.runtime.filestore.WritableFile;
@@ -30,7 +30,7 @@ final class PipelineProber {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   private final Environment environment;
-  private final FileStore fileStore;
+  private final LogStore fileStore;
   private final LogWriter log;
   private final String directory;
   private final Executor executor;
@@ -38,7 +38,7 @@ final class PipelineProber {
   private final Set<PipelineProbe> runningProbes = ConcurrentHashMap.newKeySet();
   private volatile List<PipelineProbe> requestedProbes = List.of();
 
-  PipelineProber(Environment environment, FileStore fileStore, LogWriter log, long incarnation) {
+  PipelineProber(Environment environment, LogStore fileStore, LogWriter log, long incarnation) {
     this.environment = environment;
     this.fileStore = fileStore;
     this.log = log;

@@ -15,7 +15,7 @@ import io.froe.protocol.SplitTask;
 import io.froe.protocol.TaskOutput;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogStore;
 import io.froe.runtime.filestore.ScratchStore;
 import io.froe.runtime.filestore.ScratchStore.ScratchFile;
 import io.froe.runtime.memory.MemoryBudget;
@@ -72,7 +72,7 @@ public final class SplitWorker {
       Environment environment,
       Settings settings,
       MemoryPool memory,
-      FileStore fileStore,
+      LogStore fileStore,
       ScratchStore scratchStore,
       Transport transport,
       CoordinatorLink link) {

@@ -3,7 +3,7 @@ package io.froe.server.recovery;
 import io.froe.protocol.SplitTask;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogStore;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryReservation;
 import io.froe.storage.logsplit.LogPartitioner;
@@ -19,7 +19,7 @@ import java.util.Deque;
 /** Runs attempts on the calling threads, within the server's rate limit. Thread-safe. */
 final class TaskRunner {
   private final Environment environment;
-  private final FileStore fileStore;
+  private final LogStore fileStore;
   private final OutputStore outputs;
   private final MemoryBudget largeRecordBudget;
   private final long bufferBytesPerTask;
@@ -31,7 +31,7 @@ final class TaskRunner {
   TaskRunner(
       Environment environment,
       Settings settings,
-      FileStore fileStore,
+      LogStore fileStore,
       OutputStore outputs,
       MemoryBudget largeRecordBudget,
       long bufferBytesPerTask) {

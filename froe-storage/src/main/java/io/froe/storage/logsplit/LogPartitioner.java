@@ -8,7 +8,7 @@ import io.froe.log.write.AcknowledgedSync;
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.LogSpan;
 import io.froe.protocol.SplitTask;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.LogStore;
 import io.froe.runtime.memory.MemoryReservation;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.edit.EditReader;
@@ -56,7 +56,7 @@ public final class LogPartitioner {
 
   /** Passes the blocks of {@code task} to {@code sink}. After a failure they are incomplete. */
   public void runTask(
-      FileStore fileStore, SplitTask task, MemoryReservation reservation, BlockSink sink)
+      LogStore fileStore, SplitTask task, MemoryReservation reservation, BlockSink sink)
       throws IOException {
     prepareTable(task.getFlushedCountersMap());
     LogSpan span = task.getSpan();

@@ -2,7 +2,7 @@ package io.froe.storage.sstable;
 
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.DataFileStore;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.storage.cell.CellCursor;
 import io.froe.storage.cell.CellSource;
@@ -94,7 +94,7 @@ public final class SsTable implements CellSource, AutoCloseable {
   }
 
   /** Creates a reader of the file at {@code path}, which the catalog says has {@code length}. */
-  public SsTable(BlockCache blockCache, FileStore fileStore, String path, long length) {
+  public SsTable(BlockCache blockCache, DataFileStore fileStore, String path, long length) {
     reader = new BlockReader(blockCache, () -> fileStore.openSelfCheckedFile(path), path, length);
     this.path = path;
     rootCounter = blockCache;

@@ -14,6 +14,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.froe.client.IdempotencyTokenInterceptor;
+import io.froe.runtime.filestore.FileStore;
 import java.time.Clock;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -97,6 +98,17 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAPackage("io.grpc..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void logAndStorageDoNotRequireOneStoreForAllFiles() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.froe.log..", "io.froe.storage..")
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(FileStore.class)
         .check(CLASSES);
   }
 

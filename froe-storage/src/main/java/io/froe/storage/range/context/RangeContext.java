@@ -6,7 +6,7 @@ import io.froe.log.write.LogWriter;
 import io.froe.runtime.ClusterClock;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.DataFileStore;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryPlan;
 import io.froe.runtime.memory.MemoryPool;
@@ -24,7 +24,7 @@ public final class RangeContext {
   private final Environment environment;
   private final ClusterClock clock;
   private final Settings settings;
-  private final FileStore fileStore;
+  private final DataFileStore fileStore;
   private final LogWriter log;
   private final RangeCatalog catalog;
   private final OpenFiles openFiles;
@@ -47,7 +47,7 @@ public final class RangeContext {
   public RangeContext(
       Environment environment,
       Settings settings,
-      FileStore fileStore,
+      DataFileStore fileStore,
       LogWriter log,
       BlockCache blockCache,
       RangeCatalog catalog) {
@@ -150,7 +150,7 @@ public final class RangeContext {
     return blockCache;
   }
 
-  public FileStore getFileStore() {
+  public DataFileStore getFileStore() {
     return fileStore;
   }
 

@@ -3,7 +3,7 @@ package io.froe.storage.range.file;
 import com.google.common.collect.Iterators;
 import io.froe.protocol.DataFile;
 import io.froe.protocol.FileId;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.DataFileStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.storage.sstable.BlockCache;
 import io.froe.storage.sstable.SsTable;
@@ -38,7 +38,7 @@ public final class OpenFiles {
   }
 
   private final BlockCache blockCache;
-  private final FileStore fileStore;
+  private final DataFileStore fileStore;
   private final RangeCatalog catalog;
   private final Map<String, OpenFile> filesByPath = new HashMap<>();
   private final Executor openThread;
@@ -46,7 +46,7 @@ public final class OpenFiles {
   private boolean isOpening;
 
   public OpenFiles(
-      BlockCache blockCache, FileStore fileStore, RangeCatalog catalog, Executor openThread) {
+      BlockCache blockCache, DataFileStore fileStore, RangeCatalog catalog, Executor openThread) {
     this.openThread = openThread;
     this.blockCache = blockCache;
     this.fileStore = fileStore;

@@ -1,0 +1,14 @@
+package io.froe.runtime.filestore;
+
+import java.io.IOException;
+
+/** Stores files that are written once, and read only after their close. */
+public interface DataFileStore extends FileNamespace {
+  /** Creates a file of any length that is synced by its close. The parent must exist. */
+  WritableFile createDataFile(String path) throws IOException;
+
+  /** Like {@link #createDataFile}, but needs little free space, because deletions wait for it. */
+  default WritableFile createCatalogFile(String path) throws IOException {
+    return createDataFile(path);
+  }
+}

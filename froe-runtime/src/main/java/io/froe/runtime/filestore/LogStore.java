@@ -1,0 +1,66 @@
+package io.froe.runtime.filestore;
+
+import com.google.common.collect.Sets;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Stores files that are synced while they are open, and whose writer can be fenced. */
+public interface LogStore extends FileNamespace {
+  /**
+   * Creates a one-block file of at most {@code maxLength} bytes. Fails if the parent directory is
+   * missing. The first failure of a replica fails the file.
+   *
+   * @param avoidedNodes storage nodes to leave out where enough others exist. Fewer than a pipeline
+   *     are suspected of a failure, so even {@link #setUnhealthyNodes unhealthy} nodes precede them
+   */
+  WritableFile createLogFile(String path, long maxLength, Set<String> avoidedNodes)
+      throws IOException;
+
+  /**
+   * Creates a log file on exactly {@code nodes}, healthy or not, so that its syncs measure them.
+   */
+  default WritableFile createProbeFile(String path, long maxLength, Set<String> nodes)
+      throws IOException {
+    return createLogFile(path, maxLength, Sets.difference(listStorageNodes().keySet(), nodes));
+  }
+
+  /**
+   * Returns the host of each live storage node, by the node's name in {@link
+   * WritableFile#getPipelineNodes}. It is empty if this client may not list them.
+   */
+  default Map<String, String> listStorageNodes() throws IOException {
+    return Map.of();
+  }
+
+  /** Returns the names of the known storage nodes that are in service and do not respond. */
+  List<String> listUnresponsiveNodes() throws IOException;
+
+  /**
+   * Makes {@code nodes} the last choice for new files and reads, until the next call. Never blocks.
+   */
+  default void setUnhealthyNodes(Set<String> nodes) {}
+
+  /**
+   * Opens the first {@code length} bytes of an open or closed file. A read needs one replica that
+   * has its bytes, also if they were never acknowledged or its node has restarted.
+   */
+  ReadableFile openFilePrefix(String path, long length) throws IOException;
+
+  /**
+   * Returns the known replicas of an open or closed log file, also those on dead nodes. The list is
+   * empty only if no sync of the file has returned.
+   *
+   * @throws UnlistedReplicasException if the file has synced bytes, but no known replica
+   */
+  List<LogReplica> listLogReplicas(String path) throws IOException;
+
+  boolean isFileClosed(String path) throws IOException;
+
+  /** Returns the names of the closed files in a directory, at about the cost of one call. */
+  Set<String> listClosedFiles(String path) throws IOException;
+
+  /** Returns the host of each replica of the file's first block; a host may repeat. */
+  List<String> getReplicaHosts(String path) throws IOException;
+}
