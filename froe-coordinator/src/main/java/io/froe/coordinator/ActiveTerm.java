@@ -33,6 +33,7 @@ import io.froe.coordinator.session.ServerBarrier;
 import io.froe.coordinator.session.ServerRequests;
 import io.froe.coordinator.session.SessionManager;
 import io.froe.coordinator.store.CatalogLog;
+import io.froe.coordinator.version.VersionFinalizer;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
@@ -166,6 +167,8 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
         new ServerRequests(environment, log, sessions, isolator),
         new AdminHandlers(
             log,
+            new VersionFinalizer(
+                environment, process.fileStore(), process.gcExecutor(), log, sessions, barrier),
             isolator,
             tables,
             new BackupAdmin(

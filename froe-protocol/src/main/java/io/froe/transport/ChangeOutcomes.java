@@ -19,6 +19,7 @@ public final class ChangeOutcomes {
           "CompactRanges",
           "DrainServer",
           "ExportBackup",
+          "FinalizeVersion",
           "FlushRanges",
           "SplitRange");
 

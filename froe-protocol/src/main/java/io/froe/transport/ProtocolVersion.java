@@ -1,22 +1,67 @@
 package io.froe.transport;
 
 import io.froe.protocol.AllocateIncarnationRequest;
+import io.froe.protocol.FinalizeVersionRequest;
+import io.froe.protocol.VersionInterval;
+import io.froe.runtime.ClusterVersion;
+import java.util.Optional;
 
-/** The version of the protocol among servers and coordinators, which includes the log fence. */
+/** The cluster versions that a process states, and the check of a peer's. */
 public final class ProtocolVersion {
-  /** Release 0.1.0 sends none, which reads as 0. Commit 6caa28a3 sends 2. */
-  public static final int CURRENT = 4;
+  /**
+   * The value of {@code protocol_version}, which the previous release demands. Release 0.1.0 sends
+   * none, and commit 6caa28a3 sends 2. Delete in the next release, with those fields.
+   */
+  public static final int CURRENT = ClusterVersion.PREVIOUS;
+
+  public static final VersionInterval SUPPORTED =
+      createInterval(ClusterVersion.PREVIOUS, ClusterVersion.NEWEST);
+
+  /** What a member that states no versions supports. */
+  public static final VersionInterval UNSTATED =
+      createInterval(ClusterVersion.PREVIOUS, ClusterVersion.PREVIOUS);
 
   public static final AllocateIncarnationRequest INCARNATION_REQUEST =
-      AllocateIncarnationRequest.newBuilder().setProtocolVersion(CURRENT).build();
+      AllocateIncarnationRequest.newBuilder()
+          .setProtocolVersion(CURRENT)
+          .setSupportedVersions(SUPPORTED)
+          .build();
+
+  public static final FinalizeVersionRequest FINALIZATION_REQUEST =
+      FinalizeVersionRequest.newBuilder().setClusterVersion(ClusterVersion.NEWEST).build();
 
   private ProtocolVersion() {}
 
-  /** Returns the error message for {@code peer}, which has another version. */
-  public static String describeMismatch(String peer, int version) {
-    return String.format(
-        "%s has protocolVersion=%s, expected %d. These releases cannot run together: stop all servers"
-            + " and coordinators, and follow the upgrade steps in CHANGELOG.md",
-        peer, version == 0 ? "0 (Froe 0.1.0)" : version, CURRENT);
+  public static VersionInterval createInterval(int min, int max) {
+    return VersionInterval.newBuilder().setMin(min).setMax(max).build();
+  }
+
+  /** Returns {@code stated}, or the one version of a release that states no interval. */
+  public static VersionInterval resolveInterval(VersionInterval stated, int protocolVersion) {
+    return stated.getMax() > 0 ? stated : createInterval(protocolVersion, protocolVersion);
+  }
+
+  public static boolean containsVersion(VersionInterval interval, int version) {
+    return interval.getMin() <= version && version <= interval.getMax();
+  }
+
+  public static String formatInterval(VersionInterval interval) {
+    return interval.getMin() == interval.getMax()
+        ? formatVersion(interval.getMax())
+        : interval.getMin() + "-" + interval.getMax();
+  }
+
+  /** Returns why {@code peer} cannot take part in a cluster of {@code clusterVersion}. */
+  public static Optional<String> findMismatch(
+      String peer, VersionInterval supported, int clusterVersion) {
+    return containsVersion(supported, clusterVersion)
+        ? Optional.empty()
+        : Optional.of(
+            "%s has supportedVersions=%s, but the cluster has clusterVersion=%s. Follow the upgrade steps in CHANGELOG.md"
+                .formatted(peer, formatInterval(supported), formatVersion(clusterVersion)));
+  }
+
+  private static String formatVersion(int version) {
+    return version == 0 ? "0 (Froe 0.1.0)" : Integer.toString(version);
   }
 }

@@ -79,6 +79,9 @@ public interface Environment {
 
   MeterRegistry getMeterRegistry();
 
+  /** Returns the version of the cluster of which this process is a member. */
+  ClusterVersion getClusterVersion();
+
   /** Ends the process at once, as a crash would. The caller must do nothing afterwards. */
   void halt(String reason, @Nullable Throwable cause);
 

@@ -44,14 +44,17 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   private final MeterRegistry meterRegistry;
   private final boolean ownsProcess;
+  private final ClusterVersion clusterVersion;
   private final ScheduledThreadPoolExecutor timer;
   private final Queue<ExecutorService> executors;
 
   private SystemEnvironment(
       MeterRegistry meterRegistry,
       boolean ownsProcess,
+      ClusterVersion clusterVersion,
       String timerName,
       Queue<ExecutorService> executors) {
+    this.clusterVersion = clusterVersion;
     this.executors = executors;
     this.meterRegistry = meterRegistry;
     this.ownsProcess = ownsProcess;
@@ -67,13 +70,18 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   /** Creates the environment of a server or coordinator, where {@link #halt} ends the JVM. */
   public static SystemEnvironment createForProcess(MeterRegistry meterRegistry) {
-    return new SystemEnvironment(meterRegistry, true, "timer", new ConcurrentLinkedQueue<>());
+    return new SystemEnvironment(
+        meterRegistry, true, new ClusterVersion(), "timer", new ConcurrentLinkedQueue<>());
   }
 
   /** Creates the environment of a library or a test, where {@link #halt} only logs. */
   public static SystemEnvironment createEmbedded() {
     return new SystemEnvironment(
-        new CompositeMeterRegistry(), false, "timer", new ConcurrentLinkedQueue<>());
+        new CompositeMeterRegistry(),
+        false,
+        new ClusterVersion(),
+        "timer",
+        new ConcurrentLinkedQueue<>());
   }
 
   @Override
@@ -160,7 +168,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   @Override
   public Environment withOwnTimer(String name) {
-    return new SystemEnvironment(meterRegistry, ownsProcess, name, executors);
+    return new SystemEnvironment(meterRegistry, ownsProcess, clusterVersion, name, executors);
   }
 
   @Override
@@ -186,6 +194,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public MeterRegistry getMeterRegistry() {
     return meterRegistry;
+  }
+
+  @Override
+  public ClusterVersion getClusterVersion() {
+    return clusterVersion;
   }
 
   @Override

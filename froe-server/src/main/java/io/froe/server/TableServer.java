@@ -43,6 +43,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -146,11 +147,7 @@ public final class TableServer {
               locator.callUntilAnswered(
                   CoordinatorServiceGrpc.getAllocateIncarnationMethod(),
                   ProtocolVersion.INCARNATION_REQUEST));
-      if (allocation.getProtocolVersion() != ProtocolVersion.CURRENT) {
-        throw new IOException(
-            ProtocolVersion.describeMismatch(
-                "the active coordinator", allocation.getProtocolVersion()));
-      }
+      acceptClusterVersion(allocation);
       long id = allocation.getIncarnation();
       try {
         checkSharedFileStore(allocation);
@@ -170,6 +167,16 @@ public final class TableServer {
         environment.sleep(settings.get(HostingSettings.MAINTENANCE_RETRY_DELAY));
       }
     }
+  }
+
+  private void acceptClusterVersion(AllocateIncarnationResponse allocation) throws IOException {
+    int version = Math.max(allocation.getClusterVersion(), allocation.getProtocolVersion());
+    Optional<String> mismatch =
+        ProtocolVersion.findMismatch("this server", ProtocolVersion.SUPPORTED, version);
+    if (mismatch.isPresent()) {
+      throw new IOException(mismatch.get());
+    }
+    environment.getClusterVersion().acceptNumber(version);
   }
 
   /** A log that the coordinator cannot see could be neither fenced nor recovered. */
@@ -243,7 +250,7 @@ public final class TableServer {
                 .setNameNodeSilenceMillis(incarnation.log().getNameNodeSilence().toMillis())
                 .setOverload(hosting.isOverloaded() ? hosting.describeOverload() : "")
                 .build();
-    RoutingTable routingTable = new RoutingTable();
+    RoutingTable routingTable = new RoutingTable(environment.getClusterVersion());
     AdminProxy adminProxy = new AdminProxy(locator);
 
     RequestAdmission admission = new RequestAdmission(environment, context.getMemoryPool());

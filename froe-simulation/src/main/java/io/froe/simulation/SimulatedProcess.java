@@ -1,6 +1,7 @@
 package io.froe.simulation;
 
 import io.froe.runtime.Cancellable;
+import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Failures;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -33,6 +34,7 @@ public final class SimulatedProcess implements Environment {
   private final List<Runnable> deferredActions = new ArrayList<>();
   private final List<Runnable> crashListeners = new ArrayList<>();
   private MeterRegistry meterRegistry = new CompositeMeterRegistry();
+  private ClusterVersion clusterVersion = new ClusterVersion();
   private int processorCount = 2;
   private long wallOffsetMicros;
   private double clockRate = 1;
@@ -49,6 +51,7 @@ public final class SimulatedProcess implements Environment {
     this.scheduler = simulation.scheduler;
     this.name = name;
     this.host = host;
+    clusterVersion.acceptNumber(ClusterVersion.NEWEST);
     random = simulation.getRandom().split();
     monotonicOriginNanos = random.nextLong(-(1L << 50), 1L << 50);
   }
@@ -131,6 +134,11 @@ public final class SimulatedProcess implements Environment {
   /** Sets the rate of the monotonic clock and of the timers. Only before the process uses them. */
   public void setClockRate(double rate) {
     clockRate = rate;
+  }
+
+  /** A new process counts as finalized. This undoes that, before the process runs any code. */
+  public void resetClusterVersion() {
+    clusterVersion = new ClusterVersion();
   }
 
   public void setProcessorCount(int count) {
@@ -219,6 +227,11 @@ public final class SimulatedProcess implements Environment {
   @Override
   public MeterRegistry getMeterRegistry() {
     return meterRegistry;
+  }
+
+  @Override
+  public ClusterVersion getClusterVersion() {
+    return clusterVersion;
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.froe.protocol.RoutingServiceGrpc;
 import io.froe.runtime.Backoff;
 import io.froe.runtime.Environment;
 import io.froe.transport.ClientTransport;
+import io.froe.transport.ProtocolVersion;
 import io.froe.transport.UnaryCalls;
 import io.grpc.Status;
 import java.time.Duration;
@@ -187,6 +188,7 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
       String endpoint, Duration pollTimeout, Duration rpcTimeout) {
     GetRoutesRequest.Builder request =
         GetRoutesRequest.newBuilder()
+            .setSupportedVersions(ProtocolVersion.SUPPORTED)
             .setTimeoutMillis((int) pollTimeout.toMillis())
             .setNeedsConfirmation(needsConfirmation.getAndSet(false));
     CatalogVersion knownVersion = routingTable.getVersion();
@@ -201,6 +203,7 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
             transport.createDeadline(rpcTimeout))
         .thenApply(
             response -> {
+              routingTable.getClusterVersion().acceptNumber(response.getClusterVersion());
               response.getUpdatesList().forEach(routingTable::apply);
               if (request.getNeedsConfirmation() && !isConfirmedSince(startNanos)) {
                 lastRefreshNanos = startNanos;

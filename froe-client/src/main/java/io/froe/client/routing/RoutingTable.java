@@ -9,6 +9,7 @@ import io.froe.protocol.RangeRoute;
 import io.froe.protocol.RoutingUpdate;
 import io.froe.protocol.ServerAddress;
 import io.froe.protocol.TableDescriptor;
+import io.froe.runtime.ClusterVersion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,6 +33,7 @@ public final class RoutingTable {
   private static final int MAX_HISTORY_BYTES = 1 << 20;
   private static final long UPDATE_OVERHEAD_BYTES = 200;
 
+  private final ClusterVersion clusterVersion;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile State state = new State(null, ImmutableMap.of(), ImmutableMap.of());
 
@@ -45,6 +47,20 @@ public final class RoutingTable {
       @Nullable CatalogVersion version,
       ImmutableMap<String, TableRoutes> tablesByName,
       ImmutableMap<Long, ServerAddress> serversByIncarnation) {}
+
+  public RoutingTable() {
+    this(new ClusterVersion());
+  }
+
+  /** Creates the table of a server, which learns {@code clusterVersion} from its coordinator. */
+  public RoutingTable(ClusterVersion clusterVersion) {
+    this.clusterVersion = clusterVersion;
+  }
+
+  /** Returns the version of the cluster to which the routes lead. */
+  public ClusterVersion getClusterVersion() {
+    return clusterVersion;
+  }
 
   /** Applies {@code update} unless it is older than the current version, then runs listeners. */
   public void apply(RoutingUpdate update) {

@@ -27,6 +27,7 @@ import io.froe.protocol.DeletedTableSelection;
 import io.froe.protocol.DrainServerRequest;
 import io.froe.protocol.DurabilityReport;
 import io.froe.protocol.FenceServerRequest;
+import io.froe.protocol.FinalizeVersionRequest;
 import io.froe.protocol.ImportBackupRequest;
 import io.froe.protocol.LossReport;
 import io.froe.protocol.MoveRangeRequest;
@@ -46,6 +47,8 @@ import io.froe.protocol.TableList;
 import io.froe.protocol.TableQuery;
 import io.froe.protocol.TableUsageList;
 import io.froe.protocol.TimeReport;
+import io.froe.protocol.VersionQuery;
+import io.froe.protocol.VersionReport;
 import io.froe.rpc.server.lease.CallerConfirmer;
 import io.froe.runtime.Environment;
 import io.froe.transport.Refusals;
@@ -269,6 +272,17 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
   @Override
   public void acceptTime(AcceptTimeRequest request, StreamObserver<TimeReport> observer) {
     runQuery(observer, term -> term.tables().acceptTime(request));
+  }
+
+  @Override
+  public void getVersions(VersionQuery request, StreamObserver<VersionReport> observer) {
+    runOperation(observer, term -> term.versions().getVersions());
+  }
+
+  @Override
+  public void finalizeVersion(
+      FinalizeVersionRequest request, StreamObserver<VersionReport> observer) {
+    runMirroredOperation(observer, term -> term.versions().finalizeVersion(request));
   }
 
   /** Returns whether the current call has ended. After a pause, its timer may not have run yet. */

@@ -10,6 +10,7 @@ import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.ServerSnapshot;
 import io.froe.protocol.SnapshotHeader;
 import io.froe.protocol.TableDescriptor;
+import io.froe.runtime.ClusterVersion;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -59,6 +60,8 @@ public final class Catalog {
   long nextRangeId;
   long nextEpoch;
   int expectedServerCount;
+  // 0 until the first finalization.
+  int finalizedVersion;
   long retentionTimeMicros;
   long routeBytes;
 
@@ -71,6 +74,7 @@ public final class Catalog {
     nextRangeId = header.getNextRangeId();
     nextEpoch = header.getNextEpoch();
     expectedServerCount = header.getExpectedServerCount();
+    finalizedVersion = header.getClusterVersion();
     retentionTimeMicros = header.getRetentionTimeMicros();
     header.getTableDeletionsList().forEach(tableDeletions::addDeletion);
     routingHistory = new RoutingHistory(this, header.getRoutingIndex());
@@ -107,6 +111,7 @@ public final class Catalog {
             .setNextRangeId(nextRangeId)
             .setNextEpoch(nextEpoch)
             .setExpectedServerCount(expectedServerCount)
+            .setClusterVersion(finalizedVersion)
             .setRetentionTimeMicros(retentionTimeMicros)
             .addAllTableDeletions(tableDeletions.listDeletions())
             .setRoutingIndex(routingHistory.getLastChangeIndex())
@@ -133,6 +138,13 @@ public final class Catalog {
 
   public CatalogVersion getVersion() {
     return CatalogVersion.newBuilder().setTerm(term).setIndex(index).build();
+  }
+
+  /**
+   * Returns the version that members must support. It may not be durable, so it permits nothing.
+   */
+  public int getClusterVersion() {
+    return Math.max(finalizedVersion, ClusterVersion.PREVIOUS);
   }
 
   public RoutingHistory getRoutingHistory() {

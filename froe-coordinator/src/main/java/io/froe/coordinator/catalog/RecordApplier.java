@@ -46,6 +46,7 @@ final class RecordApplier {
     switch (record.getChangeCase()) {
       case TERM_STARTED -> catalog.term = record.getTermStarted().getTerm();
       case BARRIER -> {}
+      case VERSION_FINALIZED -> catalog.finalizedVersion = record.getVersionFinalized();
       case TABLE_CREATED -> createTable(record.getTableCreated());
       case TABLE_CHANGED -> changeTable(record.getTableChanged());
       case TABLE_DELETED -> deleteTable(catalog.getTable(record.getTableDeleted()));

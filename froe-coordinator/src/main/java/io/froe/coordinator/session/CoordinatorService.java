@@ -11,9 +11,7 @@ import io.froe.protocol.ServerMessage;
 import io.froe.protocol.WorkReport;
 import io.froe.protocol.WorkReportResponse;
 import io.froe.runtime.Environment;
-import io.froe.transport.ProtocolVersion;
 import io.froe.transport.UnaryCalls;
-import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
@@ -23,20 +21,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The gRPC service for table servers. It outlives terms; a standby answers UNAVAILABLE. */
 public final class CoordinatorService extends CoordinatorServiceGrpc.CoordinatorServiceImplBase {
-  private static final Logger logger = LoggerFactory.getLogger(CoordinatorService.class);
   private static final int MAX_SENDER_COUNT = 8;
-
-  /** A server of release 0.1.0 repeats its request many times per second, and logs no refusal. */
-  private static final int REFUSALS_PER_WARNING = 200;
 
   private final Supplier<Optional<ServerRequests>> activeRequests;
   private final List<Sender> senders;
-  private final AtomicInteger refusalCount = new AtomicInteger();
   private final AtomicInteger streamCount = new AtomicInteger();
 
   public CoordinatorService(
@@ -51,16 +42,7 @@ public final class CoordinatorService extends CoordinatorServiceGrpc.Coordinator
   @Override
   public void allocateIncarnation(
       AllocateIncarnationRequest request, StreamObserver<AllocateIncarnationResponse> observer) {
-    if (request.getProtocolVersion() != ProtocolVersion.CURRENT) {
-      String message =
-          ProtocolVersion.describeMismatch("a starting table server", request.getProtocolVersion());
-      if (refusalCount.getAndIncrement() % REFUSALS_PER_WARNING == 0) {
-        logger.warn("Refused an incarnation: {}", message);
-      }
-      observer.onError(Status.FAILED_PRECONDITION.withDescription(message).asRuntimeException());
-      return;
-    }
-    answerCall(ServerRequests::allocateIncarnation, observer);
+    answerCall(requests -> requests.allocateIncarnation(request), observer);
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.froe.protocol.Heartbeat;
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeAssignment;
 import io.froe.protocol.RangeDescriptor;
+import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import java.time.Duration;
@@ -41,6 +42,7 @@ public final class Publisher implements CatalogListener, SessionListener {
 
   private final ClockQuorum clockQuorum;
   private final ClusterTime time;
+  private final ClusterVersion clusterVersion;
   private final CatalogLog log;
   private final Catalog catalog;
   private final SessionManager sessions;
@@ -65,6 +67,7 @@ public final class Publisher implements CatalogListener, SessionListener {
     this.sessions = sessions;
     this.deliveries = deliveries;
     catalog = log.getCatalog();
+    clusterVersion = environment.getClusterVersion();
     backupStartMicrosByTableId = catalog.getSavedTables().collectBackupStartMicros();
     clockQuorum = new ClockQuorum(environment, settings, log, sessions);
     time = new ClusterTime(environment, log, sessions, clockQuorum);
@@ -213,6 +216,7 @@ public final class Publisher implements CatalogListener, SessionListener {
     deliveries.recordSentMessage(session, message.getVersion().getIndex());
     session.stream.sendMessage(
         message
+            .setClusterVersion(clusterVersion.getNumber())
             .setClusterTimeMicros(time.getClusterMicros())
             .setRetentionTimeMicros(time.getRetentionMicros())
             .setHasClockRegression(time.hasRegression())

@@ -6,6 +6,7 @@ import io.froe.coordinator.catalog.CommitDecision;
 import io.froe.coordinator.catalog.CommitDecision.Outcome;
 import io.froe.coordinator.isolation.WorkIsolator;
 import io.froe.coordinator.store.CatalogLog;
+import io.froe.protocol.AllocateIncarnationRequest;
 import io.froe.protocol.AllocateIncarnationResponse;
 import io.froe.protocol.CatalogRecord;
 import io.froe.protocol.CommitRequest;
@@ -20,6 +21,7 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,11 +31,15 @@ public final class ServerRequests {
   private static final Logger logger = LoggerFactory.getLogger(ServerRequests.class);
   private static final Duration REGISTRATION_TIMEOUT = Duration.ofHours(1);
 
+  /** A server of release 0.1.0 repeats its request many times per second, and logs no refusal. */
+  private static final int REFUSALS_PER_WARNING = 200;
+
   private final Environment environment;
   private final CatalogLog log;
   private final Catalog catalog;
   private final SessionManager sessions;
   private final WorkIsolator isolator;
+  private int refusalCount;
 
   public ServerRequests(
       Environment environment, CatalogLog log, SessionManager sessions, WorkIsolator isolator) {
@@ -45,9 +51,11 @@ public final class ServerRequests {
     catalog.getAllocatedIncarnations().forEach(this::scheduleExpiry);
   }
 
-  CompletableFuture<AllocateIncarnationResponse> allocateIncarnation() {
+  CompletableFuture<AllocateIncarnationResponse> allocateIncarnation(
+      AllocateIncarnationRequest request) {
     return log.submitRequest(
         () -> {
+          checkVersions(request);
           long incarnation = catalog.getNextIncarnation();
           log.appendRecord(CatalogRecord.newBuilder().setIncarnationAllocated(incarnation));
           scheduleExpiry(incarnation);
@@ -55,6 +63,7 @@ public final class ServerRequests {
               .setIncarnation(incarnation)
               .setCatalogDirectory(log.getFiles().getDirectory())
               .setProtocolVersion(ProtocolVersion.CURRENT)
+              .setClusterVersion(environment.getClusterVersion().getNumber())
               .build();
         });
   }
@@ -109,6 +118,21 @@ public final class ServerRequests {
           isolator.acceptReport(report);
           return WorkReportResponse.getDefaultInstance();
         });
+  }
+
+  private void checkVersions(AllocateIncarnationRequest request) {
+    Optional<String> mismatch =
+        ProtocolVersion.findMismatch(
+            "a starting table server",
+            ProtocolVersion.resolveInterval(
+                request.getSupportedVersions(), request.getProtocolVersion()),
+            catalog.getClusterVersion());
+    if (mismatch.isPresent()) {
+      if (refusalCount++ % REFUSALS_PER_WARNING == 0) {
+        logger.warn("Refused an incarnation: {}", mismatch.get());
+      }
+      throw Status.FAILED_PRECONDITION.withDescription(mismatch.get()).asRuntimeException();
+    }
   }
 
   private void scheduleExpiry(long incarnation) {

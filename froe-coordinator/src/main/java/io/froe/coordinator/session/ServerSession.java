@@ -3,6 +3,7 @@ package io.froe.coordinator.session;
 import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.protocol.CoordinatorMessage;
 import io.froe.protocol.Heartbeat;
+import io.froe.protocol.VersionInterval;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Set;
 /** The soft state of one server's current stream. Confined to the event loop. */
 public final class ServerSession {
   private final CatalogServer server;
+  private final VersionInterval supportedVersions;
   private final long openedNanos;
   final SessionStream stream;
   // What the next message has to carry.
@@ -24,8 +26,14 @@ public final class ServerSession {
   long lastMessageNanos;
   long clockOffsetMicros;
 
-  ServerSession(CatalogServer server, SessionStream stream, long routingIndex, long nowNanos) {
+  ServerSession(
+      CatalogServer server,
+      VersionInterval supportedVersions,
+      SessionStream stream,
+      long routingIndex,
+      long nowNanos) {
     this.server = server;
+    this.supportedVersions = supportedVersions;
     this.stream = stream;
     this.routingIndex = routingIndex;
     openedNanos = nowNanos;
@@ -34,6 +42,10 @@ public final class ServerSession {
 
   public CatalogServer getServer() {
     return server;
+  }
+
+  public VersionInterval getSupportedVersions() {
+    return supportedVersions;
   }
 
   public long getIncarnation() {

@@ -12,6 +12,7 @@ import io.froe.protocol.Heartbeat;
 import io.froe.protocol.Registration;
 import io.froe.protocol.ServerAddress;
 import io.froe.protocol.ServerMessage;
+import io.froe.protocol.VersionInterval;
 import io.froe.protocol.WatermarkAdvanced;
 import io.froe.runtime.Environment;
 import io.froe.transport.ProtocolVersion;
@@ -22,6 +23,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -120,11 +122,14 @@ public final class SessionManager implements CatalogListener {
   private @Nullable ServerSession registerServer(Registration registration, SessionStream stream) {
     ServerAddress address = registration.getAddress();
     long incarnation = address.getIncarnation();
-    if (registration.getProtocolVersion() != ProtocolVersion.CURRENT) {
-      logger.warn(
-          "Refused a registration: {}",
-          ProtocolVersion.describeMismatch(
-              "server=" + address.getName(), registration.getProtocolVersion()));
+    VersionInterval supportedVersions =
+        ProtocolVersion.resolveInterval(
+            registration.getSupportedVersions(), registration.getProtocolVersion());
+    Optional<String> mismatch =
+        ProtocolVersion.findMismatch(
+            "server=" + address.getName(), supportedVersions, catalog.getClusterVersion());
+    if (mismatch.isPresent()) {
+      logger.warn("Refused a registration: {}", mismatch.get());
       sendFence(stream);
       return null;
     }
@@ -149,7 +154,8 @@ public final class SessionManager implements CatalogListener {
       return null;
     }
     ServerSession session =
-        new ServerSession(server, stream, version.getIndex(), environment.getMonotonicNanos());
+        new ServerSession(
+            server, supportedVersions, stream, version.getIndex(), environment.getMonotonicNanos());
     ServerSession previous = sessionsByIncarnation.put(incarnation, session);
     if (previous != null) {
       previous.stream.closeStream("a later stream of the server replaced this one");

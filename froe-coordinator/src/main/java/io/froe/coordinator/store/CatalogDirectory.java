@@ -1,5 +1,6 @@
 package io.froe.coordinator.store;
 
+import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import java.io.IOException;
@@ -33,9 +34,22 @@ record CatalogDirectory(long term, String path) {
     return "term-" + term + "-" + Long.toHexString(attemptId) + FORMAT_SUFFIX;
   }
 
+  static String createStagingPath(Environment environment) {
+    return STAGING_ROOT + "/" + Long.toHexString(environment.nextRandomLong());
+  }
+
   /** Returns the directory under its current name. Blocks. */
   static CatalogDirectory findCurrent(FileStore fileStore) throws IOException {
-    List<String> names = fileStore.listDirectory(ROOT).stream().map(FileEntry::name).toList();
+    return parseCurrent(fileStore.listDirectory(ROOT));
+  }
+
+  /** Returns the directory among the {@code entries} of {@link #ROOT}. */
+  static CatalogDirectory parseCurrent(List<FileEntry> entries) throws IOException {
+    List<String> names =
+        entries.stream()
+            .map(FileEntry::name)
+            .filter(name -> !name.startsWith(VersionMarkers.PREFIX))
+            .toList();
     Matcher matcher = NAME.matcher(names.size() == 1 ? names.get(0) : "");
     if (!matcher.matches()) {
       throw new IOException(

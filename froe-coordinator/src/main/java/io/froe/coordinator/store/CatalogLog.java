@@ -5,6 +5,8 @@ import io.froe.coordinator.catalog.CatalogMessages;
 import io.froe.log.write.LogWriter;
 import io.froe.protocol.Barrier;
 import io.froe.protocol.CatalogRecord;
+import io.froe.protocol.version.VersionGate;
+import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.Failures;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -32,6 +34,7 @@ public final class CatalogLog {
 
   record Waiter(long index, Runnable action) {}
 
+  private final ClusterVersion clusterVersion;
   private final Catalog catalog;
   private final LogWriter writer;
   private final EventLoop loop;
@@ -47,12 +50,14 @@ public final class CatalogLog {
 
   /** Takes over a catalog whose records are all durable. */
   CatalogLog(
+      ClusterVersion clusterVersion,
       Catalog catalog,
       LogWriter writer,
       EventLoop loop,
       CatalogFiles files,
       SnapshotWriter snapshots,
       MirrorWriter mirror) {
+    this.clusterVersion = clusterVersion;
     this.catalog = catalog;
     this.writer = writer;
     this.loop = loop;
@@ -102,6 +107,9 @@ public final class CatalogLog {
   public void appendRecord(CatalogRecord.Builder record) {
     CatalogRecord.Builder normalized =
         CatalogMessages.normalizeMessage(CatalogRecord.parser(), record.build()).toBuilder();
+    if (!record.hasVersionFinalized()) {
+      VersionGate.checkFields(clusterVersion, normalized.build());
+    }
     writeRecord(catalog, writer, normalized.setDurableIndex(durableIndex));
     mirror.addRecord(normalized.build());
     openBatch();

@@ -182,6 +182,11 @@ public final class CatalogRestorer {
         fileStore,
         createParent(directory.getSnapshotFile(snapshot.header().getVersion().getIndex())),
         snapshot);
+    // The mirror may predate the finalization, which the next takeover then records again.
+    VersionMarkers.markStagedRoot(
+        fileStore,
+        stagedRoot,
+        Math.max(snapshot.header().getClusterVersion(), VersionMarkers.findVersion(fileStore)));
     fileStore.rename(stagedRoot, CatalogDirectory.ROOT);
   }
 

@@ -3,9 +3,12 @@ package io.froe.coordinator.store;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Comparators;
+import com.google.common.primitives.Ints;
 import io.froe.log.LogSettings;
+import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.Setting;
 import io.froe.runtime.Settings;
+import io.froe.transport.ProtocolVersion;
 import java.time.Duration;
 
 /** Settings of the catalog's log and snapshots. */
@@ -35,6 +38,22 @@ public final class CatalogSettings {
           "Limit on the schemas and routes of all tables, which each node and client holds and"
               + " receives as one message of at most 256MB. A route takes its two keys and 40 bytes."
               + " Tables, families and splits beyond it are refused.");
+
+  public static final Setting<Integer> INITIAL_VERSION =
+      new Setting<>(
+          "catalog.initial-version",
+          Integer.toString(ClusterVersion.NEWEST),
+          "Cluster version of a new cluster. With the previous version, nodes of the previous release can join until `admin version --finalize`.",
+          text -> {
+            Integer version = Ints.tryParse(text);
+            if (version == null
+                || !ProtocolVersion.containsVersion(ProtocolVersion.SUPPORTED, version)) {
+              throw new IllegalArgumentException(
+                  "expected a version in "
+                      + ProtocolVersion.formatInterval(ProtocolVersion.SUPPORTED));
+            }
+            return version;
+          });
 
   private static final int MIN_CHECKS_PER_VALIDITY = 4;
 

@@ -6,6 +6,7 @@ import static io.froe.coordinator.store.CatalogDirectory.SNAPSHOT_PREFIX;
 import static io.froe.coordinator.store.CatalogDirectory.STAGING_ROOT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.primitives.Ints;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogSnapshot;
 import io.froe.log.seal.LogSealer;
@@ -16,6 +17,7 @@ import io.froe.protocol.LogExtent;
 import io.froe.protocol.SealedLog;
 import io.froe.protocol.SnapshotHeader;
 import io.froe.protocol.TermStarted;
+import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RetryPolicy;
 import io.froe.runtime.Settings;
@@ -25,6 +27,7 @@ import io.froe.runtime.filestore.StorePaths;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -97,7 +100,12 @@ public final class CatalogStore {
    */
   public long followCatalog() throws IOException {
     updateRestoreId();
-    CatalogDirectory directory = CatalogDirectory.findCurrent(fileStore);
+    List<FileEntry> rootEntries = fileStore.listDirectory(ROOT);
+    ClusterVersion version = environment.getClusterVersion();
+    if (VersionMarkers.parseVersion(rootEntries) > version.getNumber()) {
+      version.acceptNumber(VersionMarkers.findVersion(fileStore));
+    }
+    CatalogDirectory directory = CatalogDirectory.parseCurrent(rootEntries);
     long snapshotIndex = findSnapshotIndex(fileStore.listDirectory(directory.path()));
     if (standby != null) {
       standby.followLog(fileStore, directory, snapshotIndex);
@@ -116,7 +124,10 @@ public final class CatalogStore {
       throws IOException {
     updateRestoreId();
     formatIfMissing();
-    CatalogDirectory previous = CatalogDirectory.findCurrent(fileStore);
+    List<FileEntry> rootEntries = fileStore.listDirectory(ROOT);
+    List<Integer> markedVersions =
+        List.of(VersionMarkers.parseVersion(rootEntries), VersionMarkers.findVersion(fileStore));
+    CatalogDirectory previous = CatalogDirectory.parseCurrent(rootEntries);
     if (!previous.hasCurrentFormat() && !lockHolders.get().equals(Optional.of(Set.of()))) {
       throw new IOException(
           "An earlier release wrote the catalog, and its table servers may still run: ZooKeeper has their"
@@ -153,6 +164,7 @@ public final class CatalogStore {
         snapshot.catalog.getIndex() - loadedIndex,
         extents.size(),
         term);
+    UnsupportedVersionException.checkVersion(snapshot.catalog.getClusterVersion());
     MirrorDirectory mirror = new MirrorDirectory(fileStore);
     mirror.checkComplete(environment, snapshot.catalog);
     long routingIndex = snapshot.catalog.getRoutingHistory().getLastChangeIndex();
@@ -175,7 +187,22 @@ public final class CatalogStore {
     long position =
         CatalogLog.writeRecord(
             snapshot.catalog, writer, CatalogRecord.newBuilder().setTermStarted(start));
+    // The records lag behind in a new catalog, and in one from an old disk of the NameNode.
+    int version =
+        Ints.max(
+            snapshot.catalog.getClusterVersion(),
+            Collections.max(markedVersions),
+            environment.getClusterVersion().getNumber());
+    if (version > snapshot.catalog.getClusterVersion()) {
+      position =
+          CatalogLog.writeRecord(
+              snapshot.catalog, writer, CatalogRecord.newBuilder().setVersionFinalized(version));
+    }
     environment.await(writer.awaitDurable(position));
+    if (version > Collections.min(markedVersions)) {
+      VersionMarkers.writeMarkers(environment, fileStore, version);
+    }
+    environment.getClusterVersion().acceptNumber(version);
     environment.reachProbe("catalog.takeover-adopted");
     for (LogExtent extent : extents) {
       sealer
@@ -187,6 +214,7 @@ public final class CatalogStore {
             .mapToLong(extent -> extent.getUncompressedLength() + SnapshotWriter.BYTES_PER_LOG_FILE)
             .sum();
     return new CatalogLog(
+        environment.getClusterVersion(),
         snapshot.catalog,
         writer,
         loop,
@@ -221,8 +249,10 @@ public final class CatalogStore {
                 ROOT, root));
       }
     }
-    String stagedRoot = createStagingPath();
+    String stagedRoot = CatalogDirectory.createStagingPath(environment);
     fileStore.createDirectories(stagedRoot + "/" + CatalogDirectory.createName(0, 0));
+    VersionMarkers.markStagedRoot(
+        fileStore, stagedRoot, settings.get(CatalogSettings.INITIAL_VERSION));
     fileStore.rename(stagedRoot, ROOT);
     environment.reachProbe("catalog.formatted");
     logger.info("Formatted a new catalog");
@@ -235,7 +265,7 @@ public final class CatalogStore {
       return existingId.get();
     }
     String id = CLUSTER_ID_PREFIX + Long.toHexString(environment.nextRandomLong());
-    String stagedRoot = createStagingPath();
+    String stagedRoot = CatalogDirectory.createStagingPath(environment);
     fileStore.createDirectories(stagedRoot + "/" + id);
     fileStore.rename(stagedRoot, StorePaths.CLUSTER_ID_ROOT);
     return id;
@@ -260,14 +290,10 @@ public final class CatalogStore {
         environment,
         "create a directory in parent=" + STAGING_ROOT,
         () -> {
-          String path = createStagingPath();
+          String path = CatalogDirectory.createStagingPath(environment);
           fileStore.createDirectories(path);
           return path;
         });
-  }
-
-  private String createStagingPath() {
-    return STAGING_ROOT + "/" + Long.toHexString(environment.nextRandomLong());
   }
 
   /** Returns the standby's catalog if it has reached the snapshot, or else a new one. */

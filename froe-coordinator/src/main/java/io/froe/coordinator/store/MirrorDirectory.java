@@ -117,6 +117,8 @@ public final class MirrorDirectory {
         break;
       }
     }
+    UnsupportedVersionException.checkVersion(
+        Math.max(catalog.getClusterVersion(), VersionMarkers.findVersion(fileStore)));
     return catalog;
   }
 

@@ -183,7 +183,8 @@ final class MirrorWriter {
     } else {
       List<CatalogRecord> records = List.copyOf(pendingRecords);
       entries = records;
-      content = path -> SnapshotFile.writeRecords(fileStore, path, records);
+      int clusterVersion = log.getCatalog().getClusterVersion();
+      content = path -> SnapshotFile.writeRecords(fileStore, path, records, clusterVersion);
     }
     pendingRecords.clear();
     needsState = false;

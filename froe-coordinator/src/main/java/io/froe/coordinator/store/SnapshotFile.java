@@ -8,6 +8,7 @@ import io.froe.coordinator.catalog.CatalogSnapshot;
 import io.froe.protocol.CatalogRecord;
 import io.froe.protocol.SnapshotChunk;
 import io.froe.protocol.SnapshotHeader;
+import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.WritableFile;
@@ -22,7 +23,13 @@ import java.util.function.BiFunction;
  */
 final class SnapshotFile {
   private static final int MAGIC = 0x46434154;
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+
+  /**
+   * The previous release reads this format, and erases unknown fields. Delete in the next release.
+   */
+  private static final int UNFINALIZED_FORMAT_VERSION = 2;
+
   private static final int FRAME_HEADER_FIELD_BYTES = 3 * Integer.BYTES;
   private static final int CHECKSUM_BYTES = Integer.BYTES;
   private static final int ENTRIES_PER_CHUNK = 1000;
@@ -43,15 +50,16 @@ final class SnapshotFile {
     addChunks(chunks, snapshot.ranges(), SnapshotChunk.Builder::addAllRanges);
     addChunks(chunks, snapshot.savedTables(), SnapshotChunk.Builder::addAllSavedTables);
     addChunks(chunks, snapshot.savedRanges(), SnapshotChunk.Builder::addAllSavedRanges);
-    return writeChunks(fileStore, path, chunks);
+    return writeChunks(fileStore, path, chunks, snapshot.header().getClusterVersion());
   }
 
   /** Writes records in the frames of a snapshot, and returns the length of the closed file. */
-  static long writeRecords(FileStore fileStore, String path, List<CatalogRecord> records)
+  static long writeRecords(
+      FileStore fileStore, String path, List<CatalogRecord> records, int clusterVersion)
       throws IOException {
     List<SnapshotChunk.Builder> chunks = new ArrayList<>();
     addChunks(chunks, records, SnapshotChunk.Builder::addAllRecords);
-    return writeChunks(fileStore, path, chunks);
+    return writeChunks(fileStore, path, chunks, clusterVersion);
   }
 
   static List<CatalogRecord> readRecords(Source source, String path) throws IOException {
@@ -69,14 +77,17 @@ final class SnapshotFile {
   }
 
   private static long writeChunks(
-      FileStore fileStore, String path, List<SnapshotChunk.Builder> chunks) throws IOException {
+      FileStore fileStore, String path, List<SnapshotChunk.Builder> chunks, int clusterVersion)
+      throws IOException {
+    int formatVersion =
+        clusterVersion > ClusterVersion.PREVIOUS ? FORMAT_VERSION : UNFINALIZED_FORMAT_VERSION;
     WritableFile file = fileStore.createCatalogFile(path);
     try {
       long length = 0;
       for (SnapshotChunk.Builder chunk : chunks) {
-        length += writeFrame(file, chunk);
+        length += writeFrame(file, formatVersion, chunk);
       }
-      length += writeFrame(file, SnapshotChunk.newBuilder().setIsLast(true));
+      length += writeFrame(file, formatVersion, SnapshotChunk.newBuilder().setIsLast(true));
       file.close();
       return length;
     } catch (IOException e) {
@@ -128,11 +139,11 @@ final class SnapshotFile {
     return chunks;
   }
 
-  private static long writeFrame(WritableFile file, SnapshotChunk.Builder chunk)
+  private static long writeFrame(WritableFile file, int formatVersion, SnapshotChunk.Builder chunk)
       throws IOException {
     byte[] payload = chunk.build().toByteArray();
     ByteBuffer header = ByteBuffer.allocate(FRAME_HEADER_FIELD_BYTES);
-    header.putInt(MAGIC).putInt(FORMAT_VERSION).putInt(payload.length);
+    header.putInt(MAGIC).putInt(formatVersion).putInt(payload.length);
     return writeChecked(file, header.array()) + writeChecked(file, payload);
   }
 

@@ -107,7 +107,8 @@ public final class CoordinatorSession implements CoordinatorLink {
             .setRegistration(
                 registration.toBuilder()
                     .setVersion(version)
-                    .setProtocolVersion(ProtocolVersion.CURRENT))
+                    .setProtocolVersion(ProtocolVersion.CURRENT)
+                    .setSupportedVersions(ProtocolVersion.SUPPORTED))
             .build());
   }
 
@@ -152,6 +153,7 @@ public final class CoordinatorSession implements CoordinatorLink {
         return;
       }
       version = message.getVersion();
+      environment.getClusterVersion().acceptNumber(message.getClusterVersion());
       receiver.accept(message);
       if (!isAccepted) {
         isAccepted = true;

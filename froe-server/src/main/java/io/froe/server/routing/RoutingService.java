@@ -101,7 +101,10 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
     List<RoutingUpdate> updates =
         routingTable.getUpdatesAfter(request.hasKnownVersion() ? request.getKnownVersion() : null);
     GetRoutesResponse.Builder response =
-        GetRoutesResponse.newBuilder().addAllUpdates(updates).setIsEvicted(isEvicted);
+        GetRoutesResponse.newBuilder()
+            .addAllUpdates(updates)
+            .setIsEvicted(isEvicted)
+            .setClusterVersion(environment.getClusterVersion().getNumber());
     if (version != null) {
       response.setVersion(version);
     }

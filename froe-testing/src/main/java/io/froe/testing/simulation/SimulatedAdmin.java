@@ -14,6 +14,7 @@ import io.froe.protocol.ServerState;
 import io.froe.protocol.ServerStatus;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.testing.history.CheckReport;
+import io.froe.transport.ProtocolVersion;
 import io.froe.transport.Transport;
 import io.froe.transport.UnaryCalls;
 import io.grpc.MethodDescriptor;
@@ -134,6 +135,11 @@ public final class SimulatedAdmin {
     call(
         AdminServiceGrpc.getFenceServerMethod(),
         FenceServerRequest.newBuilder().setServer(serverName).build());
+  }
+
+  /** Returns when every connected server acts on the newest version. */
+  public void finalizeVersion() {
+    call(AdminServiceGrpc.getFinalizeVersionMethod(), ProtocolVersion.FINALIZATION_REQUEST);
   }
 
   /** Returns the differences between the catalog and the file store. */

@@ -7,8 +7,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.client.FroeClient;
 import io.froe.coordinator.Coordinator;
+import io.froe.coordinator.store.CatalogSettings;
 import io.froe.daemon.config.SettingsCatalog;
 import io.froe.runtime.Cancellable;
+import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.server.TableServer;
@@ -236,6 +238,7 @@ public final class SimulatedCluster implements AutoCloseable {
   SimulatedProcess startNode(String name, String configuredName) {
     checkState(!nodesByName.containsKey(name) || !getProcess(name).isAlive(), "%s runs", name);
     SimulatedProcess process = simulation.createProcess(name);
+    process.resetClusterVersion();
     process.setClockOffset(clockOffsetsByName.getOrDefault(name, Duration.ZERO));
     if (maxClockDrift > 0) {
       process.setClockRate(1 + simulation.getRandom().nextDouble(-maxClockDrift, maxClockDrift));
@@ -447,6 +450,13 @@ public final class SimulatedCluster implements AutoCloseable {
     public Builder putSetting(String key, String value) {
       values.put(key, value);
       return this;
+    }
+
+    /** Formats the cluster at the previous version. See {@link SimulatedAdmin#finalizeVersion}. */
+    @CanIgnoreReturnValue
+    public Builder usePreviousVersion() {
+      return putSetting(
+          CatalogSettings.INITIAL_VERSION.key(), Integer.toString(ClusterVersion.PREVIOUS));
     }
 
     /** Prints every probe, call, file operation and log message with its virtual time. */

@@ -102,7 +102,8 @@ final class StubSession {
                 Registration.newBuilder()
                     .setAddress(address)
                     .setVersion(version)
-                    .setProtocolVersion(ProtocolVersion.CURRENT))
+                    .setProtocolVersion(ProtocolVersion.CURRENT)
+                    .setSupportedVersions(ProtocolVersion.SUPPORTED))
             .build());
   }
 

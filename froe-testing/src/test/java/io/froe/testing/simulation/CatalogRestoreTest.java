@@ -577,15 +577,15 @@ final class CatalogRestoreTest {
   @Test
   void keepsACopyWithoutAClusterIdThatIsBehindTheMirror(@TempDir Path directory)
       throws IOException {
-    Files.writeString(directory.resolve("state-2"), "another catalog");
+    Files.writeString(directory.resolve("state-1"), "another catalog");
     LocalMirror copy = new LocalMirror(directory);
 
     copy.updateFrom(store);
     cluster.createTable();
     copy.updateFrom(store);
 
-    assertThat(directory.resolve("state-2")).doesNotExist();
-    assertThat(directory.resolve("unknown-cluster/state-2")).hasContent("another catalog");
+    assertThat(directory.resolve("state-1")).doesNotExist();
+    assertThat(directory.resolve("unknown-cluster/state-1")).hasContent("another catalog");
   }
 
   @Test
@@ -614,7 +614,7 @@ final class CatalogRestoreTest {
     assertThat(copy.listNames()).isNotEmpty();
     for (String name : copy.listNames()) {
       ByteBuffer frame = ByteBuffer.wrap(Files.readAllBytes(directory.resolve(name)));
-      assertThat(frame.getInt(Integer.BYTES)).as("formatVersion of %s", name).isEqualTo(2);
+      assertThat(frame.getInt(Integer.BYTES)).as("formatVersion of %s", name).isEqualTo(3);
     }
   }
 
