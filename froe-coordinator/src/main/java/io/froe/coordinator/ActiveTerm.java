@@ -85,6 +85,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
             settings,
             log,
             process.sealer(),
+            process.fenceDelays(),
             process.sealExecutor(),
             process.splitQueue(),
             new ReplayPreparer(catalog, pool, publisher, process.splitQueue()),

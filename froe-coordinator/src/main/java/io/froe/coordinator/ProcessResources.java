@@ -1,6 +1,7 @@
 package io.froe.coordinator;
 
 import io.froe.coordinator.durability.ReplicaMonitor;
+import io.froe.coordinator.recovery.FenceDelays;
 import io.froe.coordinator.split.SplitTaskQueue;
 import io.froe.log.seal.LogSealer;
 import io.froe.runtime.Environment;
@@ -16,6 +17,7 @@ record ProcessResources(
     FileStore fileStore,
     Transport transport,
     LogSealer sealer,
+    FenceDelays fenceDelays,
     SplitTaskQueue splitQueue,
     Executor sealExecutor,
     Executor gcExecutor,
@@ -28,12 +30,14 @@ record ProcessResources(
 
   static ProcessResources createResources(
       Environment environment, Settings settings, FileStore fileStore, Transport transport) {
+    LogSealer sealer = new LogSealer(environment, fileStore, settings);
     return new ProcessResources(
         environment,
         settings,
         fileStore,
         transport,
-        new LogSealer(environment, fileStore, settings),
+        sealer,
+        new FenceDelays(environment, fileStore, sealer),
         new SplitTaskQueue(environment, settings),
         environment.createExecutor("recovery", SEAL_THREAD_COUNT),
         environment.createExecutor("gc", GC_THREAD_COUNT),

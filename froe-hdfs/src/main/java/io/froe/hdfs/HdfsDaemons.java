@@ -34,7 +34,7 @@ import io.froe.hdfs.namenode.ScheduledBlockCleaner;
 import io.froe.hdfs.namenode.StaleSegments;
 import io.froe.hdfs.security.HdfsAuthorization;
 import io.froe.hdfs.security.WebPageFilter;
-import io.froe.log.LogSettings;
+import io.froe.log.WriterTimeLimit;
 import io.froe.log.seal.LogSealer;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
@@ -183,8 +183,8 @@ public final class HdfsDaemons {
   }
 
   /** Afterwards no earlier writer acknowledges a sync before it has read the restore marker. */
-  private void awaitDirectoryCheckExpiry() {
-    Duration delay = LogSealer.addClockMargin(settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY));
+  private static void awaitDirectoryCheckExpiry() {
+    Duration delay = LogSealer.addClockMargin(WriterTimeLimit.MAX);
     logger.warn(
         "{}=true: waiting {} s until no running server acknowledges writes",
         HdfsDaemonSettings.ACCEPT_OLD_DISK.key(),

@@ -64,7 +64,8 @@ public final class LogSettings {
       Setting.defineDuration(
           "log.directory-check-validity",
           "20s",
-          "Time for which a writer keeps acknowledging without an answer from the NameNode.");
+          "Time for which a writer keeps acknowledging without an answer from the NameNode."
+              + " Together with log.read-lease it is at most 30s.");
 
   private LogSettings() {}
 }

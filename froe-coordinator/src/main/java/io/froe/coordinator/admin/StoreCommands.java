@@ -146,7 +146,7 @@ public final class StoreCommands {
           Status.FAILED_PRECONDITION, "logDirectory=%s is not renamed yet", directory);
     }
     if (request.getIsConfirmed()) {
-      environment.sleep(recoveries.getFenceDelay());
+      environment.await(recoveries.awaitFenceDelay(request.getIncarnation()));
     }
     return LogSalvager.salvageDirectory(
         environment,

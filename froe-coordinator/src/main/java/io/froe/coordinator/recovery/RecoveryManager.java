@@ -64,7 +64,7 @@ public final class RecoveryManager implements CatalogListener {
   private final RecoveryAssigner assigner;
   private final RecoveryTimelines timelines;
   private final Duration leaseWait;
-  private final Duration fenceDelay;
+  private final FenceDelays fenceDelays;
   private final List<Consumer<CatalogServer>> leaseExpiryListeners = new ArrayList<>();
 
   public RecoveryManager(
@@ -72,6 +72,7 @@ public final class RecoveryManager implements CatalogListener {
       Settings settings,
       CatalogLog log,
       LogSealer sealer,
+      FenceDelays fenceDelays,
       Executor sealExecutor,
       SplitTaskQueue splitQueue,
       ReplayPreparer preparer,
@@ -80,6 +81,7 @@ public final class RecoveryManager implements CatalogListener {
     this.environment = environment;
     this.log = log;
     this.sealer = sealer;
+    this.fenceDelays = fenceDelays;
     this.sealExecutor = sealExecutor;
     this.splitQueue = splitQueue;
     this.preparer = preparer;
@@ -87,18 +89,16 @@ public final class RecoveryManager implements CatalogListener {
     this.timelines = timelines;
     catalog = log.getCatalog();
     loop = log.getLoop();
+    // The sealer adds what the header of the log has beyond this.
     leaseWait = LogSealer.addClockMargin(settings.get(LogSettings.READ_LEASE));
-    fenceDelay =
-        leaseWait.plus(
-            LogSealer.addClockMargin(settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY)));
   }
 
-  /** Returns the time after the rename of its log from which a server answers nothing. */
-  public Duration getFenceDelay() {
-    return fenceDelay;
+  /** Completes once a server whose log is renamed by now answers nothing. Thread-safe. */
+  public CompletableFuture<Void> awaitFenceDelay(long incarnation) {
+    return fenceDelays.awaitDelay(incarnation);
   }
 
-  /** Adds a receiver of each server that is not dead {@link #getFenceDelay} after that rename. */
+  /** Adds a receiver of each server that is not dead at the end of that delay. */
   public void addLeaseExpiryListener(Consumer<CatalogServer> listener) {
     leaseExpiryListeners.add(listener);
   }
@@ -209,7 +209,7 @@ public final class RecoveryManager implements CatalogListener {
 
           @Override
           public void markRenamed() {
-            loop.schedule(fenceDelay, () -> reportLeaseExpiry(server));
+            awaitFenceDelay(incarnation).thenRunAsync(() -> reportLeaseExpiry(server), loop);
           }
 
           @Override

@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.io.Resources;
 import io.froe.hdfs.client.HdfsSettings;
+import io.froe.log.WriterTimeLimit;
 import io.froe.runtime.Setting;
 import io.froe.runtime.Settings;
 import java.io.IOException;
@@ -49,6 +50,7 @@ public final class SettingsCatalog {
                 .formatted(key, findSimilarKey(key)));
       }
     }
+    WriterTimeLimit.checkSettings(settings);
   }
 
   private static String findSimilarKey(String key) {

@@ -1,8 +1,6 @@
 package io.froe.hdfs.journalnode;
 
 import static org.apache.hadoop.fs.CommonConfigurationKeys.SECURITY_QJOURNAL_SERVICE_PROTOCOL_ACL;
-import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_QJOURNAL_WRITE_TXNS_TIMEOUT_DEFAULT;
-import static org.apache.hadoop.hdfs.DFSConfigKeys.DFS_QJOURNAL_WRITE_TXNS_TIMEOUT_KEY;
 
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
@@ -24,6 +22,7 @@ import java.util.Set;
 import java.util.UUID;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.qjournal.client.AcknowledgmentLimit;
 import org.apache.hadoop.hdfs.qjournal.server.GatedJournalNode;
 import org.apache.hadoop.hdfs.qjournal.server.Journal;
 import org.apache.hadoop.hdfs.server.namenode.TransferFsImage;
@@ -68,13 +67,7 @@ public final class JournalServer {
     note = new JournalNote(noteDirectory, directory);
     repairer =
         new JournalRepairer(
-            directory,
-            members,
-            trustsMajority,
-            Duration.ofMillis(
-                configuration.getInt(
-                    DFS_QJOURNAL_WRITE_TXNS_TIMEOUT_KEY, DFS_QJOURNAL_WRITE_TXNS_TIMEOUT_DEFAULT)),
-            Ticker.systemTicker());
+            directory, members, trustsMajority, AcknowledgmentLimit.MAX, Ticker.systemTicker());
   }
 
   /**

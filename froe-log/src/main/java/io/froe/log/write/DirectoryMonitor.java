@@ -1,6 +1,7 @@
 package io.froe.log.write;
 
 import io.froe.log.LogSettings;
+import io.froe.log.WriterTimeLimit;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.LogStore;
@@ -58,6 +59,7 @@ final class DirectoryMonitor {
               LogSettings.DIRECTORY_CHECK_INTERVAL.key(),
               LogSettings.DIRECTORY_CHECK_VALIDITY.key()));
     }
+    WriterTimeLimit.checkSettings(settings);
     executor = environment.createExecutor("log-directory-check", 1);
     expiryNanos = environment.getMonotonicNanos();
     lastAnswerNanos = expiryNanos;

@@ -86,6 +86,7 @@ public final class SimulatedCluster implements AutoCloseable {
   private final List<String> coordinatorNames;
   private final Map<String, Node> nodesByName = new LinkedHashMap<>();
   private final Map<String, Duration> clockOffsetsByName = new HashMap<>();
+  private final Map<String, Map<String, String>> settingValuesByName = new HashMap<>();
   private final SimulatedProcess clientProcess;
   private final Transport clientTransport;
   private final SimulatedAdmin admin;
@@ -245,11 +246,13 @@ public final class SimulatedCluster implements AutoCloseable {
     }
     process.addCrashListener(() -> checkHaltCause(process));
     Settings nodeSettings =
-        settings.withValues(
-            Map.of(
-                RuntimeSettings.NODE_NAME.key(), configuredName,
-                RuntimeSettings.NODE_HOST.key(), name,
-                RuntimeSettings.NODE_RACK.key(), "rack-" + getRackIndex(name)));
+        settings
+            .withValues(settingValuesByName.getOrDefault(name, Map.of()))
+            .withValues(
+                Map.of(
+                    RuntimeSettings.NODE_NAME.key(), configuredName,
+                    RuntimeSettings.NODE_HOST.key(), name,
+                    RuntimeSettings.NODE_RACK.key(), "rack-" + getRackIndex(name)));
     SimulatedScratchStore scratch = new SimulatedScratchStore(process);
     Coordinator coordinator = null;
     if (serverNames.contains(name)) {
@@ -317,6 +320,11 @@ public final class SimulatedCluster implements AutoCloseable {
       network.blockLink(firstHost, secondHost);
       network.blockLink(secondHost, firstHost);
     }
+  }
+
+  /** Overrides settings for the later processes of one node. */
+  public void setNodeSettings(String name, Map<String, String> values) {
+    settingValuesByName.put(name, values);
   }
 
   /** Sets the wall clock of the node's machine, for its later processes too. */

@@ -2,6 +2,7 @@ package org.apache.hadoop.hdfs.qjournal.client;
 
 import static com.google.common.base.Preconditions.checkNotNull;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
@@ -14,6 +15,7 @@ import java.net.URI;
 import java.util.List;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.DFSConfigKeys;
 import org.apache.hadoop.hdfs.qjournal.protocol.QJournalProtocolProtos.NewEpochResponseProto;
 import org.apache.hadoop.hdfs.qjournal.protocol.QJournalProtocolProtos.PrepareRecoveryResponseProto;
 import org.apache.hadoop.hdfs.server.protocol.NamespaceInfo;
@@ -74,6 +76,7 @@ public final class ReportingJournalManager extends QuorumJournalManager {
 
   private static final class ReportingChannel extends IPCLoggerChannel {
     private final JournalNodeClient extensionClient;
+    private final boolean hasLongWriteTimeout;
 
     ReportingChannel(
         Configuration configuration,
@@ -82,6 +85,11 @@ public final class ReportingJournalManager extends QuorumJournalManager {
         String nameService,
         InetSocketAddress address) {
       super(configuration, namespace, journalId, nameService, address);
+      hasLongWriteTimeout =
+          configuration.getInt(
+                  DFSConfigKeys.DFS_QJOURNAL_WRITE_TXNS_TIMEOUT_KEY,
+                  DFSConfigKeys.DFS_QJOURNAL_WRITE_TXNS_TIMEOUT_DEFAULT)
+              > AcknowledgmentLimit.MAX.toMillis();
       extensionClient =
           new JournalNodeClient(
               HostAndPort.fromParts(address.getHostString(), address.getPort()), configuration);
@@ -140,7 +148,11 @@ public final class ReportingJournalManager extends QuorumJournalManager {
       } catch (IOException e) {
         return Futures.immediateFailedFuture(e);
       }
-      return super.sendEdits(segmentId, firstId, count, edits);
+      Stopwatch sinceSend = Stopwatch.createStarted();
+      ListenableFuture<Void> acknowledgment = super.sendEdits(segmentId, firstId, count, edits);
+      return hasLongWriteTimeout
+          ? AcknowledgmentLimit.rejectIfLate(acknowledgment, sinceSend)
+          : acknowledgment;
     }
   }
 }

@@ -1,0 +1,166 @@
+package io.froe.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.bigtable.admin.v2.DeleteTableRequest;
+import io.froe.daemon.config.SettingsCatalog;
+import io.froe.log.LogFileNames;
+import io.froe.log.format.LogFile;
+import io.froe.log.write.LogWriter;
+import io.froe.protocol.AcceptLossRequest;
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.LossReport;
+import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.StorePaths;
+import io.froe.simulation.Breakpoint;
+import io.froe.simulation.FileFault;
+import io.froe.simulation.FileOperation;
+import io.froe.simulation.Simulation;
+import io.froe.simulation.StorageNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A server cannot be fenced, and its directory checks last longer than the coordinators'. */
+final class FenceDelayTest {
+  private static final String ZOMBIE = "server-0";
+  private static final String VALIDITY_KEY = "log.directory-check-validity";
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.createBuilder(7)
+          .usePreviousVersion()
+          .putSetting("log.file-size", "10MB")
+          .putSetting(VALIDITY_KEY, "2s")
+          .build();
+  private final Simulation simulation = cluster.getSimulation();
+  private final FileStore store = cluster.getHdfs().connectDirectly();
+  private SimulatedTable table;
+  private long incarnation;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster.setNodeSettings(ZOMBIE, Map.of(VALIDITY_KEY, "29s"));
+    cluster.startStoppedNodes();
+    cluster.getAdmin().awaitServing();
+    table = cluster.createTable();
+    table.moveAllRanges(ZOMBIE);
+    table.putRows("row", 5);
+    incarnation = cluster.getAdmin().findIncarnation(ZOMBIE);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acknowledgesNoWriteAfterTheDeletionOfItsTable(boolean hasTakeover) {
+    startFailingSeal(hasTakeover);
+
+    deleteTable();
+
+    assertThatIOException().isThrownBy(() -> table.routeThrough(ZOMBIE).putRow("late", "value"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acknowledgesNoWriteAfterAnAcceptedLoss(boolean hasTakeover) throws IOException {
+    startFailingSeal(hasTakeover);
+    SimulatedTable viaZombie = table.routeThrough(ZOMBIE);
+    viaZombie.putRow("early", "acknowledged after the rename");
+
+    LossReport report =
+        cluster
+            .getAdmin()
+            .call(
+                AdminServiceGrpc.getAcceptLossMethod(),
+                AcceptLossRequest.newBuilder()
+                    .setIncarnation(incarnation)
+                    .setIsConfirmed(true)
+                    .addAllLostDatanodes(
+                        cluster.getHdfs().getNodes().stream().map(StorageNode::getHost).toList())
+                    .addLostDatanodes("unlisted")
+                    .build());
+
+    assertThat(report.getIsAccepted()).isTrue();
+    assertThatIOException().isThrownBy(() -> viaZombie.putRow("late", "value"));
+  }
+
+  /** The previous release has no limit. A file below the log's first stands in for its header. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForTheHeaderOfAServerOfThePreviousRelease(boolean hasTakeover) throws IOException {
+    String stagedPath = "/header";
+    LogFile file = new LogFile(stagedPath, 0, store.createDataFile(stagedPath));
+    file.writeFileHeader(cluster.getSettings().withValues(Map.of(VALIDITY_KEY, "45s")));
+    file.getOutput().close();
+    incarnation = cluster.getServerNames().size() + 1;
+    String directory = StorePaths.getLogDirectory(incarnation);
+    Breakpoint firstFile =
+        cluster.getHdfs().addBreakpoint(FileOperation.CREATE_FILE, directory + "/");
+    cluster.getProcess(ZOMBIE).crash();
+    cluster.startNode(ZOMBIE);
+    cluster.runUntil(firstFile::isReached);
+    store.rename(stagedPath, LogFileNames.getPath(directory, 0));
+    firstFile.resume();
+    cluster.getAdmin().awaitServing();
+    simulation.runFor(Duration.ofSeconds(5));
+    store.delete(LogFileNames.getPath(directory, 0));
+    startFailingSeal(hasTakeover);
+    long renameNanos = simulation.getNowNanos();
+
+    deleteTable();
+
+    assertThat(Duration.ofNanos(simulation.getNowNanos() - renameNanos))
+        .isGreaterThan(Duration.ofSeconds(45));
+  }
+
+  @Test
+  void refusesAWriterAboveTheLimit() {
+    Settings settings =
+        cluster.getSettings().withValues(Map.of(VALIDITY_KEY, "25s", "log.read-lease", "6s"));
+
+    assertThatThrownBy(
+            () ->
+                LogWriter.create(
+                    cluster.getClientProcess(), store, settings, "/logs/9", cause -> {}))
+        .hasMessageContainingAll(VALIDITY_KEY, "log.read-lease", "31000ms", "30s");
+    assertThatThrownBy(() -> SettingsCatalog.validateSettings(settings))
+        .hasMessageContaining("30s");
+  }
+
+  private void deleteTable() {
+    cluster
+        .getAdmin()
+        .call(
+            AdminServiceGrpc.getDeleteTableMethod(),
+            DeleteTableRequest.newBuilder().setName(table.getName()).build());
+  }
+
+  private void startFailingSeal(boolean hasTakeover) {
+    cluster
+        .getHdfs()
+        .addFaultInjector(
+            (process, operation, path) ->
+                operation == FileOperation.FENCE_REPLICA
+                        && path.startsWith(StorePaths.getLogDirectory(incarnation))
+                    ? FileFault.FAIL_BEFORE
+                    : null);
+    cluster.getHdfs().setNameNodeReachable(ZOMBIE, false);
+    cluster.setControlPlaneReachable(ZOMBIE, false);
+    cluster.runUntilProbe("wal.fence-file");
+    if (hasTakeover) {
+      cluster.awaitActiveCoordinator().crash();
+      cluster.awaitActiveCoordinator();
+    }
+  }
+}
