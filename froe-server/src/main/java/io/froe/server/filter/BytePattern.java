@@ -12,6 +12,8 @@ final class BytePattern {
   static final int COPIED_BYTES_PER_STEP = 128;
   private static final int INSTRUCTIONS_PER_STEP = 8;
   private static final int MAX_UNINTERRUPTED_STEPS = 1 << 14;
+  private static final int MAX_UNCOUNTED_STEPS = 256;
+  private static final int MAX_UNCOUNTED_STEPS_PER_BYTE = 16;
 
   private final String field;
   private final Pattern pattern;
@@ -34,6 +36,13 @@ final class BytePattern {
     } catch (StackOverflowError e) {
       throw createComplexityError(field, e);
     }
+  }
+
+  /** Like {@link #matches}, but counts no work, and returns true unless the match is cheap. */
+  boolean mayMatch(ByteString input) {
+    return (1L + input.size()) * stepsPerByte > MAX_UNCOUNTED_STEPS
+        || stepsPerByte > MAX_UNCOUNTED_STEPS_PER_BYTE
+        || pattern.matches(input.toString(ISO_8859_1));
   }
 
   boolean matches(ByteString input) {

@@ -52,7 +52,8 @@ public final class CompiledFilter {
     return FilterMeter.runMetered(
         () -> {
           FilterStep root = compiler.compileRoot(filter);
-          HintDeriver.Derivation derivation = HintDeriver.deriveHints(filter, schema, compiler);
+          HintDeriver.Derivation derivation =
+              HintDeriver.deriveHints(filter, schema, compiler, meter);
           return new CompiledFilter(
               derivation.hints(),
               derivation.replacesFilter()

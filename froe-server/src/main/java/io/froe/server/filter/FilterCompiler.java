@@ -13,7 +13,9 @@ import io.froe.storage.row.TableSchema;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -36,6 +38,7 @@ final class FilterCompiler {
   private final TableSchema schema;
   private final LongSupplier sampleSeed;
   private final FilterMeter meter;
+  private final Map<ByteString, BytePattern> qualifierPatterns = new HashMap<>();
   private boolean hasSink;
   private int sampleCount;
 
@@ -77,6 +80,11 @@ final class FilterCompiler {
     return schema.getFamilies().stream()
         .filter(family -> pattern.matches(ByteString.copyFromUtf8(family.name())))
         .toList();
+  }
+
+  BytePattern getQualifierPattern(ByteString regex) {
+    return qualifierPatterns.computeIfAbsent(
+        regex, unused -> BytePattern.compile("column_qualifier_regex_filter", regex, meter));
   }
 
   private FilterStep compileStep(RowFilter filter, int depth, Scope scope) {
@@ -140,9 +148,7 @@ final class FilterCompiler {
         yield selectCells(cell -> names.contains(cell.family()));
       }
       case COLUMN_QUALIFIER_REGEX_FILTER -> {
-        BytePattern pattern =
-            BytePattern.compile(
-                "column_qualifier_regex_filter", filter.getColumnQualifierRegexFilter(), meter);
+        BytePattern pattern = getQualifierPattern(filter.getColumnQualifierRegexFilter());
         yield selectCells(cell -> pattern.matches(cell.qualifier()));
       }
       case COLUMN_RANGE_FILTER -> {

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CompiledFilterTest {
   private static final TableSchema SCHEMA =
@@ -189,6 +190,10 @@ class CompiledFilterTest {
             "family_name_regex_filter: 'g'",
             "column_qualifier_regex_filter: 'a'",
             "column_qualifier_regex_filter: '[b]'",
+            "column_qualifier_regex_filter: '(b|c)'",
+            "column_range_filter {family_name: 'f' end_qualifier_open: 'b'}",
+            "cells_per_column_limit_filter: 2",
+            "sink: true",
             "column_range_filter {family_name: 'f' start_qualifier_open: 'a'}",
             "timestamp_range_filter {end_timestamp_micros: 3}",
             "timestamp_range_filter {start_timestamp_micros: 2}",
@@ -201,20 +206,49 @@ class CompiledFilterTest {
             "value_regex_filter: '[25]'");
     Random random = new Random(1);
     int replacedCount = 0;
-    for (int iteration = 0; iteration < 2000; iteration++) {
-      StringBuilder text = new StringBuilder("chain {");
-      random
-          .ints(3, 0, members.size())
-          .forEach(i -> text.append("filters {" + members.get(i) + "}"));
-      TestFilter filter = compileFilter(text + "}");
-      // An interleave keeps every member out of the bounds and limits of the hints.
-      TestFilter reference = compileFilter("interleave {filters {" + text + "}}}");
+    for (int iteration = 0; iteration < 8000; iteration++) {
+      String text = createChain(random, members, iteration < 2000 ? 0 : 2);
+      TestFilter filter = compileFilter(text);
+      TestFilter reference = compileFilter(RandomFilters.hideFromHints(text));
       assertThat(filter.filterRow(ROW, createBudget()))
           .as("%s", text)
           .isEqualTo(reference.filterRow(ROW, createBudget()));
       replacedCount += filter.hints().selector() == null ? 1 : 0;
     }
     assertThat(replacedCount).isGreaterThan(100);
+  }
+
+  private static String createChain(Random random, List<String> members, int interleaveDepth) {
+    StringBuilder text = new StringBuilder("chain {");
+    for (int index = 0; index < 3; index++) {
+      String member = members.get(random.nextInt(members.size()));
+      if (interleaveDepth > 0 && random.nextInt(3) == 0) {
+        String other =
+            random.nextBoolean()
+                ? members.get(random.nextInt(members.size()))
+                : createChain(random, members, interleaveDepth - 1);
+        member = "interleave {filters {" + member + "} filters {" + other + "}}";
+      }
+      text.append("filters {").append(member).append('}');
+    }
+    return text + "}";
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "interleave {filters {column_qualifier_regex_filter: 'a'} filters {column_qualifier_regex_filter: 'c'}}",
+        "column_qualifier_regex_filter: 'a|c'",
+        "column_qualifier_regex_filter: '(?:a|c|b\\\\.)'",
+        "column_qualifier_regex_filter: '[ac]'",
+        "interleave {filters {column_qualifier_regex_filter: 'a+'} filters {column_qualifier_regex_filter: 'c'}}"
+      })
+  void skipsTheColumnsBetweenSelectedOnes(String filter) throws IOException {
+    ReadHints hints = compileFilter(filter).hints();
+
+    assertThat(hints.containsColumn(1, ByteString.copyFromUtf8("a"))).isTrue();
+    assertThat(hints.containsColumn(1, ByteString.copyFromUtf8("b"))).isFalse();
+    assertThat(hints.containsColumn(1, ByteString.copyFromUtf8("c"))).isTrue();
   }
 
   /** Applies hints as a read does, to a row of one batch. */
@@ -229,14 +263,11 @@ class CompiledFilterTest {
     }
   }
 
-  private static Row applyBoundsAndLimits(Row row, ReadHints hints) {
-    ByteInterval qualifiers = new ByteInterval(hints.startQualifier(), hints.endQualifier());
+  private static Row applyBoundsAndLimits(Row row, ReadHints hints) throws IOException {
     Map<String, Integer> versionCounts = new HashMap<>();
     List<Cell> cells = new ArrayList<>();
     for (Cell cell : row.cells()) {
-      if ((hints.familyIds() == null
-              || hints.familyIds().contains(SCHEMA.findFamily(cell.family()).id()))
-          && qualifiers.contains(cell.qualifier())
+      if (hints.containsColumn(SCHEMA.findFamily(cell.family()).id(), cell.qualifier())
           && cell.timestampMicros() >= hints.startMicros()
           && cell.timestampMicros() < hints.endMicros()
           && versionCounts.merge(cell.family() + cell.qualifier().toStringUtf8(), 1, Integer::sum)

@@ -26,6 +26,13 @@ final class RandomFilters {
 
   private RandomFilters() {}
 
+  /** Returns an equivalent filter of which no member becomes a bound or a limit of the hints. */
+  static String hideFromHints(String filter) {
+    return "chain {filters {value_range_filter {}} filters {interleave {filters {"
+        + filter
+        + "}}}}";
+  }
+
   static String createFilter(Random random, int depth, boolean allowsSink) {
     int choice = random.nextInt(depth == 0 ? 1 : 5);
     return switch (choice) {

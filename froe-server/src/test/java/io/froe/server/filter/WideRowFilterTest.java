@@ -46,9 +46,8 @@ class WideRowFilterTest {
     int nonEmptyCount = 0;
     for (int round = 0; round < Integer.getInteger("froe.seeds", 300); round++) {
       String filter = RandomFilters.createFilter(random, 3, true);
-      // An interleave keeps every member out of the bounds and limits of the hints.
       CellSelector selector =
-          compileFilter("interleave {filters {" + filter + "}}").getHints().selector();
+          compileFilter(RandomFilters.hideFromHints(filter)).getHints().selector();
       selector.startRow(new ReadBudget(ReadMode.BLOCKING));
       List<Cell> expected = selector.selectCells(wholeRow, true);
 

@@ -32,6 +32,20 @@ public final class BoundedSource implements CellSource {
   }
 
   @Override
+  public @Nullable RunCursor openRunCursor(RunRequest request) throws IOException {
+    return source.openRunCursor(
+        request.withKeys(
+            Arrays.compareUnsigned(startKey, request.startKey()) > 0
+                ? startKey
+                : request.startKey(),
+            getLowerEndKey(request.endKey())));
+  }
+
+  private byte[] getLowerEndKey(byte[] otherEndKey) {
+    return endKey.length > 0 && isBelowEnd(endKey, otherEndKey) ? endKey : otherEndKey;
+  }
+
+  @Override
   public boolean mayContainRow(byte[] row, ReadMode readMode) throws IOException {
     return Arrays.compareUnsigned(row, startKey) >= 0
         && isBelowEnd(row, endKey)
@@ -122,7 +136,12 @@ public final class BoundedSource implements CellSource {
 
     @Override
     public void setEndHint(byte[] hintKey) {
-      cursor.setEndHint(hintKey);
+      cursor.setEndHint(getLowerEndKey(hintKey));
+    }
+
+    @Override
+    public void setSelection(CellSelection selection) {
+      cursor.setSelection(selection);
     }
 
     @Override

@@ -37,6 +37,12 @@ public interface CellCursor extends EntryStream {
   default void setEndHint(byte[] endKey) {}
 
   /**
+   * Allows the cursor to omit entries outside {@code selection}. It precedes the first seek, and
+   * excludes {@link #findLastBefore}.
+   */
+  default void setSelection(CellSelection selection) {}
+
+  /**
    * Limits the blocks that the cursor holds. An entry that exceeds the limit comes with a {@link
    * DeferredValue}, which only {@link Entry#moveTo} and {@link Entry#duplicate} pass on.
    */

@@ -1,11 +1,17 @@
 package io.froe.storage.cell;
 
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** A sorted set of entries: a memtable, a recovered run or an SSTable. Thread-safe. */
 public interface CellSource {
   /** Opens a cursor over all entries, range edits included. Does no I/O. */
   CellCursor openCursor(ReadMode readMode);
+
+  /** Returns a cursor that builds no entries, or null if only {@link #openCursor} can serve. */
+  default @Nullable RunCursor openRunCursor(RunRequest request) throws IOException {
+    return null;
+  }
 
   /** Returns false only if the source has no entry of {@code row}. */
   default boolean mayContainRow(byte[] row, ReadMode readMode) throws IOException {

@@ -1,6 +1,7 @@
 package io.froe.storage.cell;
 
 import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 
 /**
  * Reads and compares encoded entries in place, each given as a buffer and the entry's offset.
@@ -70,6 +71,15 @@ public final class Entries {
     int rowEnd = offset + ROW_OFFSET + getRowLength(buffer, offset);
     int qualifierLength = Bytes.getUnsignedShort(buffer, rowEnd + QUALIFIER_LENGTH_OFFSET);
     return rowEnd + QUALIFIER_OFFSET + qualifierLength;
+  }
+
+  /** Writes an entry's timestamp and sequence at {@code offset}, and returns the value's offset. */
+  @CanIgnoreReturnValue
+  public static int putVersion(
+      byte[] buffer, int offset, long timestamp, long epoch, long counter, long mutationIndex) {
+    Bytes.putLong(buffer, offset, timestamp);
+    int counterOffset = Bytes.putVarint(buffer, offset + Long.BYTES, epoch);
+    return Bytes.putVarint(buffer, Bytes.putVarint(buffer, counterOffset, counter), mutationIndex);
   }
 
   /** Returns whether an entry with a known type and consistent lengths ends by {@code limit}. */

@@ -37,7 +37,7 @@ public enum EntryType {
     return code >= 1 && code <= TYPES.length;
   }
 
-  static EntryType forCode(int code) {
+  public static EntryType forCode(int code) {
     return TYPES[code - 1];
   }
 }

@@ -145,6 +145,13 @@ public final class MergingCursor implements CellCursor {
   }
 
   @Override
+  public void setSelection(CellSelection selection) {
+    for (Input input : inputs) {
+      input.cursor.setSelection(selection);
+    }
+  }
+
+  @Override
   public void setBufferLimit(int byteCount) {
     for (Input input : inputs) {
       input.cursor.setBufferLimit(byteCount / inputs.length);

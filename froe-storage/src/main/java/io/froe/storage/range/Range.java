@@ -48,6 +48,7 @@ import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.Row;
 import io.froe.storage.row.RowCursor;
+import io.froe.storage.row.RowRunCursor;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.TokenTable;
 import io.froe.storage.token.WriteToken;
@@ -230,6 +231,13 @@ public final class Range {
       ReadBudget budget)
       throws RangeUnavailableException, IOException {
     return reader.scanRows(new KeyBounds(startKey, endKey), isReversed, hints, budget);
+  }
+
+  /** Like a forward {@link #scanRows}. The hints must have no selector and no cell limit. */
+  public RowRunCursor scanRuns(
+      ByteString startKey, ByteString endKey, ReadHints hints, ReadBudget budget)
+      throws RangeUnavailableException, IOException {
+    return reader.scanRuns(new KeyBounds(startKey, endKey), hints, budget);
   }
 
   /**

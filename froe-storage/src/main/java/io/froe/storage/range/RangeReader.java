@@ -1,6 +1,7 @@
 package io.froe.storage.range;
 
 import com.google.protobuf.ByteString;
+import io.froe.storage.cell.CellRun;
 import io.froe.storage.range.file.KeyBounds;
 import io.froe.storage.range.state.RangeCore;
 import io.froe.storage.range.state.RangeUnavailableException;
@@ -11,6 +12,7 @@ import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.Row;
 import io.froe.storage.row.RowCursor;
 import io.froe.storage.row.RowResolver;
+import io.froe.storage.row.RowRunCursor;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -42,18 +44,43 @@ final class RangeReader {
 
   RowCursor scanRows(KeyBounds interval, boolean isReversed, ReadHints hints, ReadBudget budget)
       throws RangeUnavailableException, IOException {
+    return openScan(
+        interval,
+        hints,
+        (view, resolver, bounds) ->
+            new ViewCursor(
+                view,
+                resolver.scanRows(
+                    bounds.getStartKey(), bounds.getEndKey(), isReversed, hints, budget)));
+  }
+
+  RowRunCursor scanRuns(KeyBounds interval, ReadHints hints, ReadBudget budget)
+      throws RangeUnavailableException, IOException {
+    return openScan(
+        interval,
+        hints,
+        (view, resolver, bounds) ->
+            new ViewRunCursor(
+                view, resolver.scanRuns(bounds.getStartKey(), bounds.getEndKey(), hints, budget)));
+  }
+
+  /** Opens a cursor that closes {@code view} when it is closed. */
+  private interface CursorOpener<T> {
+    T openCursor(RangeView view, RowResolver resolver, KeyBounds bounds) throws IOException;
+  }
+
+  private <T> T openScan(KeyBounds interval, ReadHints hints, CursorOpener<T> opener)
+      throws RangeUnavailableException, IOException {
     KeyBounds bounds = core.getBounds().intersectWith(interval);
     core.checkServing();
     RangeView view = core.acquireView();
-    RowCursor rows = null;
+    T cursor = null;
     try {
-      rows =
-          createResolver(view, hints)
-              .scanRows(bounds.getStartKey(), bounds.getEndKey(), isReversed, hints, budget);
+      cursor = opener.openCursor(view, createResolver(view, hints), bounds);
       core.countRead(bounds.getStartKey());
-      return new ViewCursor(view, rows);
+      return cursor;
     } finally {
-      if (rows == null) {
+      if (cursor == null) {
         view.close();
       }
     }
@@ -64,6 +91,37 @@ final class RangeReader {
     long counter = core.getReadCounter();
     core.checkServing();
     return core.createResolver(view, counter, hints);
+  }
+
+  /** Like {@link ViewCursor}. */
+  private static final class ViewRunCursor implements RowRunCursor {
+    private final RangeView view;
+    private final RowRunCursor runs;
+    private boolean isClosed;
+
+    ViewRunCursor(RangeView view, RowRunCursor runs) {
+      this.view = view;
+      this.runs = runs;
+    }
+
+    @Override
+    public @Nullable CellRun nextRow() throws IOException {
+      return runs.nextRow();
+    }
+
+    @Override
+    public @Nullable CellRun nextRun() throws IOException {
+      return runs.nextRun();
+    }
+
+    @Override
+    public void close() {
+      if (!isClosed) {
+        isClosed = true;
+        runs.close();
+        view.close();
+      }
+    }
   }
 
   /** Holds a view for as long as its cursor is open. */

@@ -3,6 +3,7 @@ package io.froe.storage.row;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSortedSet;
+import io.froe.storage.cell.ColumnFilter;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.EntryType;
 import io.froe.storage.cell.SeekKeys;
@@ -30,6 +31,7 @@ final class CellResolver {
   private final byte @Nullable [] endQualifier;
 
   private final Entry row = new Entry();
+  private final Entry skippedColumn = new Entry();
   private Sequence rowMask = Sequence.MIN;
   private Sequence familyMask = Sequence.MIN;
   private @Nullable Family family;
@@ -133,6 +135,13 @@ final class CellResolver {
     }
     if (endQualifier != null && entry.compareQualifier(endQualifier) >= 0) {
       skipFamily(entry);
+      return false;
+    }
+    ColumnFilter columnFilter = hints.columnFilter();
+    if (columnFilter != null
+        && !columnFilter.containsColumn(entry.getFamilyId(), entry.getQualifier())) {
+      skippedColumn.moveTo(entry);
+      walker.skipColumn(skippedColumn);
       return false;
     }
     columnResolver.startColumn(entry, getFamily(), familyMask);

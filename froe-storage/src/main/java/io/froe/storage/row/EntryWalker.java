@@ -1,10 +1,14 @@
 package io.froe.storage.row;
 
 import io.froe.storage.cell.CellCursor;
+import io.froe.storage.cell.CellSelection;
+import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.Entry;
+import io.froe.storage.cell.MergingCursor;
 import io.froe.storage.cell.SeekKeys;
 import io.froe.storage.cell.Sequence;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +31,20 @@ final class EntryWalker {
     this.cursor = cursor;
     this.budget = budget;
     cursor.setMemoryMeter(budget);
+  }
+
+  /** Opens a walker over the union of {@code sources}. See {@link CellCursor} for the limits. */
+  static EntryWalker openWalker(
+      List<CellSource> sources,
+      byte[] endKey,
+      CellSelection selection,
+      int bufferBytes,
+      ReadBudget budget) {
+    CellCursor cursor = MergingCursor.open(sources, budget.getMode());
+    cursor.setEndHint(endKey);
+    cursor.setSelection(selection);
+    cursor.setBufferLimit(bufferBytes);
+    return new EntryWalker(cursor, budget);
   }
 
   /** Returns null at the end. The view is valid until the next move. */

@@ -3,7 +3,11 @@ package io.froe.storage.row;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.protobuf.ByteString;
 import io.froe.protocol.keys.RowKeys;
+import io.froe.storage.cell.CellSelection;
+import io.froe.storage.cell.ColumnFilter;
+import java.io.IOException;
 import java.util.Collection;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param startMicros inclusive
  * @param endMicros exclusive; {@code Long.MAX_VALUE} for no bound
  * @param selector null for none; it has state, so such hints serve one read at a time
+ * @param columnFilter null for none; it selects among the columns within the bounds
  */
 public record ReadHints(
     @Nullable ImmutableSortedSet<Integer> familyIds,
@@ -27,7 +32,8 @@ public record ReadHints(
     long endMicros,
     int maxVersions,
     int maxCells,
-    @Nullable CellSelector selector) {
+    @Nullable CellSelector selector,
+    @Nullable ColumnFilter columnFilter) {
 
   public static final ReadHints ALL =
       new ReadHints(
@@ -38,6 +44,7 @@ public record ReadHints(
           Long.MAX_VALUE,
           Integer.MAX_VALUE,
           Integer.MAX_VALUE,
+          null,
           null);
 
   public ReadHints withFamilyIds(Collection<Integer> ids) {
@@ -49,12 +56,21 @@ public record ReadHints(
         endMicros,
         maxVersions,
         maxCells,
-        selector);
+        selector,
+        columnFilter);
   }
 
   public ReadHints withQualifiers(ByteString start, @Nullable ByteString end) {
     return new ReadHints(
-        familyIds, start, end, startMicros, endMicros, maxVersions, maxCells, selector);
+        familyIds,
+        start,
+        end,
+        startMicros,
+        endMicros,
+        maxVersions,
+        maxCells,
+        selector,
+        columnFilter);
   }
 
   /** Selects exactly {@code qualifier}. */
@@ -64,12 +80,28 @@ public record ReadHints(
 
   public ReadHints withTimestamps(long start, long end) {
     return new ReadHints(
-        familyIds, startQualifier, endQualifier, start, end, maxVersions, maxCells, selector);
+        familyIds,
+        startQualifier,
+        endQualifier,
+        start,
+        end,
+        maxVersions,
+        maxCells,
+        selector,
+        columnFilter);
   }
 
   public ReadHints withMaxVersions(int limit) {
     return new ReadHints(
-        familyIds, startQualifier, endQualifier, startMicros, endMicros, limit, maxCells, selector);
+        familyIds,
+        startQualifier,
+        endQualifier,
+        startMicros,
+        endMicros,
+        limit,
+        maxCells,
+        selector,
+        columnFilter);
   }
 
   public ReadHints withMaxCells(int limit) {
@@ -81,7 +113,48 @@ public record ReadHints(
         endMicros,
         maxVersions,
         limit,
-        selector);
+        selector,
+        columnFilter);
+  }
+
+  public ReadHints withColumnFilter(@Nullable ColumnFilter filter) {
+    return new ReadHints(
+        familyIds,
+        startQualifier,
+        endQualifier,
+        startMicros,
+        endMicros,
+        maxVersions,
+        maxCells,
+        selector,
+        filter);
+  }
+
+  /** Returns whether the bounds and the column filter select a column. */
+  public boolean containsColumn(int familyId, ByteString qualifier) throws IOException {
+    Comparator<ByteString> order = ByteString.unsignedLexicographicalComparator();
+    return (startQualifier.isEmpty() || order.compare(qualifier, startQualifier) >= 0)
+        && (endQualifier == null || order.compare(qualifier, endQualifier) < 0)
+        && (familyIds == null || familyIds.contains(familyId))
+        && (columnFilter == null || columnFilter.containsColumn(familyId, qualifier));
+  }
+
+  public boolean selectsAllColumns() {
+    return familyIds == null
+        && startQualifier.isEmpty()
+        && endQualifier == null
+        && columnFilter == null;
+  }
+
+  /**
+   * Returns the entries that can affect the read. A cell affects those of its own timestamp, and
+   * under a version limit those of lower ones.
+   */
+  public CellSelection toSelection(TableSchema schema) {
+    return new CellSelection(
+        startMicros,
+        endMicros == Long.MAX_VALUE || schema.hasHadVersionLimit() ? Long.MAX_VALUE : endMicros - 1,
+        selectsAllColumns() ? null : this::containsColumn);
   }
 
   public ReadHints withSelector(CellSelector newSelector) {
@@ -93,6 +166,7 @@ public record ReadHints(
         endMicros,
         maxVersions,
         maxCells,
-        newSelector);
+        newSelector,
+        columnFilter);
   }
 }

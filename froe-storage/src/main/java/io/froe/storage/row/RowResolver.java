@@ -1,12 +1,16 @@
 package io.froe.storage.row;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.math.LongMath;
 import io.froe.storage.cell.CellCursor;
+import io.froe.storage.cell.CellSelection;
 import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.EntryStream;
 import io.froe.storage.cell.MergingCursor;
 import io.froe.storage.cell.ReadMode;
+import io.froe.storage.cell.RunRequest;
 import io.froe.storage.cell.SeekKeys;
 import io.froe.storage.cell.Sequence;
 import java.io.IOException;
@@ -84,6 +88,41 @@ public final class RowResolver {
       byte[] startKey, byte[] endKey, boolean reversed, ReadHints hints, ReadBudget budget)
       throws IOException {
     byte[] firstKey = startKey.length == 0 ? LOWEST_ROW : startKey;
+    return openScanner(
+        findSourcesOfRows(firstKey, endKey, budget), firstKey, endKey, reversed, hints, budget);
+  }
+
+  /** Like a forward {@link #scanRows}. The hints must have no selector and no cell limit. */
+  public RowRunCursor scanRuns(byte[] startKey, byte[] endKey, ReadHints hints, ReadBudget budget)
+      throws IOException {
+    checkArgument(
+        hints.selector() == null && hints.maxCells() == Integer.MAX_VALUE,
+        "a scan of runs cannot apply hints=%s",
+        hints);
+    byte[] firstKey = startKey.length == 0 ? LOWEST_ROW : startKey;
+    List<CellSource> candidates = findSourcesOfRows(firstKey, endKey, budget);
+    RangeEditIndex rangeEdits = new RangeEditIndex(sources, readPoint, budget);
+    CellSelection selection = hints.toSelection(schema);
+    int bufferBytes = budget.getCursorBufferBytes() / 2;
+    RunRequest request =
+        new RunRequest(
+            firstKey,
+            endKey,
+            selection,
+            readPoint,
+            budget.getMode(),
+            bufferBytes / Math.max(1, candidates.size()),
+            budget);
+    RunMerger merger = new RunMerger(candidates, request, budget);
+    EntryWalker walker = EntryWalker.openWalker(candidates, endKey, selection, bufferBytes, budget);
+    CellResolver resolver =
+        new CellResolver(walker, rangeEdits, schema, hints, readPoint, nowMicros, false);
+    return new RunScanner(
+        merger, new RowRemainder(walker, resolver), rangeEdits, schema, hints, nowMicros, budget);
+  }
+
+  private List<CellSource> findSourcesOfRows(byte[] firstKey, byte[] endKey, ReadBudget budget)
+      throws IOException {
     boolean isSingleRow =
         endKey.length == firstKey.length + 1
             && endKey[firstKey.length] == 0
@@ -96,7 +135,7 @@ public final class RowResolver {
         candidates.add(source);
       }
     }
-    return openScanner(candidates, firstKey, endKey, reversed, hints, budget);
+    return candidates;
   }
 
   /**
@@ -228,10 +267,13 @@ public final class RowResolver {
       ReadBudget budget)
       throws IOException {
     RangeEditIndex rangeEdits = new RangeEditIndex(sources, readPoint, budget);
-    CellCursor cursor = MergingCursor.open(candidates, budget.getMode());
-    cursor.setEndHint(endKey);
-    cursor.setBufferLimit(budget.getCursorBufferBytes());
-    EntryWalker walker = new EntryWalker(cursor, budget);
+    EntryWalker walker =
+        EntryWalker.openWalker(
+            candidates,
+            endKey,
+            reversed ? CellSelection.ALL : hints.toSelection(schema),
+            budget.getCursorBufferBytes(),
+            budget);
     CellResolver resolver =
         new CellResolver(walker, rangeEdits, schema, hints, readPoint, nowMicros, false);
     return new RowScanner(walker, resolver, startKey, endKey, reversed, hints, budget);

@@ -163,6 +163,16 @@ final class IntegerCodec {
     return readIntegers(input, count, count);
   }
 
+  /** Reads integers that must lie in {@code [0, maxValue]}. */
+  static int[] readCounts(StreamReader input, int count, int maxValue) {
+    long[] values = readIntegers(input, count);
+    int[] counts = new int[count];
+    for (int i = 0; i < count; i++) {
+      counts[i] = StreamReader.checkCount(values[i], maxValue);
+    }
+    return counts;
+  }
+
   private static long[] readIntegers(StreamReader input, int count, int maxDictionarySize) {
     if (count == 0 || !input.readFlag()) {
       long[] values = new long[count];

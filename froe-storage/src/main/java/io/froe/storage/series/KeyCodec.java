@@ -115,6 +115,14 @@ final class KeyCodec {
     return number;
   }
 
+  static Slices readRowKeys(StreamReader input, int count) {
+    Slices rows = readKeys(input, count);
+    for (int row = 0; row < count; row++) {
+      ColumnNames.getKeyLength(rows, row);
+    }
+    return rows;
+  }
+
   static Slices readKeys(StreamReader input, int count) {
     int form = StreamReader.checkCount(input.readBits(2), BINARY_SUFFIX);
     Slices prefixes = PrefixCodec.readStrings(input, count);

@@ -59,6 +59,20 @@ final class RunNumbers {
     versionDeltas.writeValues(output);
   }
 
+  /** Reads only the first number of each row. */
+  static long[] readRowNumbers(StreamReader input, long[] rowBases) {
+    if (!input.readFlag()) {
+      long[] numbers = new long[rowBases.length];
+      Arrays.fill(numbers, input.readSigned());
+      return numbers;
+    }
+    long[] numbers = IntegerCodec.readIntegers(input, rowBases.length);
+    for (int row = 0; row < numbers.length; row++) {
+      numbers[row] += rowBases[row];
+    }
+    return numbers;
+  }
+
   static long[] readNumbers(StreamReader input, Runs runs, long[] rowBases) {
     long[] numbers = new long[runs.getEntryCount()];
     if (!input.readFlag()) {

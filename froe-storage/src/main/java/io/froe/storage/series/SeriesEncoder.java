@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.Entries;
 import io.froe.storage.cell.Entry;
+import io.froe.storage.cell.EntryType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,7 +25,13 @@ public final class SeriesEncoder {
   /** Keyed by the column's hash: a collision costs only a new inference. */
   private final Map<Integer, ValueCodec> valueCodecs = new HashMap<>();
 
+  private final boolean writesDirectory;
   private Shape lastShape = new Shape(1, 1, 0);
+
+  /** {@code writesDirectory} is false for SSTable version 2. */
+  public SeriesEncoder(boolean writesDirectory) {
+    this.writesDirectory = writesDirectory;
+  }
 
   /** What decides whether a block suits this encoding, and the length of the next. */
   public record Shape(int entriesPerColumn, int rowCount, int valueBytes) {}
@@ -145,15 +152,18 @@ public final class SeriesEncoder {
             block.values.getTotalLength());
     output.truncateTo(StreamWriter.Position.START);
     Runs runs = Runs.writeRuns(output, block.runCounts.toArray(), block.entryCounts.toArray());
+    List<StreamWriter.Position> positions = new ArrayList<>(List.of(output.getPosition()));
     KeyCodec.writeKeys(output, block.rows);
     writeColumnNames(block);
     long[] columnIndexes = block.columnIndexes.toArray();
     ColumnOrder.writeColumnIndexes(output, columnIndexes, block.columns.size());
+    positions.add(output.getPosition());
     RunNumbers.writeNumbers(
         output,
         runs,
         block.timestamps,
         KeyTimes.writeFactor(output, block.rows, runs, block.timestamps));
+    positions.add(output.getPosition());
     long[] noPredictions = new long[runs.getRowCount()];
     RunNumbers.writeNumbers(output, runs, block.epochs, noPredictions);
     RunNumbers.writeNumbers(output, runs, block.counters, noPredictions);
@@ -161,12 +171,18 @@ public final class SeriesEncoder {
     boolean isSingleSeries = lastShape.entriesPerColumn < ValueCodec.MIN_VALUE_COUNT;
     output.writeFlag(isSingleSeries);
     if (isSingleSeries) {
-      writeSeries(0, block.mutationIndexes, block.values);
+      positions.add(writeSeries(0, block.mutationIndexes, block.values));
     } else {
-      writeColumnSeries(block, runs, columnIndexes);
+      writeColumnSeries(block, runs, columnIndexes, positions);
+    }
+    StreamWriter.Position directoryPosition = null;
+    if (writesDirectory) {
+      directoryPosition = output.getPosition();
+      SeriesDirectory.writeDirectory(
+          output, !isSingleSeries && isDense(block, runs, columnIndexes), positions);
     }
     return output.getMaxPayloadLength() < contentLength
-        ? output.writePayload(payload)
+        ? output.writePayload(payload, directoryPosition)
         : contentLength;
   }
 
@@ -174,22 +190,30 @@ public final class SeriesEncoder {
     return lastShape;
   }
 
-  private void writeColumnNames(Block block) {
-    Slices qualifiers = new Slices(block.content, block.columns.size());
-    long[] familiesAndTypes = new long[block.columns.size()];
-    for (Column column : block.columns) {
-      Entry entry = column.firstEntry;
-      int offset = entry.getQualifierOffset();
-      qualifiers.addSlice(offset, offset + entry.getQualifierLength());
-      familiesAndTypes[column.index] =
-          ((long) entry.getFamilyId() << Byte.SIZE) | entry.getType().getCode();
+  /** See {@link SeriesDirectory#isDense}. */
+  private static boolean isDense(Block block, Runs runs, long[] columnIndexes) {
+    int columnCount = block.columns.size();
+    boolean isDense =
+        runs.getEntryCount() == runs.getRunCount()
+            && runs.getRunCount() == (long) runs.getRowCount() * columnCount
+            && block.columns.stream()
+                .allMatch(column -> column.firstEntry.getType() == EntryType.PUT);
+    for (int i = 0; isDense && i < columnIndexes.length; i++) {
+      isDense = block.timestamps[i] == block.timestamps[i - (int) columnIndexes[i]];
     }
-    output.writeUnsigned(familiesAndTypes.length);
-    IntegerCodec.writeIntegers(output, familiesAndTypes);
-    KeyCodec.writeKeys(output, qualifiers);
+    return isDense;
   }
 
-  private void writeColumnSeries(Block block, Runs runs, long[] columnIndexes) {
+  private void writeColumnNames(Block block) {
+    Slices names = new Slices(block.content, block.columns.size());
+    for (Column column : block.columns) {
+      names.addSlice(column.nameOffset, column.nameOffset + column.nameLength);
+    }
+    ColumnNames.writeNames(output, names);
+  }
+
+  private void writeColumnSeries(
+      Block block, Runs runs, long[] columnIndexes, List<StreamWriter.Position> positions) {
     int[] counts = runs.countEntriesByColumn(columnIndexes, block.columns.size());
     Slices[] values = new Slices[counts.length];
     long[][] mutationIndexes = new long[counts.length][];
@@ -205,15 +229,17 @@ public final class SeriesEncoder {
       }
     }
     for (Column column : block.columns) {
-      writeSeries(column.hash, mutationIndexes[column.index], values[column.index]);
+      positions.add(writeSeries(column.hash, mutationIndexes[column.index], values[column.index]));
     }
     if (valueCodecs.size() > Math.max(MAX_RETAINED_COLUMNS, counts.length + 1)) {
       valueCodecs.clear();
     }
   }
 
-  private void writeSeries(int columnHash, long[] mutationIndexes, Slices values) {
+  private StreamWriter.Position writeSeries(int columnHash, long[] mutationIndexes, Slices values) {
+    StreamWriter.Position start = output.getPosition();
     IntegerCodec.writeIntegers(output, mutationIndexes);
     valueCodecs.computeIfAbsent(columnHash, hash -> new ValueCodec()).writeValues(output, values);
+    return start;
   }
 }

@@ -1,6 +1,7 @@
 package io.froe.storage.series;
 
 import io.froe.storage.cell.Bytes;
+import io.froe.storage.cell.CellRun;
 import java.util.Arrays;
 
 /** A list of byte strings that lie in one buffer. Not thread-safe. */
@@ -54,6 +55,52 @@ final class Slices {
 
   int getLength(int index) {
     return getEnd(index) - getStart(index);
+  }
+
+  int getMemoryBytes() {
+    return buffer.length + Integer.BYTES * bounds.length;
+  }
+
+  /** Returns the index of the first of these sorted strings that is not below {@code key}. */
+  int findLowerBound(byte[] key) {
+    int low = 0;
+    int high = count;
+    while (low < high) {
+      // Most keys of a scan lie outside the block.
+      int middle = low == 0 ? 0 : high == count ? count - 1 : (low + high) >>> 1;
+      if (Bytes.compare(buffer, getStart(middle), getLength(middle), key, 0, key.length) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Like {@link #findLowerBound}, but an empty {@code endKey} is unbounded. */
+  int findEnd(byte[] endKey) {
+    return endKey.length == 0 ? count : findLowerBound(endKey);
+  }
+
+  /** Makes the strings from {@code startIndex} on the values of {@code run}. */
+  void setValuesOf(CellRun run, int startIndex) {
+    run.setValues(buffer, bounds, startIndex);
+  }
+
+  boolean hasSameStrings(Slices other) {
+    boolean isEqual = count == other.count;
+    for (int i = 0; isEqual && i < count; i++) {
+      isEqual =
+          Bytes.compare(
+                  buffer,
+                  getStart(i),
+                  getLength(i),
+                  other.buffer,
+                  other.getStart(i),
+                  other.getLength(i))
+              == 0;
+    }
+    return isEqual;
   }
 
   int getTotalLength() {

@@ -18,9 +18,14 @@ final class StreamReader {
   /** Every decoded string is a part of the content, whose length therefore bounds their sum. */
   private long remainingStringBytes;
 
-  StreamReader(byte[] payload, int offset, int length, int contentLength) {
-    int end = offset + length;
-    int bitsLength = checkCount(Bytes.getVarint(payload, offset), length);
+  /** Creates a reader at the start of the streams. */
+  StreamReader(Payload stored) {
+    byte[] payload = stored.bytes();
+    int contentLength = stored.contentLength();
+    int end = stored.length();
+    int offset =
+        stored.hasDirectory() ? Bytes.skipVarint(payload, Bytes.skipVarint(payload, 0)) : 0;
+    int bitsLength = checkCount(Bytes.getVarint(payload, offset), end);
     offset = Bytes.skipVarint(payload, offset);
     literals = new byte[checkCount(Bytes.getVarint(payload, offset), contentLength)];
     offset = Bytes.skipVarint(payload, offset);
@@ -36,6 +41,33 @@ final class StreamReader {
       checkArgument(actualLength == literals.length, "literals end at length=%s", actualLength);
     }
     remainingStringBytes = contentLength;
+  }
+
+  /** Creates a reader of {@code bits}, which must have 8 bytes after the last that is read. */
+  StreamReader(byte[] bits, byte[] literals, int bitIndex, int literalOffset, int maxStringBytes) {
+    this.bits = bits;
+    this.literals = literals;
+    this.bitIndex = bitIndex;
+    this.literalOffset = literalOffset;
+    remainingStringBytes = maxStringBytes;
+  }
+
+  /** Returns another reader of the same streams. Thread-safe. */
+  StreamReader openReaderAt(int newBitIndex, int newLiteralOffset, int maxStringBytes) {
+    return new StreamReader(bits, literals, newBitIndex, newLiteralOffset, maxStringBytes);
+  }
+
+  /** Returns a reader of the directory of {@code payload}, from which this one was created. */
+  StreamReader openDirectory(Payload payload, int maxStringBytes) {
+    byte[] bytes = payload.bytes();
+    return openReaderAt(
+        checkCount(Bytes.getVarint(bytes, 0), Integer.MAX_VALUE),
+        checkCount(Bytes.getVarint(bytes, Bytes.skipVarint(bytes, 0)), literals.length),
+        maxStringBytes);
+  }
+
+  int getMemoryBytes() {
+    return bits.length + literals.length;
   }
 
   static int checkCount(long count, long maxCount) {

@@ -3,6 +3,7 @@ package io.froe.storage.series;
 import io.froe.compression.Zstandard;
 import io.froe.storage.cell.Bytes;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the two parts of a payload: bits, lowest first, and literal bytes. Not thread-safe. */
 final class StreamWriter {
@@ -84,13 +85,27 @@ final class StreamWriter {
 
   /** Returns an upper bound of the length that {@link #writePayload} returns. */
   int getMaxPayloadLength() {
-    return 11 + bitCount / Byte.SIZE + literalLength;
+    return 21 + bitCount / Byte.SIZE + literalLength;
+  }
+
+  /** Returns a reader of what was written from {@code position} on, valid until the next write. */
+  StreamReader openReaderAt(Position position, int maxStringBytes) {
+    appendBits(0, 0);
+    return new StreamReader(
+        bits, literals, position.bitCount(), position.literalLength(), maxStringBytes);
   }
 
   /** Returns the payload's length. {@code output} must have room for Zstandard's worst case. */
-  int writePayload(byte[] output) {
+  int writePayload(byte[] output, @Nullable Position directory) {
     int bitsLength = (bitCount + 7) / Byte.SIZE;
-    int offset = Bytes.putVarint(output, Bytes.putVarint(output, 0, bitsLength), literalLength);
+    int offset =
+        directory == null
+            ? 0
+            : Bytes.putVarint(
+                output,
+                Bytes.putVarint(output, 0, directory.bitCount()),
+                directory.literalLength());
+    offset = Bytes.putVarint(output, Bytes.putVarint(output, offset, bitsLength), literalLength);
     System.arraycopy(bits, 0, output, offset, bitsLength);
     offset += bitsLength;
     if (literalLength >= MIN_COMPRESSED_LITERAL_BYTES) {

@@ -1,9 +1,13 @@
 package io.froe.storage.series;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Encodes the values of one column. Those that resemble the middle one are encoded as texts or as
@@ -14,6 +18,7 @@ import java.util.function.IntPredicate;
 final class ValueCodec {
   static final int MIN_VALUE_COUNT = 3;
 
+  private static final Logger logger = LoggerFactory.getLogger(ValueCodec.class);
   private static final int LITERALS = 0;
   private static final int TEXTS = 1;
   private static final int STRUCTS = 2;
@@ -42,6 +47,20 @@ final class ValueCodec {
 
   void writeValues(StreamWriter output, Slices values) {
     writeValues(output, values, MAX_SUBSET_COUNT);
+  }
+
+  /** Decodes the values again, and stores them as literals if that does not restore them. */
+  void writeVerifiedValues(StreamWriter output, Slices values) {
+    StreamWriter.Position start = output.getPosition();
+    writeValues(output, values);
+    StreamReader input = output.openReaderAt(start, 2 * values.getTotalLength());
+    try {
+      checkArgument(readValues(input, values.getCount()).hasSameStrings(values), "they differ");
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      logger.warn("Storing values as literals, because their series form is wrong", e);
+      output.truncateTo(start);
+      writeLiterals(output, values);
+    }
   }
 
   private void writeValues(StreamWriter output, Slices values, int maxSubsetCount) {

@@ -1,8 +1,12 @@
 package io.froe.storage.sstable;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.storage.cell.Bytes;
+import io.froe.storage.series.ChunkDirectory;
+import io.froe.storage.series.MalformedSeriesException;
+import io.froe.storage.series.Payload;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of every block: {@code payload, u8 codec, u32 content length, u32 checksum}.
@@ -13,8 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class BlockFormat {
   static final int TRAILER_LENGTH = 9;
 
-  /** In place of a {@link Codec}'s code, marks a data block that is stored as separate streams. */
+  // In place of a codec's code, these mark the data blocks that are stored as separate streams.
   static final int SERIES_CODE = 3;
+  static final int SERIES_WITH_DIRECTORY_CODE = 4;
+  static final int CHUNKED_CODE = 5;
 
   /** Holds the largest entry, and bounds what a damaged length can make a reader allocate. */
   static final int MAX_CONTENT_LENGTH = 272 << 20;
@@ -36,6 +42,7 @@ final class BlockFormat {
   }
 
   /** Completes the block whose payload starts {@code output}, and returns its stored length. */
+  @CanIgnoreReturnValue
   static int appendTrailer(
       int code, int payloadLength, int contentLength, long fileOffset, byte[] output) {
     output[payloadLength] = (byte) code;
@@ -45,15 +52,19 @@ final class BlockFormat {
     return payloadLength + TRAILER_LENGTH;
   }
 
-  /** Verifies and returns the block that starts {@code stored}, if it is a series block. */
-  static @Nullable SeriesBlock findSeries(byte[] stored, BlockHandle handle)
-      throws CorruptBlockException {
-    int payloadLength = handle.length() - TRAILER_LENGTH;
-    if (stored[payloadLength] != SERIES_CODE) {
-      return null;
+  static boolean isStreamsCode(int code) {
+    return code >= SERIES_CODE && code <= CHUNKED_CODE;
+  }
+
+  private static DataBlock parseStreams(int code, byte[] bytes, int contentLength)
+      throws CorruptBlockException, MalformedSeriesException {
+    if (contentLength == 0 || contentLength > DataBlockEncoder.MAX_SERIES_BYTES) {
+      throw new CorruptBlockException("a series block cannot have contentLength=" + contentLength);
     }
-    verifyChecksum(stored, 0, handle);
-    return SeriesBlock.copyFrom(stored, 0, payloadLength, Bytes.getInt(stored, payloadLength + 1));
+    Payload payload = new Payload(bytes, bytes.length, contentLength, code != SERIES_CODE);
+    return code == CHUNKED_CODE
+        ? new ChunkedBlock(ChunkDirectory.parseBlock(payload))
+        : new SeriesBlock(payload);
   }
 
   /** Verifies the block that starts at {@code stored[offset]}, and parses its content. */
@@ -69,8 +80,14 @@ final class BlockFormat {
     if (contentLength > parser.getMaxContentLength()) {
       throw new OversizedBlockException(parser.getMaxContentLength());
     }
-    if (code == SERIES_CODE) {
-      return parser.parseSeries(SeriesBlock.copyFrom(stored, offset, payloadLength, contentLength));
+    if (isStreamsCode(code)) {
+      try {
+        return parser.parseStreams(
+            parseStreams(
+                code, Arrays.copyOfRange(stored, offset, offset + payloadLength), contentLength));
+      } catch (MalformedSeriesException e) {
+        throw new CorruptBlockException(String.valueOf(e.getMessage()));
+      }
     }
     Codec codec = Codec.forCode(code);
     byte[] content = codec.allocateContent(stored, offset, payloadLength, contentLength);

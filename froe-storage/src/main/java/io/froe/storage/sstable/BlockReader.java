@@ -4,6 +4,7 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
+import io.froe.storage.series.MalformedSeriesException;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,7 +32,7 @@ final class BlockReader {
   interface Parser<T> {
     T parse(byte[] content) throws CorruptBlockException;
 
-    default T parseSeries(SeriesBlock block) throws CorruptBlockException {
+    default T parseStreams(DataBlock block) throws CorruptBlockException, MalformedSeriesException {
       throw new CorruptBlockException("only a data block can be a series block");
     }
 
@@ -73,12 +74,8 @@ final class BlockReader {
     return cache.findBlock(path, ~handle.offset()) instanceof SeriesBlock block ? block : null;
   }
 
-  void cacheSeries(BlockHandle handle, SeriesBlock block) {
-    cache.putBlock(path, ~handle.offset(), block);
-  }
-
   void cacheBlock(BlockHandle handle, CachedBlock block) {
-    cache.putBlock(path, handle.offset(), block);
+    cache.putBlock(path, block instanceof SeriesBlock ? ~handle.offset() : handle.offset(), block);
   }
 
   /** Removes the partitions of {@code root} from the cache, with the blocks that they list. */
@@ -95,15 +92,11 @@ final class BlockReader {
     }
   }
 
-  /** Returns a data or index block, through the cache unless the mode is sequential. */
+  /** Returns an index block, through the cache unless the mode is sequential. */
   EntryBlock getEntries(BlockHandle handle, ReadMode readMode) throws IOException {
-    return getEntries(handle, readMode, BlockReader::parseNonEmptyEntries);
-  }
 
-  EntryBlock getEntries(BlockHandle handle, ReadMode readMode, Parser<EntryBlock> parser)
-      throws IOException {
     EntryBlock block = readMode == ReadMode.SEQUENTIAL ? null : findCachedEntries(handle);
-    return block != null ? block : loadBlock(handle, readMode, parser);
+    return block != null ? block : loadBlock(handle, readMode, BlockReader::parseNonEmptyEntries);
   }
 
   BloomFilter getFilter(BlockHandle handle, ReadMode readMode) throws IOException {
@@ -119,8 +112,9 @@ final class BlockReader {
     return new EntryBlock(content);
   }
 
-  private <T extends CachedBlock> T loadBlock(
-      BlockHandle handle, ReadMode readMode, Parser<T> parser) throws IOException {
+  /** Reads a block from the file, and caches it unless the mode is sequential. */
+  <T extends CachedBlock> T loadBlock(BlockHandle handle, ReadMode readMode, Parser<T> parser)
+      throws IOException {
     if (readMode == ReadMode.CACHED_ONLY) {
       throw new WouldBlockException();
     }

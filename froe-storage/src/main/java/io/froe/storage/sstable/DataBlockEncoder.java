@@ -1,10 +1,14 @@
 package io.froe.storage.sstable;
 
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.froe.storage.cell.Entry;
+import io.froe.storage.series.Payload;
 import io.froe.storage.series.SeriesDecoder;
 import io.froe.storage.series.SeriesEncoder;
+import java.io.IOException;
 import java.util.Arrays;
-import java.util.zip.DataFormatException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +41,17 @@ final class DataBlockEncoder {
   /** The same for a block that stays larger than its values, as with random ones. */
   private static final double MAX_OPAQUE_SERIES_RATIO = 0.4;
 
-  private final SeriesEncoder seriesEncoder = new SeriesEncoder();
+  /** Up to this, a value is probably a number, which queries select by its column. */
+  private static final int MAX_NUMBER_BYTES = 16;
+
+  /** A chunk costs about 20 bytes besides its values, which shorter runs do not repay. */
+  private static final int MIN_CHUNK_ENTRIES = 48;
+
+  /** Lowers that minimum for blocks so small that they cannot show such runs. */
+  private static final int BLOCK_BYTES_PER_CHUNK_ENTRY = 320;
+
+  private final SeriesEncoder seriesEncoder;
+  private final boolean isColumnar;
   private final Codec codec;
   private final boolean allowsSeries;
   private final int configuredBlockBytes;
@@ -50,8 +64,10 @@ final class DataBlockEncoder {
   private int comparisonInterval = 1;
   private int blocksUntilComparison;
 
-  DataBlockEncoder(Codec codec, boolean allowsSeries, int blockBytes) {
-    this.allowsSeries = allowsSeries;
+  DataBlockEncoder(Codec codec, int formatVersion, int blockBytes) {
+    allowsSeries = formatVersion >= SsTableWriter.SERIES_VERSION && codec == Codec.ZSTD;
+    isColumnar = allowsSeries && formatVersion >= SsTableWriter.COLUMNAR_VERSION;
+    seriesEncoder = new SeriesEncoder(isColumnar);
     this.codec = codec;
     this.blockBytes = blockBytes;
     configuredBlockBytes = blockBytes;
@@ -60,6 +76,40 @@ final class DataBlockEncoder {
   /** Returns the content length at which the next block ends. */
   int getBlockBytes() {
     return blockBytes;
+  }
+
+  /** Returns whether {@code block} should be the start of a chunked block. */
+  boolean prefersChunks(BlockBuilder block) {
+    int minRunLength =
+        Ints.constrainToRange(
+            configuredBlockBytes / BLOCK_BYTES_PER_CHUNK_ENTRY, 2, MIN_CHUNK_ENTRIES);
+    if (!isColumnar
+        || block.getEntryCount() < minRunLength
+        || block.getLength() > MAX_SERIES_BYTES) {
+      return false;
+    }
+    Entry runStart = Entry.of(block.getContent(), 0);
+    Entry entry = new Entry();
+    int endedRunCount = 0;
+    long valueBytes = 0;
+    for (int offset = 0; offset < block.getLength(); offset += entry.getLength()) {
+      if (!entry.wrap(block.getContent(), offset).hasSameColumn(runStart)) {
+        runStart.moveTo(entry);
+        endedRunCount++;
+      }
+      if (endedRunCount * minRunLength > block.getEntryCount()
+          || !ChunkedBlockBuilder.isSmallEntry(entry)) {
+        return false;
+      }
+      valueBytes += offset + entry.getLength() - entry.getValueOffset();
+    }
+    if (valueBytes <= (long) MAX_NUMBER_BYTES * block.getEntryCount()) {
+      return true;
+    }
+    if (blocksUntilComparison-- <= 0) {
+      compareEncodings(block, 0, new byte[BlockFormat.getMaxStoredLength(block.getLength())]);
+    }
+    return usesSeries;
   }
 
   /** Writes the stored form of {@code block} to {@code output}, and returns its length. */
@@ -87,12 +137,19 @@ final class DataBlockEncoder {
     return storedLength;
   }
 
+  @CanIgnoreReturnValue
   private int compareEncodings(BlockBuilder block, long fileOffset, byte[] output) {
     int codecLength = encodeWithCodec(block, fileOffset, output);
     int seriesLength = encodeAsSeries(block, fileOffset, output);
-    boolean shrinksValues = seriesLength < seriesEncoder.getLastShape().valueBytes();
+    SeriesEncoder.Shape shape = seriesEncoder.getLastShape();
+    boolean hasNumberColumns =
+        isColumnar
+            && shape.entriesPerColumn() >= MIN_SERIES_ENTRIES
+            && shape.entriesPerColumn() <= block.getEntryCount() / 2
+            && shape.valueBytes() <= MAX_NUMBER_BYTES * block.getEntryCount();
+    boolean isOpaque = seriesLength >= shape.valueBytes() && !hasNumberColumns;
     boolean isSeriesBetter =
-        seriesLength <= codecLength * (shrinksValues ? MAX_SERIES_RATIO : MAX_OPAQUE_SERIES_RATIO);
+        seriesLength <= codecLength * (isOpaque ? MAX_OPAQUE_SERIES_RATIO : MAX_SERIES_RATIO);
     comparisonInterval =
         isSeriesBetter == usesSeries
             ? Math.min(4 * comparisonInterval, MAX_COMPARISON_INTERVAL)
@@ -128,22 +185,27 @@ final class DataBlockEncoder {
         seriesEncoder.encodeBlock(block.getContent(), length, block.getEntryCount(), output);
     return payloadLength < length && decodesToContent(output, payloadLength, block)
         ? BlockFormat.appendTrailer(
-            BlockFormat.SERIES_CODE, payloadLength, length, fileOffset, output)
+            isColumnar ? BlockFormat.SERIES_WITH_DIRECTORY_CODE : BlockFormat.SERIES_CODE,
+            payloadLength,
+            length,
+            fileOffset,
+            output)
         : encodeWithCodec(block, fileOffset, output);
   }
 
   /** The file replaces all other copies, and no checksum would reveal a defect of the encoder. */
-  private static boolean decodesToContent(byte[] payload, int payloadLength, BlockBuilder block) {
+  private boolean decodesToContent(byte[] payload, int payloadLength, BlockBuilder block) {
     byte[] decoded = new byte[block.getLength()];
     try {
-      SeriesDecoder.decodeBlock(payload, 0, payloadLength, decoded);
+      SeriesDecoder.decodeBlock(
+          new Payload(payload, payloadLength, decoded.length, isColumnar), decoded);
       int index =
           Arrays.mismatch(decoded, 0, decoded.length, block.getContent(), 0, decoded.length);
       if (index >= 0) {
-        throw new DataFormatException("the decoded content differs at index=" + index);
+        throw new IOException("the decoded content differs at index=" + index);
       }
       return true;
-    } catch (DataFormatException e) {
+    } catch (IOException e) {
       logger.warn("Storing a block with the file's codec, because its series form is wrong", e);
       return false;
     }

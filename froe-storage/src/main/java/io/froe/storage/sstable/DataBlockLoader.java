@@ -4,6 +4,8 @@ import com.google.common.primitives.Ints;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.EntryType;
 import io.froe.storage.cell.ReadMode;
+import io.froe.storage.series.MalformedSeriesException;
+import io.froe.storage.series.SeriesDecoder;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Loads the data blocks of one cursor. The longer the cursor has moved through consecutive blocks,
  * the further this reads ahead, up to the configured limit. Not thread-safe.
  */
-final class DataBlockLoader implements BlockReader.Parser<EntryBlock> {
+final class DataBlockLoader implements BlockReader.Parser<DataBlock> {
   /** Every cursor may hold a block of this length. */
   static final int MIN_BLOCK_LIMIT_BYTES = 64 << 10;
 
@@ -21,11 +23,15 @@ final class DataBlockLoader implements BlockReader.Parser<EntryBlock> {
   /** Past this many consecutive blocks, a scan stops adding to the cache. */
   private static final int MAX_CACHED_BLOCKS = 32;
 
+  /** Reading this many unneeded bytes costs less than another request. */
+  private static final int MAX_GAP_BYTES = 64 << 10;
+
   private static final int READ_AHEAD_GROWTH = 4;
   private static final byte[] EMPTY = {};
 
   private final BlockReader reader;
   private final ReadMode readMode;
+  private final boolean decodesSeries;
   private int maxBlockBytes = BlockFormat.MAX_CONTENT_LENGTH;
 
   /** Stored bytes of the file extent {@code [windowStart, windowEnd)}. */
@@ -35,8 +41,11 @@ final class DataBlockLoader implements BlockReader.Parser<EntryBlock> {
   private long windowEnd;
   private int consecutiveBlockCount;
   private long consecutiveBytes;
+  private long lastBlockEnd = Long.MAX_VALUE;
 
-  DataBlockLoader(BlockReader reader, ReadMode readMode) {
+  /** With {@code decodesSeries}, a series block is returned and cached as its entries. */
+  DataBlockLoader(BlockReader reader, ReadMode readMode, boolean decodesSeries) {
+    this.decodesSeries = decodesSeries;
     this.reader = reader;
     this.readMode = readMode;
   }
@@ -57,27 +66,25 @@ final class DataBlockLoader implements BlockReader.Parser<EntryBlock> {
   }
 
   @Override
-  public EntryBlock parseSeries(SeriesBlock block) throws CorruptBlockException {
-    return block.decodeEntries();
+  public DataBlock parseStreams(DataBlock block) throws MalformedSeriesException {
+    return decodesSeries && block instanceof SeriesBlock series ? series.decodeEntries() : block;
   }
 
-  /**
-   * Returns a data block, or only the key of its entry if that exceeds the limit.
-   *
-   * @param isConsecutive whether the block follows the one loaded before
-   */
-  EntryBlock loadBlock(EntryBlock partition, int blockIndex, boolean isConsecutive)
-      throws IOException {
-    BlockHandle handle = partition.getChildHandle(blockIndex);
+  /** Returns the block at {@code index}, or only the key of its entry if that exceeds the limit. */
+  DataBlock loadBlock(IndexCursor index) throws IOException {
+    BlockHandle handle = index.getHandle();
     try {
-      return loadWithinLimit(handle, isConsecutive);
+      return loadWithinLimit(handle);
     } catch (OversizedBlockException e) {
-      Entry lastKey = partition.wrapEntry(blockIndex, new Entry());
+      Entry lastKey = index.getLastKey();
       LargeBlock block =
           lastKey.getType() == EntryType.PUT
               ? LargeBlock.findSingleEntry(reader, handle, lastKey, readMode)
               : null;
-      return block == null ? reader.getEntries(handle, readMode) : new EntryBlock(block);
+      return block != null
+          ? new EntryBlock(block)
+          : reader.loadBlock(
+              handle, readMode, new DataBlockLoader(reader, readMode, decodesSeries));
     }
   }
 
@@ -96,13 +103,19 @@ final class DataBlockLoader implements BlockReader.Parser<EntryBlock> {
           && handle.length() <= Math.min(MIN_BLOCK_LIMIT_BYTES, getMaxWindowBytes())) {
         reader.checkHandle(handle);
         fillWindow(handle.offset(), handle.length());
-        block = BlockFormat.findSeries(window, handle);
-        if (block != null) {
-          reader.cacheSeries(handle, block);
+        if (BlockFormat.isStreamsCode(window[handle.length() - BlockFormat.TRAILER_LENGTH])) {
+          DataBlock parsed =
+              BlockFormat.decode(
+                  window,
+                  0,
+                  handle,
+                  new DataBlockLoader(reader, readMode, /* decodesSeries= */ false));
+          reader.cacheBlock(handle, parsed);
+          block = parsed instanceof SeriesBlock series ? series : null;
         }
       }
-      return block == null ? null : block.findRow(target);
-    } catch (CorruptBlockException e) {
+      return block == null ? null : SeriesDecoder.findRow(block.payload(), target);
+    } catch (CorruptBlockException | MalformedSeriesException e) {
       return null; // The load of the block tries the other replicas.
     }
   }
@@ -111,19 +124,22 @@ final class DataBlockLoader implements BlockReader.Parser<EntryBlock> {
     return Math.min(reader.getReadAheadBytes(), 2 * maxBlockBytes);
   }
 
-  private EntryBlock loadWithinLimit(BlockHandle handle, boolean isConsecutive) throws IOException {
+  private DataBlock loadWithinLimit(BlockHandle handle) throws IOException {
+    long gapBytes = handle.offset() - lastBlockEnd;
+    boolean isConsecutive = gapBytes >= 0 && gapBytes <= MAX_GAP_BYTES;
+    lastBlockEnd = handle.getEnd();
     consecutiveBlockCount = isConsecutive ? consecutiveBlockCount + 1 : 1;
-    consecutiveBytes = (isConsecutive ? consecutiveBytes : 0) + handle.length();
+    consecutiveBytes = (isConsecutive ? consecutiveBytes + gapBytes : 0) + handle.length();
     boolean isSequential = readMode == ReadMode.SEQUENTIAL;
+    DataBlock block = isSequential ? null : findCachedBlock(handle);
+    if (block != null) {
+      return block;
+    }
     boolean isInWindow = handle.offset() >= windowStart && handle.getEnd() <= windowEnd;
     if (readMode == ReadMode.CACHED_ONLY
         || handle.length() > getMaxWindowBytes()
         || !(isSequential || isInWindow || consecutiveBlockCount > MAX_SINGLE_BLOCKS)) {
-      return reader.getEntries(handle, readMode, this);
-    }
-    EntryBlock block = isSequential ? null : reader.findCachedEntries(handle);
-    if (block != null) {
-      return block;
+      return reader.loadBlock(handle, readMode, this);
     }
     reader.checkHandle(handle);
     if (!isInWindow) {
@@ -135,6 +151,13 @@ final class DataBlockLoader implements BlockReader.Parser<EntryBlock> {
       reader.cacheBlock(handle, block);
     }
     return block;
+  }
+
+  private @Nullable DataBlock findCachedBlock(BlockHandle handle) {
+    DataBlock block = decodesSeries ? null : reader.findCachedSeries(handle);
+    return block == null && reader.findCachedBlock(handle) instanceof DataBlock other
+        ? other
+        : block;
   }
 
   private void fillWindow(long start, long requestedBytes) throws IOException {

@@ -1,12 +1,20 @@
 package io.froe.storage.sstable;
 
+import io.froe.storage.cell.Bytes;
+import io.froe.storage.cell.CellSelection;
 import io.froe.storage.cell.Entries;
 import io.froe.storage.cell.Entry;
+import io.froe.storage.cell.IndexedEntries;
+import io.froe.storage.cell.RunCursor;
+import io.froe.storage.cell.RunRequest;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Sorted entries, end to end: a data block, an index block or a summary. Immutable. */
-final class EntryBlock implements CachedBlock {
+final class EntryBlock implements DataBlock, IndexedEntries {
+  /** An index value without time bounds has at most two handles. */
+  private static final int MAX_UNBOUNDED_VALUE_LENGTH = 2 * BlockHandle.ENCODED_LENGTH;
+
   private final byte[] content;
   private final int[] offsets;
   private final int entryCount;
@@ -47,18 +55,30 @@ final class EntryBlock implements CachedBlock {
     deferredValue = block;
   }
 
-  int getEntryCount() {
+  @Override
+  public IndexedEntries openEntries(CellSelection selection, byte[] endKey) {
+    return this;
+  }
+
+  @Override
+  public RunCursor openRuns(RunRequest request) {
+    return new EntryBlockRunCursor(this, request);
+  }
+
+  @Override
+  public int getEntryCount() {
     return entryCount;
   }
 
-  Entry wrapEntry(int index, Entry view) {
+  @Override
+  public Entry wrapEntry(int index, Entry view) {
     return deferredValue == null
         ? view.wrap(content, offsets[index])
         : view.wrapKey(content, deferredValue);
   }
 
-  /** Returns the first index from {@code low} whose entry is not below target, or the count. */
-  int findLowerBound(int low, Entry target) {
+  @Override
+  public int findLowerBound(int low, Entry target) {
     int high = entryCount;
     while (low < high) {
       int middle = (low + high) >>> 1;
@@ -100,6 +120,26 @@ final class EntryBlock implements CachedBlock {
   /** Returns whether the data block of index entry {@code index} holds entries of one row only. */
   boolean isChildSingleRow(int index) {
     return content[getEntryEnd(index) - BlockHandle.ENCODED_LENGTH - 1] != 0;
+  }
+
+  /** Returns whether the {@link TimeBounds} of index entry {@code index} overlap the selection. */
+  boolean mayChildHaveSelectedTime(int index, CellSelection selection) {
+    int offset = findTimeBounds(index);
+    return offset < 0
+        || selection.overlapsTime(
+            Bytes.getLong(content, offset), Bytes.getLong(content, offset + Long.BYTES));
+  }
+
+  /** Returns whether index entry {@code index} is known to have no delete below it. */
+  boolean hasChildOnlyCells(int index) {
+    int offset = findTimeBounds(index);
+    return offset >= 0 && Bytes.getLong(content, offset) != Long.MIN_VALUE;
+  }
+
+  /** Returns the offset of an index entry's time bounds, or -1 in a file before version 3. */
+  private int findTimeBounds(int index) {
+    int valueOffset = offsets[index] + Entries.getKeyLength(content, offsets[index]);
+    return getEntryEnd(index) - valueOffset > MAX_UNBOUNDED_VALUE_LENGTH ? valueOffset : -1;
   }
 
   private int getEntryEnd(int index) {

@@ -3,7 +3,7 @@ package io.froe.storage.sstable;
 import io.froe.storage.cell.Bytes;
 
 /** The content of a file's last block, which is uncompressed and has a fixed length. */
-record Footer(BlockHandle metadata, BlockHandle summary, BlockHandle rootIndex) {
+record Footer(BlockHandle metadata, BlockHandle summary, BlockHandle rootIndex, int formatVersion) {
   /** "FroeSST" and a line feed, as the file shows them. */
   private static final long MAGIC = 0x0A545353656F7246L;
 
@@ -18,7 +18,7 @@ record Footer(BlockHandle metadata, BlockHandle summary, BlockHandle rootIndex) 
     metadata.encode(content, 0);
     summary.encode(content, BlockHandle.ENCODED_LENGTH);
     rootIndex.encode(content, 2 * BlockHandle.ENCODED_LENGTH);
-    Bytes.putInt(content, VERSION_OFFSET, SsTableWriter.FORMAT_VERSION);
+    Bytes.putInt(content, VERSION_OFFSET, formatVersion);
     Bytes.putLong(content, MAGIC_OFFSET, MAGIC);
     return content;
   }
@@ -38,6 +38,7 @@ record Footer(BlockHandle metadata, BlockHandle summary, BlockHandle rootIndex) 
     return new Footer(
         BlockHandle.decode(content, 0),
         BlockHandle.decode(content, BlockHandle.ENCODED_LENGTH),
-        BlockHandle.decode(content, 2 * BlockHandle.ENCODED_LENGTH));
+        BlockHandle.decode(content, 2 * BlockHandle.ENCODED_LENGTH),
+        version);
   }
 }

@@ -63,7 +63,7 @@ final class LargeBlock implements DeferredValue {
     for (int replica = BlockReader.ANY_REPLICA; replica < FileStore.REPLICA_COUNT; replica++) {
       try {
         reader.readBytes(replica, handle.offset() + payloadLength, trailer, trailer.length);
-        if (trailer[0] == BlockFormat.SERIES_CODE
+        if (BlockFormat.isStreamsCode(trailer[0])
             && Math.max(Bytes.getInt(trailer, 1), payloadLength)
                 <= DataBlockEncoder.MAX_SERIES_BYTES) {
           return null;
@@ -80,7 +80,7 @@ final class LargeBlock implements DeferredValue {
             reader.cacheBlock(handle, new EntryLength(contentLength));
             return block;
           }
-        } else if (Math.max(contentLength, payloadLength) <= SsTableWriter.MAX_BLOCK_BYTES) {
+        } else if (Math.max(contentLength, payloadLength) <= DataBlockWriter.MAX_BLOCK_BYTES) {
           return null;
         }
       } catch (IOException e) {

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import io.froe.runtime.filestore.DataFileStore;
 import io.froe.runtime.filestore.ReadableFile;
+import io.froe.storage.cell.Bytes;
 import io.froe.storage.cell.CellCursor;
 import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.Entries;
@@ -11,6 +12,9 @@ import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.RangeEdit;
 import io.froe.storage.cell.RangeEdits;
 import io.froe.storage.cell.ReadMode;
+import io.froe.storage.cell.RunCursor;
+import io.froe.storage.cell.RunRequest;
+import io.froe.storage.cell.Sequence;
 import io.froe.storage.cell.WouldBlockException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -71,18 +75,30 @@ public final class SsTable implements CellSource, AutoCloseable {
 
     final byte[] lastRow;
 
+    /** No entry is after this. Null before version 3, and in a file without rows. */
+    final @Nullable Sequence lastEdit;
+
     Overview(Footer footer, EntryBlock summary, EntryBlock root, boolean retainsRoot) {
       ImmutableList.Builder<RangeEdit> edits = ImmutableList.builder();
       byte[] lowestRow = {};
+      Sequence foundEdit = null;
       Entry entry = new Entry();
       for (int i = 0; i < summary.getEntryCount(); i++) {
         if (summary.wrapEntry(i, entry).isRangeEdit()) {
           edits.add(new RangeEdit(entry));
         } else {
           lowestRow = entry.copyRow();
+          int valueOffset = entry.getValueOffset();
+          if (entry.getOffset() + entry.getLength() - valueOffset == 2 * Long.BYTES) {
+            foundEdit =
+                Sequence.afterEdit(
+                    Bytes.getLong(entry.getBuffer(), valueOffset),
+                    Bytes.getLong(entry.getBuffer(), valueOffset + Long.BYTES));
+          }
         }
       }
       this.footer = footer;
+      lastEdit = foundEdit;
       rangeEdits = RangeEdits.copyOf(edits.build());
       rootBytes = root.getMemoryBytes();
       rootIndex = retainsRoot ? root : null;
@@ -110,6 +126,14 @@ public final class SsTable implements CellSource, AutoCloseable {
   @Override
   public CellCursor openCursor(ReadMode readMode) {
     return new SsTableCursor(this, reader, readMode);
+  }
+
+  @Override
+  public @Nullable RunCursor openRunCursor(RunRequest request) throws IOException {
+    Sequence lastEdit = getOverview(request.readMode()).lastEdit;
+    return lastEdit == null || lastEdit.compareTo(request.readPoint()) > 0
+        ? null
+        : new SsTableRunCursor(this, reader, request);
   }
 
   @Override

@@ -8,7 +8,7 @@ public final class SsTableSettings {
       Setting.defineSize(
           "sstable.block-size",
           "16KB",
-          "Uncompressed size of a data block. A series block with many columns grows up to four times, to at most 64KB.");
+          "Uncompressed size of a data block. A series block with many columns grows up to four times, to at most 64KB. A chunked block has this size encoded, up to 16KB.");
   public static final Setting<Integer> BLOCKS_PER_PARTITION =
       Setting.defineInteger(
           "sstable.blocks-per-partition",

@@ -99,7 +99,7 @@ final class RunWriter implements WritableFile {
     }
     SharedFile runFile = file;
     long offset = fileLength;
-    SsTableWriter table = new SsTableWriter(tableSettings, this);
+    SsTableWriter table = new SsTableWriter(tableSettings, this, SsTableWriter.SERIES_VERSION);
     int entryCount = 0;
     try (CellCursor entries = sorter.sortEntries().openCursor(ReadMode.SEQUENTIAL)) {
       for (Entry entry = entries.seek(SeekKeys.beforeAll());

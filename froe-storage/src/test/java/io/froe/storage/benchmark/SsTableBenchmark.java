@@ -98,7 +98,9 @@ public final class SsTableBenchmark {
       memtable.add(entries.encodeEntry(0, (long) fileIndex * ENTRIES_PER_FILE + i), 0);
     }
     long startNanos = getCpuNanos();
-    SsTableWriter writer = new SsTableWriter(settings, fileStore.createDataFile("/" + fileIndex));
+    SsTableWriter writer =
+        new SsTableWriter(
+            settings, fileStore.createDataFile("/" + fileIndex), SsTableWriter.FORMAT_VERSION);
     writer.addAll(createResolver(List.of(memtable)).openPartialCompaction(Integer.MAX_VALUE));
     fileLengths[fileIndex] = writer.finish(new byte[0]);
     return (getCpuNanos() - startNanos) / ENTRIES_PER_FILE;

@@ -16,6 +16,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.google.bigtable.admin.v2.GcRule;
 import com.google.protobuf.ByteString;
 import io.froe.protocol.DataFile;
+import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.Settings;
 import io.froe.simulation.Breakpoint;
 import io.froe.storage.cell.ReadMode;
@@ -97,7 +98,7 @@ class RangeCompactionTest extends RangeTestBase {
 
   @Test
   void raisesRateLimitAsMergesFallBehind() {
-    CompactionPolicy policy = new CompactionPolicy(Settings.DEFAULTS);
+    CompactionPolicy policy = new CompactionPolicy(Settings.DEFAULTS, new ClusterVersion());
     FileSummary small = new FileSummary(1 << 20, DataFile.getDefaultInstance());
     FileSummary large = new FileSummary(300 << 20, DataFile.getDefaultInstance());
 

@@ -5,6 +5,8 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.froe.protocol.FamilyDescriptor;
 import io.froe.storage.cell.Entry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -138,7 +140,17 @@ public final class ReferenceTable {
     return (hints.familyIds() == null || hints.familyIds().contains(column.familyId()))
         && KEY_ORDER.compare(column.qualifier(), hints.startQualifier()) >= 0
         && (hints.endQualifier() == null
-            || KEY_ORDER.compare(column.qualifier(), hints.endQualifier()) < 0);
+            || KEY_ORDER.compare(column.qualifier(), hints.endQualifier()) < 0)
+        && matchesColumnFilter(column, hints);
+  }
+
+  private static boolean matchesColumnFilter(Column column, ReadHints hints) {
+    try {
+      return hints.columnFilter() == null
+          || hints.columnFilter().containsColumn(column.familyId(), column.qualifier());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static boolean isWithin(ByteString row, ByteString startKey, ByteString endKey) {

@@ -319,6 +319,8 @@ class RowResolverPropertyTest {
       ByteString endKey = chooseBound();
       ByteString key = ByteString.copyFrom(chooseElement(rowKeys));
       List<Row> expectedRows = reference.scanRows(startKey, endKey, hints);
+      ReadHints runHints = hints.withMaxCells(Integer.MAX_VALUE);
+      List<Row> expectedRuns = reference.scanRows(startKey, endKey, runHints);
       List<Row> expectedRow =
           reference.scanRows(key, key.concat(ByteString.copyFrom(new byte[1])), hints);
       List<CellSource> sources = new ArrayList<>(files);
@@ -343,6 +345,15 @@ class RowResolverPropertyTest {
       assertThat(reversed ? Lists.reverse(rows) : rows)
           .as("seed=%d %s", seed, hints)
           .isEqualTo(expectedRows);
+      RowRunCursor runs =
+          resolver.scanRuns(
+              startKey.toByteArray(),
+              endKey.toByteArray(),
+              runHints,
+              new ReadBudget(ReadMode.BLOCKING));
+      assertThat(RunRows.readRows(runs, new TableSchema(descriptor.build())))
+          .as("runs of seed=%d %s", seed, hints)
+          .isEqualTo(expectedRuns);
       assertThat(
               Stream.ofNullable(
                   resolver.readRow(key.toByteArray(), hints, new ReadBudget(ReadMode.BLOCKING))))

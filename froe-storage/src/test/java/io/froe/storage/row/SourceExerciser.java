@@ -31,6 +31,11 @@ public final class SourceExerciser {
         }
       }
     }
+    for (ReadHints hints :
+        List.of(ReadHints.ALL, ReadHints.ALL.withTimestamps(2, 5).withMaxVersions(2))) {
+      RunRows.readRows(resolver.scanRuns(UNBOUNDED, UNBOUNDED, hints, createBudget()), SCHEMA);
+      RunRows.readRows(resolver.scanRows(UNBOUNDED, UNBOUNDED, false, hints, createBudget()));
+    }
     drainStream(resolver.openContiguousCompaction(1 << 20));
     drainStream(resolver.openFullCompaction(1 << 20));
   }

@@ -21,7 +21,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import java.util.zip.DataFormatException;
 import org.junit.jupiter.api.Test;
 
 class SeriesCodecTest {
@@ -58,7 +57,7 @@ class SeriesCodecTest {
   };
 
   /** Shared by all blocks of a test, so that layouts meet values that they do not fit. */
-  private final SeriesEncoder encoder = new SeriesEncoder();
+  private final SeriesEncoder encoder = new SeriesEncoder(/* writesDirectory= */ true);
 
   @Test
   void restoresAnyIntegers() {
@@ -71,7 +70,10 @@ class SeriesCodecTest {
       StreamWriter output = new StreamWriter();
       IntegerCodec.writeIntegers(output, expected);
       byte[] payload = new byte[output.getMaxPayloadLength()];
-      StreamReader input = new StreamReader(payload, 0, output.writePayload(payload), 0);
+      StreamReader input =
+          new StreamReader(
+              new Payload(
+                  payload, output.writePayload(payload, null), 0, /* hasDirectory= */ false));
 
       assertThat(IntegerCodec.readIntegers(input, expected.length))
           .as("seed=%d", seed)
@@ -81,7 +83,7 @@ class SeriesCodecTest {
   }
 
   @Test
-  void restoresAnyBlock() throws DataFormatException {
+  void restoresAnyBlock() throws MalformedSeriesException {
     int encodedCount = 0;
     for (int seed = 0; seed < Integer.getInteger("seedCount", 2000); seed++) {
       Collection<Entry> entries = createEntries(createRandom(seed));
@@ -110,7 +112,7 @@ class SeriesCodecTest {
         damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();
         try {
           decodeBlock(damaged, content.length);
-        } catch (DataFormatException e) {
+        } catch (MalformedSeriesException e) {
           rejectedCount++;
         }
       }
@@ -119,13 +121,14 @@ class SeriesCodecTest {
   }
 
   @Test
-  void storesEveryValueFormatInFewBits() throws DataFormatException {
+  void storesEveryValueFormatInFewBits() throws MalformedSeriesException {
     List<double[]> samples = SeriesSamples.generateSamples(100);
     for (Schema schema : List.of(Schema.TEXT_KEY, Schema.REVERSED_BINARY_KEY, Schema.VERSIONS)) {
       for (ValueFormat format : ValueFormat.values()) {
         List<Entry> entries = SeriesSamples.createEntries(samples, schema, format);
         byte[] content = concatenateEntries(entries);
-        byte[] payload = encodeBlock(new SeriesEncoder(), content, entries.size());
+        byte[] payload =
+            encodeBlock(new SeriesEncoder(/* writesDirectory= */ true), content, entries.size());
 
         assertThat(decodeBlock(payload, content.length)).isEqualTo(content);
         assertThat(payload.length / 1000.0)
@@ -149,10 +152,14 @@ class SeriesCodecTest {
         payload, encoder.encodeBlock(content, content.length, entryCount, payload));
   }
 
-  private static byte[] decodeBlock(byte[] payload, int contentLength) throws DataFormatException {
+  private static byte[] decodeBlock(byte[] payload, int contentLength)
+      throws MalformedSeriesException {
     byte[] content = new byte[contentLength];
     int expectedOffset = 0;
-    for (int offset : SeriesDecoder.decodeBlock(payload, 0, payload.length, content)) {
+    for (int offset :
+        SeriesDecoder.decodeBlock(
+            new Payload(payload, payload.length, contentLength, /* hasDirectory= */ true),
+            content)) {
       // Readers do not check these entries again, even if the payload was damaged.
       assertThat(offset == expectedOffset && Entries.isWellFormed(content, offset, contentLength))
           .isTrue();

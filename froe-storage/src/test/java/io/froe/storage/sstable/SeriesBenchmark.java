@@ -105,7 +105,10 @@ public final class SeriesBenchmark {
     FileStore fileStore = SimulatedHdfs.createInMemoryStore();
     long startNanos = getCpuNanos();
     SsTableWriter writer =
-        new SsTableWriter(Settings.DEFAULTS, fileStore.createDataFile("/f"), allowsSeries);
+        new SsTableWriter(
+            Settings.DEFAULTS,
+            fileStore.createDataFile("/f"),
+            allowsSeries ? SsTableWriter.FORMAT_VERSION : 1);
     for (Entry entry : entries) {
       writer.add(entry);
     }

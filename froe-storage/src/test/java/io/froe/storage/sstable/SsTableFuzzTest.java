@@ -1,5 +1,6 @@
 package io.froe.storage.sstable;
 
+import com.google.common.primitives.Longs;
 import io.froe.runtime.Settings;
 import io.froe.runtime.memory.MemorySettings;
 import io.froe.simulation.Fuzzer;
@@ -83,7 +84,31 @@ class SsTableFuzzTest {
               ? AggregateInputs.createTotal(entry, 1, new Sequence(1, 106, 0))
               : entry);
     }
+    addSeries(entries);
     return entries;
+  }
+
+  /** Adds rows of long runs, and rows of one sample. */
+  private static void addSeries(NavigableSet<Entry> entries) {
+    for (int counter = 200; counter < 240; counter++) {
+      for (byte[] row : List.of(new byte[] {'s'}, new byte[] {'t', (byte) counter})) {
+        for (byte[] qualifier : List.of(new byte[] {'a'}, new byte[] {'b'})) {
+          EntryEncoder encoder =
+              new EntryEncoder(0).setRow(row, 0, row.length).setSequence(1, counter, 0);
+          encoder.addEntry(
+              EntryType.PUT,
+              256,
+              qualifier,
+              0,
+              1,
+              counter - 200,
+              Longs.toByteArray(counter % 9),
+              0,
+              Long.BYTES);
+          entries.add(Entry.of(encoder.getBuffer(), 0));
+        }
+      }
+    }
   }
 
   /** Finds the blocks by their checksums, without a parser. */

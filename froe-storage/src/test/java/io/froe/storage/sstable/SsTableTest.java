@@ -312,7 +312,8 @@ class SsTableTest {
   }
 
   @Test
-  void leavesRandomValuesToTheCodec() throws IOException {
+  void leavesRandomValuesToTheCodecInVersion2() throws IOException {
+    tables.setFormatVersion(SsTableWriter.SERIES_VERSION);
     for (Schema schema : Schema.values()) {
       tables.writeTable(
           SeriesSamples.createEntries(

@@ -2,15 +2,20 @@ package io.froe.storage.sstable;
 
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.memory.MemoryPlan;
+import io.froe.runtime.memory.MemoryPool;
 import io.froe.runtime.memory.MemorySettings;
 import io.froe.simulation.FileOperation;
 import io.froe.simulation.SimulatedHdfs;
 import io.froe.simulation.Simulation;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.EntryStream;
+import io.froe.storage.cell.ReadMode;
+import io.froe.storage.row.ReadBudget;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 
 /** Writes and opens SSTables in a simulated file store. */
@@ -20,13 +25,20 @@ public final class TestTables implements AutoCloseable {
   final FileStore fileStore = hdfs.connectDirectly();
   private Settings settings = Settings.DEFAULTS;
   private BlockCache cache = createCache();
+  private int formatVersion = SsTableWriter.FORMAT_VERSION;
   private int fileCount;
+  private long writtenBytes;
   private boolean countsReads;
 
   /** Applies {@code newSettings} to later files, which get a new block cache. */
   public void applySettings(Settings newSettings) {
     settings = newSettings;
     cache = createCache();
+  }
+
+  /** Sets the version of later files. */
+  public void setFormatVersion(int formatVersion) {
+    this.formatVersion = formatVersion;
   }
 
   /** Applies sizes so small that a few entries span many blocks and partitions. */
@@ -46,9 +58,27 @@ public final class TestTables implements AutoCloseable {
 
   public SsTable writeTable(EntryStream entries, byte[] metadata) throws IOException {
     fileCount++;
-    SsTableWriter writer = new SsTableWriter(settings, fileStore.createDataFile(getLastPath()));
+    SsTableWriter writer =
+        new SsTableWriter(settings, fileStore.createDataFile(getLastPath()), formatVersion);
     writer.addAll(entries);
-    return openLastTable(writer.finish(metadata));
+    long length = writer.finish(metadata);
+    writtenBytes += length;
+    return openLastTable(length);
+  }
+
+  public long getWrittenBytes() {
+    return writtenBytes;
+  }
+
+  /** Returns the budget of a read on a small heap, whose cursors defer values over 64 KB. */
+  public ReadBudget createSmallBudget() {
+    return new ReadBudget(
+        ReadMode.BLOCKING,
+        () -> false,
+        new MemoryPool(
+            cache.getEnvironment(),
+            MemoryPlan.createFrom(settings.withValues(Map.of("server.memory", "256MB"))),
+            cacheBytes -> {}));
   }
 
   public SsTable writeTable(Iterable<Entry> entries) throws IOException {

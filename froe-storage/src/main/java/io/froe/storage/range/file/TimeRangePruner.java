@@ -3,6 +3,7 @@ package io.froe.storage.range.file;
 import io.froe.protocol.FileStatistics;
 import io.froe.protocol.SequenceNumber;
 import io.froe.storage.cell.BoundedSource;
+import io.froe.storage.cell.CellSelection;
 import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.Sequence;
 import io.froe.storage.row.ReadHints;
@@ -12,21 +13,15 @@ import java.util.List;
 /**
  * Leaves out of a read the files that cannot affect its time range, from their catalog records.
  *
- * <p>A cell affects cells of its own timestamp, and under a version limit those of lower ones. A
- * tombstone affects only entries of earlier sequences.
+ * <p>A tombstone affects only entries of earlier sequences.
  */
 public final class TimeRangePruner {
   private static final byte[] LOWEST_ROW = {0};
 
-  private final long startMicros;
-  private final long lastMicros;
+  private final CellSelection selection;
 
   public TimeRangePruner(ReadHints hints, TableSchema schema) {
-    startMicros = hints.startMicros();
-    lastMicros =
-        hints.endMicros() == Long.MAX_VALUE || schema.hasHadVersionLimit()
-            ? Long.MAX_VALUE
-            : hints.endMicros() - 1;
+    selection = hints.toSelection(schema);
   }
 
   /** Adds what the read needs of {@code files} to {@code sources}, which hold all later edits. */
@@ -55,8 +50,8 @@ public final class TimeRangePruner {
   private boolean mayHaveRelevantCell(FileStatistics statistics) {
     return !statistics.hasFirstSequence()
         || (statistics.getCellCount() > 0
-            && statistics.getMaxTimestampMicros() >= startMicros
-            && statistics.getMinTimestampMicros() <= lastMicros);
+            && selection.overlapsTime(
+                statistics.getMinTimestampMicros(), statistics.getMaxTimestampMicros()));
   }
 
   private static Sequence toSequence(SequenceNumber number) {

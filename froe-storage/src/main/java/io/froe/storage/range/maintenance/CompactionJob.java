@@ -14,6 +14,7 @@ import io.froe.storage.range.state.Retention;
 import io.froe.storage.range.state.SavedTokens;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.RowResolver;
+import io.froe.storage.row.UniformSequenceStream;
 import io.froe.storage.token.TokenTable;
 import java.io.IOException;
 import java.util.List;
@@ -88,13 +89,21 @@ final class CompactionJob {
   }
 
   private List<DataFile> writeFile(FileAttempt attempt, long rateLimit) throws IOException {
-    try (EntryStream entries = openEntries()) {
+    try (EntryStream entries = unifySequences(openEntries())) {
       TokenTable tokens = SavedTokens.readTokens(core, inputs);
       List<DataFile> outputs =
           new DataFileWriter(core, retention.schema(), resolvesCells, "compaction", () -> rateLimit)
               .writeFile(attempt, entries, tokens, lastSequence);
       return outputs;
     }
+  }
+
+  /** Under a version limit, the order of a column's writes stays part of its history. */
+  private EntryStream unifySequences(EntryStream entries) {
+    return resolvesCells && !retention.schema().hasHadVersionLimit()
+        ? new UniformSequenceStream(
+            entries, Sequence.afterEdit(lastSequence.getEpoch(), lastSequence.getCounter()))
+        : entries;
   }
 
   private EntryStream openEntries() throws IOException {

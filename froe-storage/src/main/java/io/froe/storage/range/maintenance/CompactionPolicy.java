@@ -3,6 +3,7 @@ package io.froe.storage.range.maintenance;
 import static io.froe.storage.range.maintenance.FileSummary.sumBytes;
 import static io.froe.storage.range.maintenance.FileSummary.sumExpiredBytes;
 
+import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.Settings;
 import io.froe.storage.range.context.RangeSettings;
 import io.froe.storage.range.maintenance.Selection.Reason;
@@ -32,7 +33,10 @@ public final class CompactionPolicy {
   private final long maxIntervalMicros;
   private final long idleDelayNanos;
 
-  public CompactionPolicy(Settings settings) {
+  private final ClusterVersion clusterVersion;
+
+  public CompactionPolicy(Settings settings, ClusterVersion clusterVersion) {
+    this.clusterVersion = clusterVersion;
     mergeBytesPerSecond = settings.get(RangeSettings.COMPACTION_MERGE_RATE);
     minFileCount = settings.get(RangeSettings.COMPACTION_MIN_FILES);
     // A range that reached the throttle with no merge due would refuse writes forever.
@@ -152,7 +156,7 @@ public final class CompactionPolicy {
       List<FileSummary> files, long nowMicros, boolean isIdle) {
     for (int index = 0; index < files.size(); index++) {
       FileSummary file = files.get(index);
-      if (file.getStatistics().getFormatVersion() < SsTableWriter.FORMAT_VERSION
+      if (file.getStatistics().getFormatVersion() < SsTableWriter.getFormatVersion(clusterVersion)
           && getAgeMicros(file, nowMicros) >= (isIdle ? minIntervalMicros : maxIntervalMicros)) {
         return new Selection(index, index + 1, Reason.OLD_FORMAT);
       }

@@ -58,8 +58,10 @@ final class DataFileWriter {
             context.getFileStore().createDataFile(attempt.getPath()),
             bytesPerSecond);
     long length = -1;
+    int formatVersion =
+        SsTableWriter.getFormatVersion(context.getEnvironment().getClusterVersion());
     try {
-      SsTableWriter writer = new SsTableWriter(context.getSettings(), file);
+      SsTableWriter writer = new SsTableWriter(context.getSettings(), file, formatVersion);
       for (; entry != null; entry = entries.next()) {
         if (core.isReleased()) {
           throw new IOException(core + " was closed, so its " + purpose + " is abandoned");
@@ -87,7 +89,7 @@ final class DataFileWriter {
             .setStatistics(
                 statistics
                     .createStatistics(lastSequence)
-                    .setFormatVersion(SsTableWriter.FORMAT_VERSION)
+                    .setFormatVersion(formatVersion)
                     .setFirstFlushMicros(nowMicros)
                     .setLastFlushMicros(nowMicros)
                     .setRandomId(context.getEnvironment().nextRandomLong())

@@ -57,7 +57,8 @@ public final class RangeCompactor {
     this.stateMachine = stateMachine;
     this.flusher = flusher;
     context = core.getContext();
-    policy = new CompactionPolicy(context.getSettings());
+    policy =
+        new CompactionPolicy(context.getSettings(), context.getEnvironment().getClusterVersion());
     preloader = new FilePreloader(core);
     mutex = new TaskMutex(context.getEnvironment());
     observedNanos = context.getEnvironment().getMonotonicNanos();

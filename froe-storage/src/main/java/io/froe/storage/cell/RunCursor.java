@@ -1,0 +1,24 @@
+package io.froe.storage.cell;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries of one source as runs, in the storage order. A run can have several writes of one
+ * timestamp, and cells outside the selected times, but is never of an unselected column. Runs
+ * without cells bound the work of each call. Not thread-safe.
+ */
+public interface RunCursor {
+  /**
+   * Returns the next run, whose values are not yet set, or null at the end.
+   *
+   * @param skipsColumn allows the cursor to omit the rest of the last run's column
+   */
+  @Nullable CellRun nextRun(boolean skipsColumn) throws IOException;
+
+  /** Sets the values of the current run. */
+  void loadValues() throws IOException;
+
+  /** Returns the sequence of a cell of the current run. */
+  Sequence getSequence(int index) throws IOException;
+}

@@ -1,0 +1,66 @@
+package io.froe.storage.row;
+
+import io.froe.storage.cell.Entry;
+import io.froe.storage.cell.EntryEncoder;
+import io.froe.storage.cell.EntryStream;
+import io.froe.storage.cell.EntryType;
+import io.froe.storage.cell.Sequence;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the small puts of a compaction one sequence, which takes no space in a file. Their own
+ * sequences can take as much as their values. Not thread-safe.
+ *
+ * <p>The compaction must have resolved the range's whole history up to that sequence. Every other
+ * entry of the range is then later than both the old sequence and the new one, so no read can tell
+ * the difference.
+ */
+public final class UniformSequenceStream implements EntryStream {
+  private static final int MAX_ENTRY_BYTES = 1 << 10;
+  private static final int BUFFER_BYTES = 16 << 10;
+
+  private final EntryStream entries;
+  private final Sequence lastEdit;
+  private EntryEncoder encoder = new EntryEncoder(BUFFER_BYTES);
+
+  public UniformSequenceStream(EntryStream entries, Sequence lastEdit) {
+    this.entries = entries;
+    this.lastEdit = lastEdit;
+  }
+
+  @Override
+  public @Nullable Entry next() throws IOException {
+    Entry entry = entries.next();
+    if (entry == null
+        || entry.getType() != EntryType.PUT
+        || entry.getLength() > MAX_ENTRY_BYTES
+        || entry.isAfter(lastEdit)) {
+      return entry;
+    }
+    if (encoder.getLength() > BUFFER_BYTES - 2 * MAX_ENTRY_BYTES) {
+      encoder = new EntryEncoder(BUFFER_BYTES); // The bytes that a stream has shown never change.
+    }
+    byte[] buffer = entry.getBuffer();
+    int offset =
+        encoder
+            .setRow(buffer, entry.getRowOffset(), entry.getRowLength())
+            .setSequence(lastEdit.epoch(), lastEdit.counter(), 0)
+            .addEntry(
+                EntryType.PUT,
+                entry.getFamilyId(),
+                buffer,
+                entry.getQualifierOffset(),
+                entry.getQualifierLength(),
+                entry.getTimestamp(),
+                buffer,
+                entry.getValueOffset(),
+                entry.getOffset() + entry.getLength() - entry.getValueOffset());
+    return Entry.of(encoder.getBuffer(), offset);
+  }
+
+  @Override
+  public void close() {
+    entries.close();
+  }
+}

@@ -1,0 +1,96 @@
+package io.froe.storage.sstable;
+
+import com.google.common.primitives.Longs;
+import io.froe.runtime.Settings;
+import io.froe.storage.cell.Entries;
+import io.froe.storage.cell.Entry;
+import java.io.IOException;
+
+/**
+ * Writes the index partitions, the Bloom filters and the root index of one file. Not thread-safe.
+ */
+final class IndexWriter {
+  private final BlockWriter output;
+  private final Codec codec;
+  private final int blocksPerPartition;
+  private final int filterBitsPerRow;
+  private final boolean writesTimeBounds;
+  private final BlockBuilder partition = new BlockBuilder();
+  private final BlockBuilder root = new BlockBuilder();
+  private TimeBounds partitionBounds = new TimeBounds();
+  private long[] rowHashes = new long[16];
+  private int rowHashCount;
+
+  // Of the open data block.
+  private TimeBounds blockBounds = new TimeBounds();
+  private int blockRowCount;
+
+  IndexWriter(Settings settings, BlockWriter output, boolean writesTimeBounds) {
+    this.output = output;
+    this.writesTimeBounds = writesTimeBounds;
+    codec = settings.get(SsTableSettings.CODEC);
+    blocksPerPartition = settings.get(SsTableSettings.BLOCKS_PER_PARTITION);
+    filterBitsPerRow = settings.get(SsTableSettings.FILTER_BITS_PER_ROW);
+  }
+
+  /** Notes an entry of the open data block; {@code startsRow} if no earlier entry has its row. */
+  void addEntry(Entry entry, boolean startsRow) {
+    blockBounds.addEntry(entry);
+    blockRowCount += startsRow || blockRowCount == 0 ? 1 : 0;
+    if (startsRow && !entry.isRangeEdit()) {
+      rowHashes = Longs.ensureCapacity(rowHashes, rowHashCount + 1, rowHashCount);
+      rowHashes[rowHashCount++] =
+          Entries.hashRow(entry.getBuffer(), entry.getRowOffset(), entry.getRowLength());
+    }
+  }
+
+  void finishDataBlock(Entry lastKey, BlockHandle handle) throws IOException {
+    byte[] indexValue = createIndexValue(blockBounds, 1, handle);
+    indexValue[indexValue.length - BlockHandle.ENCODED_LENGTH - 1] =
+        (byte) (blockRowCount == 1 ? 1 : 0);
+    partition.addKey(lastKey, indexValue);
+    partitionBounds.addBounds(blockBounds);
+    blockBounds = new TimeBounds();
+    blockRowCount = 0;
+    if (partition.getEntryCount() == blocksPerPartition) {
+      writePartition();
+    }
+  }
+
+  /** Writes the last partition. */
+  void finishPartitions() throws IOException {
+    if (partition.getLength() > 0) {
+      writePartition();
+    }
+  }
+
+  BlockHandle writeRoot() throws IOException {
+    return output.writeBlock(codec, root.getContent(), root.getLength());
+  }
+
+  private void writePartition() throws IOException {
+    byte[] filter = BloomFilter.encode(rowHashes, rowHashCount, filterBitsPerRow);
+    BlockHandle filterHandle = output.writeBlock(Codec.NONE, filter, filter.length);
+    byte[] indexValue =
+        createIndexValue(
+            partitionBounds,
+            BlockHandle.ENCODED_LENGTH,
+            output.writeBlock(codec, partition.getContent(), partition.getLength()));
+    filterHandle.encode(indexValue, indexValue.length - 2 * BlockHandle.ENCODED_LENGTH);
+    root.addKey(partition.wrapLastEntry(new Entry()), indexValue);
+    partition.clear();
+    partitionBounds = new TimeBounds();
+    rowHashCount = 0;
+  }
+
+  /** Returns the bounds, {@code unsetLength} bytes for the caller, and the child's handle. */
+  private byte[] createIndexValue(TimeBounds bounds, int unsetLength, BlockHandle child) {
+    int handleOffset = (writesTimeBounds ? TimeBounds.ENCODED_LENGTH : 0) + unsetLength;
+    byte[] indexValue = new byte[handleOffset + BlockHandle.ENCODED_LENGTH];
+    if (writesTimeBounds) {
+      bounds.encode(indexValue);
+    }
+    child.encode(indexValue, handleOffset);
+    return indexValue;
+  }
+}
