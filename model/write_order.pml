@@ -1,0 +1,187 @@
+/*
+ * The writes of one row: attempts that the network delays, callers that abandon their calls,
+ * deferrals, reservations, and a table of arrival times that evicts keys.
+ *
+ * Property P3: a write follows one that began after its call's end only if the two commute.
+ * Property P4: a confirmed write that returns under its reservation is not overtaken again.
+ * Property COMMUTING: without an eviction, only a write that conflicts with another is deferred.
+ * Property COVERAGE is violated when an abandoned write follows a later one that commutes with it.
+ *
+ * Time advances at each first arrival. The death of a froe-client process is not modeled.
+ */
+#define P3 1
+#define P4 2
+#define COMMUTING 3
+#define COVERAGE 4
+#ifdef CHECKED
+#define check(property, condition) assert(property != CHECKED || (condition))
+#else
+#define check(property, condition) assert(property == COVERAGE || (condition))
+#endif
+
+#ifndef WRITE_COUNT
+#define WRITE_COUNT 3
+#endif
+
+/* The kinds of write, each with the number of its key in the table. DELETE also sets a cell. */
+#define PUT_AT_0 0
+#define PUT_AT_1 1
+#define ADD 2
+#define DELETE 3
+#define ANY_KEY 2
+#define EXCLUSIVE_KEY 3
+
+mtype = { UNSTARTED, IDLE, SENT, ARRIVED, DEFERRED, APPLIED };
+mtype state[WRITE_COUNT] = UNSTARTED;
+byte kind[WRITE_COUNT];
+bool is_froe_client[WRITE_COUNT];
+/* P3 concerns one abandoned write: write 0. Any other caller may just stop resending. */
+bool is_abandoned;
+/* Whether the write began after the end of that call. */
+bool is_later[WRITE_COUNT];
+
+byte now_time = 1;
+byte awaited_time[WRITE_COUNT];
+byte arrival_time[WRITE_COUNT];
+/* 0 without a reservation. */
+byte reservation_time[WRITE_COUNT];
+byte key_time[4];
+bool has_evicted;
+
+/* A row has 3 bits for each of two cells, and a sum above them. A write stores its index + 1. */
+#define apply_write(write, row) \
+  (kind[write] == PUT_AT_0 -> (((row) & ~7) | (write + 1)) : \
+  (kind[write] == PUT_AT_1 -> (((row) & ~56) | ((write + 1) << 3)) : \
+  (kind[write] == ADD -> ((row) + 64) : (write + 1))))
+#define commute(left, right) \
+  (apply_write(left, apply_write(right, 0)) == apply_write(right, apply_write(left, 0)))
+
+#define is_put(write) (kind[write] <= PUT_AT_1)
+#ifdef RESERVE_WHOLE_ROW
+#define is_reserved_by(holder, write) true
+#elif defined(COMMUTING_WRITES_IGNORE_RESERVATIONS)
+#define is_reserved_by(holder, write) (kind[write] == DELETE)
+#else
+#define is_reserved_by(holder, write) \
+  (kind[holder] == DELETE || kind[write] == DELETE || (is_put(write) && kind[holder] == kind[write]))
+#endif
+
+/* These are 0 between steps. */
+byte other;
+bool is_overtaken;
+bool is_blocked;
+bool has_conflict;
+
+inline raise_time(key, time) {
+  key_time[key] = (key_time[key] < time -> time : key_time[key])
+}
+
+inline decide_write() {
+#ifdef TRACK_WHOLE_ROWS
+  is_overtaken = key_time[ANY_KEY] > awaited_time[_pid];
+#elif defined(DELETE_CHECKS_ONLY_EXCLUSIVE)
+  is_overtaken = key_time[EXCLUSIVE_KEY] > awaited_time[_pid];
+#elif defined(NO_EXCLUSIVE_CHECK)
+  is_overtaken = kind[_pid] == DELETE && key_time[ANY_KEY] > awaited_time[_pid];
+#else
+  is_overtaken = key_time[(kind[_pid] == DELETE -> ANY_KEY : EXCLUSIVE_KEY)] > awaited_time[_pid];
+#endif
+#ifndef NO_TIMESTAMP_CHECK
+  is_overtaken = is_overtaken || (is_put(_pid) && key_time[kind[_pid]] > awaited_time[_pid]);
+#endif
+  is_overtaken = is_overtaken && !is_froe_client[_pid];
+#ifndef RESERVATION_NEEDS_TABLE
+  is_overtaken = is_overtaken &&
+      !(reservation_time[_pid] != 0 && reservation_time[_pid] <= awaited_time[_pid]);
+#endif
+  check(P4, !is_overtaken || reservation_time[_pid] == 0);
+
+  is_blocked = false;
+  has_conflict = false;
+  for (other : 0 .. WRITE_COUNT - 1) {
+    is_blocked = is_blocked || (reservation_time[other] != 0 &&
+        reservation_time[other] < arrival_time[_pid] && is_reserved_by(other, _pid));
+    has_conflict = has_conflict ||
+        (other != _pid && state[other] != UNSTARTED && !commute(other, _pid))
+  }
+  reservation_time[_pid] = (is_overtaken -> now_time : 0);
+  if
+  :: is_overtaken || is_blocked ->
+     check(COMMUTING, has_conflict || has_evicted);
+     state[_pid] = DEFERRED
+  :: else ->
+     for (other : 0 .. WRITE_COUNT - 1) {
+       if
+       :: _pid == 0 && state[other] == APPLIED && is_later[other] ->
+          check(P3, commute(other, _pid));
+          check(COVERAGE, false)
+       :: else
+       fi
+     }
+     raise_time(ANY_KEY, arrival_time[_pid]);
+     raise_time(kind[_pid], arrival_time[_pid]);
+     arrival_time[_pid] = 0;
+     is_froe_client[_pid] = false;
+     state[_pid] = APPLIED
+  fi;
+  awaited_time[_pid] = 0;
+  other = 0;
+  is_overtaken = false;
+  is_blocked = false;
+  has_conflict = false
+}
+
+#define is_awaited (_pid > 0 || !is_abandoned)
+#ifdef CANCEL_ENDS_SENT_CALL
+#define may_abandon true
+#else
+#define may_abandon (!is_froe_client[_pid] || (state[_pid] != SENT && state[_pid] != ARRIVED))
+#endif
+#ifdef RESEND_WITHOUT_PING
+#define may_resend true
+#else
+#define may_resend is_awaited
+#endif
+
+active [WRITE_COUNT] proctype writer() {
+  atomic {
+    (_pid == 0 || state[(_pid == 0 -> 0 : _pid - 1)] != UNSTARTED) ->
+    if
+    :: kind[_pid] = PUT_AT_0
+    :: _pid > 0 -> kind[_pid] = PUT_AT_1
+    :: kind[_pid] = ADD
+    :: kind[_pid] = DELETE
+    fi;
+    if
+    :: is_froe_client[_pid] = true
+    :: skip
+    fi;
+    is_later[_pid] = is_abandoned;
+    state[_pid] = IDLE
+  }
+  do
+  :: d_step { state[_pid] == IDLE && is_awaited -> awaited_time[_pid] = now_time; state[_pid] = SENT }
+  :: d_step { state[_pid] == DEFERRED && may_resend -> awaited_time[_pid] = now_time; state[_pid] = SENT }
+  :: d_step { state[_pid] == SENT ->
+       if
+       :: arrival_time[_pid] == 0 -> now_time++; arrival_time[_pid] = now_time
+       :: else
+       fi;
+       state[_pid] = ARRIVED
+     }
+  :: d_step { state[_pid] == ARRIVED -> decide_write() }
+  :: d_step { _pid == 0 && state[_pid] != APPLIED && may_abandon -> is_abandoned = true }
+  :: d_step { reservation_time[_pid] != 0 -> reservation_time[_pid] = 0 }
+  od
+}
+
+/* The table reports a later time for a key that it has evicted. */
+active proctype evictor() {
+  d_step {
+    for (other : 0 .. 3) {
+      key_time[other] = now_time
+    }
+    other = 0;
+    has_evicted = true
+  }
+}
