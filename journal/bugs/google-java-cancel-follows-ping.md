@@ -1,4 +1,4 @@
-# A cancelled write of Google's Java client can erase a later write (open)
+# A cancelled write of Google's Java client can erase a later write
 
 **Found by.** The independent check of the [fix for the order of a cancellation](cancellation-precedes-abort.md).
 
@@ -6,10 +6,12 @@
 
 **Cause.** gRPC for Java can [acknowledge a ping before a queued reset](ping-ack-precedes-reset.md), so the caller lease confirms a cancelled call.
 
-**Fix.** In part. Draining the write queue fixes the order only on Froe's own channels. So the server now confirms a caller with two pings in succession. The client's thread writes its queue between two reads, so the reset precedes the second acknowledgment.
+**Fix.** In part. The server confirms a caller with two pings in succession. The client's thread writes its queue between two reads, so the reset precedes the second acknowledgment.
 
-**Open.** That relies on the client's scheduling: another thread can have claimed the queue's flush, and be descheduled for a round trip before it submits it. No frame tells the server of that. Await a write instead of cancelling it if its row is written next.
+Froe's interceptor completes it. gRPC reports a cancelled call as closed from the task that writes its reset, so no later ping is acknowledged before the reset. `AbandonedWriteInterceptor` holds the client's later writes until then, on all its channels. Not passing the cancellation on was rejected by reasoning: the server would confirm the write for as long as it is held, against the writes of every other client.
 
-**Test.** `Http2PingerTest`. `WriteQueueDrainerTest.sendsTheResetFirstOnAChannelWithoutADrainer` is expected to fail. It shows the order of the frames on a plain gRPC channel, and not the lost write.
+**Open** without the interceptor. The second ping relies on the client's scheduling: another thread can have claimed the queue's flush, and be descheduled for a round trip before it submits it. No frame tells the server of that. Await a write instead of cancelling it if its row is written next.
+
+**Test.** `CallerLeaseTest` and `AbandonedWriteInterceptorTest`, whose `sendsTheResetFirstOnAPlainChannel` is expected to fail. It shows the order of the frames on a plain gRPC channel, and not the lost write.
 
 **Cost.** Reasoned: each confirmation takes two round trips instead of one. A write of the Bigtable API waits for that on an idle connection and after each deferral.

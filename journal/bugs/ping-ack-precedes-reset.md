@@ -11,3 +11,5 @@
 **Test.** `WriteQueueDrainerTest`. On real processes, none of 16,663 cancelled calls then erased a write. That is weak evidence: the race depends on scheduling, and a control without the fix on the same cores lost none either.
 
 **Cost.** Reasoned: one short-lived object for each read of frames. The client now depends on two package-private methods of gRPC and one private field of its Netty, as the server already does on that field.
+
+**Later.** `callServer` now uses [the interceptor](google-java-cancel-follows-ping.md), and its cancelled future completes only with the call's status. That needs no private member of gRPC, so `WriteQueueDrainer` is deleted. Its test moved to `AbandonedWriteInterceptorTest`.

@@ -6,6 +6,8 @@
 
 **Cause.** That client sends no expiry with a blind write.
 
-**Open.** No server can fix it. The request has no timeout, and the client cancels its RPC only after `client.attempt-timeout`, not when the call ends. Until then a server receives the same bytes and ping acknowledgments from a caller that has timed out as from one that still waits. It must refuse the first and apply the second. A current `froe-client` has no such case.
+**Fix.** An owner refuses every write without an expiry, and tells its caller to upgrade the library. No server can serve that client safely. The request has no timeout, and the client cancels its RPC only after `client.attempt-timeout`, not when the call ends. Until then a server receives the same bytes and ping acknowledgments from a caller that has timed out as from one that still waits. It must refuse the first and apply the second. The client of 6d95c1a5 sends an expiry.
 
-**Test.** `LateRequestTest.ignoresWriteOfReleasedFroeClientAfterItsTimeout` is expected to fail.
+**Test.** `LateRequestTest`: `ignoresWriteOfReleasedFroeClientAfterItsTimeout` and `refusesConditionalWriteOfReleasedFroeClient`.
+
+**Cost.** Programs with those clients can only read until they are rebuilt.

@@ -12,4 +12,6 @@
 
 **Cost.** Reasoned: an abandoned write of such a client can hold its row for 4 s. On an idle connection, a write still needs a timeout of over three round trips.
 
-**Open.** In the independent check of this fix, round trips of 0.5 and 0.7 s passed on a busy row, and those from 0.8 s did not: a hold ends after 3 s, and then awaits another confirmation. That limit is the price of the second ping, which prevents a lost write. Keeping the confirmation across holds was not tried; it would only raise the limit to 1 s. `completesWritesOfABusyRowWhoseConfirmationsOutlastAHold` is expected to fail.
+**Second fix.** Round trips from 0.8 s still failed on a busy row: a hold ended after 3 s, and then awaited another confirmation. Now a deferred write keeps its confirmation across holds, confirmations overlap, and each attempt states how long its caller's take, which its reservation covers from the first deferral on. A distant connection stays confirmed for 5 minutes, so only its first write needs three round trips. `BusyRowTest.completesDistantDeleteBesideCommutingWrites` passes with a round trip of 5 s. The simulation now sends both pings, and `CallerLeaseTest` replaces `Http2PingerTest`. An abandoned conflicting write holds its row for six round trips and 100 ms.
+
+**The same kind.** On saturated cores, writes with timeouts of 3 to 5 s ended with `UNKNOWN` before half of that time. A ping that stalls is subtracted from the timeout twice: as the wait, and as time in transit. The second part is now at most one round trip and a quarter of the timeout, up to 375 ms. `BusyRowTest.completesWriteWhosePingStalledForOverHalfOfItsTimeout` shows that cause in the simulation. Administrative changes keep the whole age, because nothing else orders them against later writes.

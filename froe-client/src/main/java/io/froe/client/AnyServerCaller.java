@@ -5,9 +5,12 @@ import io.froe.client.routing.RoutingPoller;
 import io.froe.client.status.FroeException;
 import io.froe.runtime.CancellableFutures;
 import io.froe.runtime.Environment;
+import io.froe.transport.ChangeOutcomes;
 import io.froe.transport.ClientTransport;
 import io.froe.transport.Refusals;
 import io.froe.transport.UnaryCalls;
+import io.grpc.ClientInterceptor;
+import io.grpc.ClientInterceptors;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.time.Duration;
@@ -22,7 +25,10 @@ final class AnyServerCaller {
   private final Environment environment;
   private final ClientTransport transport;
   private final RoutingPoller poller;
-  private final Queue<CompletableFuture<Void>> retryDelays = new ConcurrentLinkedQueue<>();
+  private final Queue<CompletableFuture<Void>> pendingDelays = new ConcurrentLinkedQueue<>();
+
+  private final ClientInterceptor abandonedWrites =
+      new AbandonedWriteInterceptor(this::createDelay);
 
   AnyServerCaller(Environment environment, ClientTransport transport, RoutingPoller poller) {
     this.environment = environment;
@@ -30,12 +36,24 @@ final class AnyServerCaller {
     this.poller = poller;
   }
 
-  /** Cancelling the returned future cancels the current attempt, and prevents further ones. */
+  /**
+   * Cancelling the returned future cancels the current attempt, and prevents further ones. The
+   * future of a change completes only with the status of that attempt.
+   */
   <Q, R> CompletableFuture<R> startCall(
       MethodDescriptor<Q, R> method, Q request, boolean isIdempotent, long deadlineNanos) {
     CompletableFuture<Void> cancellation = new CompletableFuture<>();
-    return CancellableFutures.copyResult(
-        startAttempt(method, request, isIdempotent, deadlineNanos, cancellation), cancellation);
+    CompletableFuture<R> result =
+        ChangeOutcomes.isChange(method)
+            ? CancellableFutures.createConditionallyCancellable(
+                () -> {
+                  cancellation.cancel(false);
+                  return false;
+                })
+            : CancellableFutures.createFuture(() -> cancellation.cancel(false));
+    CancellableFutures.copyOutcome(
+        startAttempt(method, request, isIdempotent, deadlineNanos, cancellation), result);
+    return result;
   }
 
   private <Q, R> CompletableFuture<R> startAttempt(
@@ -46,24 +64,27 @@ final class AnyServerCaller {
       CompletableFuture<Void> cancellation) {
     if (poller.isClosed() || cancellation.isCancelled()) {
       return CompletableFuture.failedFuture(
-          new FroeException(Code.CANCELLED, "the client is closed"));
+          new FroeException(
+              Code.CANCELLED,
+              poller.isClosed() ? "the client is closed" : "the call was cancelled"));
     }
     String endpoint = poller.getSourceEndpoint();
     CompletableFuture<R> attempt =
         UnaryCalls.startCall(
-            transport.getChannel(endpoint),
+            ClientInterceptors.intercept(transport.getChannel(endpoint), abandonedWrites),
             method,
             request,
-            transport.createDeadline(getRemainingTime(deadlineNanos)));
-    CancellableFutures.propagateCancellation(cancellation, attempt);
+            transport.createDeadline(getRemainingTime(deadlineNanos)),
+            cancellation);
     return attempt.exceptionallyCompose(
         failure -> {
-          FroeException exception = convertFailure(endpoint, failure, isIdempotent);
+          FroeException exception =
+              convertFailure(endpoint, failure, isIdempotent && !cancellation.isCancelled());
           if (exception.getCode() != Code.UNAVAILABLE
               || getRemainingTime(deadlineNanos).compareTo(RETRY_DELAY.multipliedBy(2)) < 0) {
             return CompletableFuture.failedFuture(exception);
           }
-          return createRetryDelay()
+          return createDelay(RETRY_DELAY)
               .thenCompose(
                   unused ->
                       startAttempt(method, request, isIdempotent, deadlineNanos, cancellation));
@@ -72,13 +93,13 @@ final class AnyServerCaller {
 
   /** Ends the delays, whose timers a closed environment would never run. */
   void close() {
-    retryDelays.forEach(delay -> delay.complete(null));
+    pendingDelays.forEach(delay -> delay.complete(null));
   }
 
-  private CompletableFuture<Void> createRetryDelay() {
-    CompletableFuture<Void> delay = environment.createDelay(RETRY_DELAY);
-    retryDelays.add(delay);
-    delay.thenRun(() -> retryDelays.removeIf(CompletableFuture::isDone));
+  private CompletableFuture<Void> createDelay(Duration duration) {
+    CompletableFuture<Void> delay = environment.createDelay(duration);
+    pendingDelays.add(delay);
+    delay.thenRun(() -> pendingDelays.removeIf(CompletableFuture::isDone));
     if (poller.isClosed()) {
       delay.complete(null);
     }

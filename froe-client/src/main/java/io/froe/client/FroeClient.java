@@ -161,7 +161,7 @@ public final class FroeClient implements AutoCloseable {
   /** Applies the mutations of one row atomically, in a request of its own. */
   public CompletableFuture<Void> mutateRow(MutateRowRequest request) {
     return dispatcher.writeRow(
-        request, computeDeadline(), /* callerLease= */ null, /* isCoalesced= */ false);
+        request, computeDeadline(), /* caller= */ null, /* isCoalesced= */ false);
   }
 
   /** Writes many rows, and returns one status for each entry, in order. The future never fails. */
@@ -178,7 +178,7 @@ public final class FroeClient implements AutoCloseable {
         request.getTableName(),
         request.getEntriesList(),
         computeDeadline(),
-        /* callerLease= */ null,
+        /* caller= */ null,
         listener);
   }
 

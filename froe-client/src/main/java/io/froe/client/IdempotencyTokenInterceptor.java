@@ -33,16 +33,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Gives the MutateRow and MutateRows calls of Google's Java Bigtable client idempotency tokens, so
- * that Froe applies a write once however often that client retries it.
+ * that Froe applies a write once however often that client retries it. A write that is cancelled,
+ * times out or loses its connection also takes no effect after the client's next call.
  *
  * <p>Thread-safe. All channels of a client must share one instance.
  */
 public final class IdempotencyTokenInterceptor implements ClientInterceptor {
   private final CallOptions.Key<?> operationKey;
+  private final ClientInterceptor abandonedWrites =
+      new AbandonedWriteInterceptor(
+          delay ->
+              new CompletableFuture<Void>()
+                  .completeOnTimeout(null, delay.toNanos(), TimeUnit.NANOSECONDS));
   private final long instanceId = new SecureRandom().nextLong();
   private final AtomicLong nextOperationNumber = new AtomicLong();
   // Weak keys are compared by identity, and vanish when the client has finished an operation.
@@ -65,13 +73,13 @@ public final class IdempotencyTokenInterceptor implements ClientInterceptor {
     String name = method.getFullMethodName();
     if (!name.equals(BigtableGrpc.getMutateRowMethod().getFullMethodName())
         && !name.equals(BigtableGrpc.getMutateRowsMethod().getFullMethodName())) {
-      return next.newCall(method, options);
+      return abandonedWrites.interceptCall(method, options, next);
     }
     Object operation = options.getOption(operationKey);
     checkState(operation != null, "call=%s has no option=%s to identify it", name, operationKey);
     OperationTokens tokens =
         tokensByOperation.computeIfAbsent(operation, unused -> new OperationTokens());
-    return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
+    return new SimpleForwardingClientCall<>(abandonedWrites.interceptCall(method, options, next)) {
       @Override
       public void start(Listener<R> listener, Metadata headers) {
         super.start(

@@ -10,52 +10,58 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The evidence that the client of one connection still waits for its open calls.
  *
- * <p>A client acknowledges a ping after all that it has sent before, including its cancellations.
- * So a call that is not cancelled had not ended when the last acknowledged ping was sent. Pings
- * repeat while a call that changes anything is open. Thread-safe; no callback runs under the lock.
+ * <p>A confirmation is two pings in succession. A client can acknowledge the first before it sends
+ * a cancellation that it has queued, but sends that before it reads the second. So a call that is
+ * not cancelled had not ended when the last completed confirmation began. Confirmations repeat
+ * while a call that changes anything is open, and overlap on a slow connection. Thread-safe; no
+ * callback runs under the lock.
  */
 public final class CallerLease {
-  /** Differs from the payloads of gRPC's own pings. */
-  public static final long PING_PAYLOAD = 0x66726f65;
-
   /** Shorter than the time after which deploy/haproxy.cfg leaves a silent server. */
-  private static final long DURATION_NANOS = Duration.ofMillis(750).toNanos();
+  public static final Duration DURATION = Duration.ofMillis(750);
 
-  private static final Duration PING_INTERVAL = Duration.ofMillis(100);
+  private static final long DURATION_NANOS = DURATION.toNanos();
+  private static final long INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int MAX_PENDING_CONFIRMATIONS = 16;
+
+  // A distant client stays confirmed between its calls, so that they wait for no ping.
+  private static final long MIN_DISTANT_ROUND_TRIP_NANOS = Duration.ofMillis(5).toNanos();
+  private static final long IDLE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long IDLE_TIMEOUT_NANOS = Duration.ofMinutes(5).toNanos();
 
   /** The server's end of a connection. */
   public interface Connection {
     long getMonotonicNanos();
 
+    boolean isOpen();
+
     void scheduleTask(Duration delay, Runnable task);
 
-    /** Sends a ping. {@code ackListener} runs on the thread that delivers the calls' events. */
+    /** Sends a ping. The listeners run in order, on the thread that delivers the calls' events. */
     void sendPing(Runnable ackListener);
-
-    /** Returns how much longer than one round trip the last acknowledged ping took. */
-    default long getPingOverheadNanos() {
-      return 0;
-    }
   }
 
   private final Connection connection;
 
   private volatile long confirmedNanos;
-  private volatile long ageOriginNanos;
   private volatile long expiryNanos;
+
+  /** The shorter of the last confirmation's round trips, since one outage delays only one. */
+  private volatile long roundTripNanos;
 
   // Guarded by this.
   private final Map<Runnable, Long> minConfirmedNanosByWaiter = new LinkedHashMap<>();
   private int openCallCount;
-  private long lastRoundTripNanos;
-  private boolean isPingUnanswered;
+  private int pendingConfirmationCount;
+  private long lastStartNanos;
+  private long lastUseNanos;
   private boolean isTimerScheduled;
 
   public CallerLease(Connection connection) {
     this.connection = connection;
     confirmedNanos = connection.getMonotonicNanos() - DURATION_NANOS;
-    ageOriginNanos = confirmedNanos;
     expiryNanos = confirmedNanos;
+    lastStartNanos = confirmedNanos;
   }
 
   /** Returns a monotonic time at which no call had ended that is not cancelled now. */
@@ -63,9 +69,22 @@ public final class CallerLease {
     return confirmedNanos;
   }
 
-  /** Returns the age of the last acknowledged ping, as if it had taken one round trip. */
+  /** Returns how long a confirmation takes without an outage. */
+  public long getConfirmationDurationNanos() {
+    return 2 * roundTripNanos;
+  }
+
+  /** Returns the age of the last confirmation, as if it had taken one round trip. */
   public long getAgeNanos() {
-    return connection.getMonotonicNanos() - ageOriginNanos;
+    return connection.getMonotonicNanos() - confirmedNanos - roundTripNanos;
+  }
+
+  /**
+   * Returns how much of {@code timeoutNanos} a write that starts now may have spent in transit. A
+   * stalled ping counts only in part, or it would fail the write long before its deadline.
+   */
+  public long estimateTransitNanos(long timeoutNanos) {
+    return Math.min(getAgeNanos(), roundTripNanos + Math.min(timeoutNanos / 4, DURATION_NANOS / 2));
   }
 
   /** Returns the monotonic time from which the client may have repeated its calls elsewhere. */
@@ -92,12 +111,28 @@ public final class CallerLease {
    * most {@code maxAgeNanos} before now. Waiters run in their order.
    */
   public void runWhenConfirmed(long maxAgeNanos, Runnable waiter) {
+    addWaiter(connection.getMonotonicNanos() - maxAgeNanos, waiter);
+  }
+
+  /** Returns a future that completes once {@link #getConfirmedNanos} has reached {@code nanos}. */
+  public CompletableFuture<Void> awaitConfirmation(long nanos) {
+    CompletableFuture<Void> confirmation = new CompletableFuture<>();
+    addWaiter(nanos, () -> confirmation.complete(null));
+    return confirmation;
+  }
+
+  public synchronized void removeWaiter(Runnable waiter) {
+    minConfirmedNanosByWaiter.remove(waiter);
+  }
+
+  private void addWaiter(long minConfirmedNanos, Runnable waiter) {
     boolean isConfirmed;
     synchronized (this) {
       long nowNanos = connection.getMonotonicNanos();
-      isConfirmed = isConfirmedSince(nowNanos - maxAgeNanos, nowNanos);
+      lastUseNanos = nowNanos;
+      isConfirmed = isConfirmedSince(minConfirmedNanos, nowNanos);
       if (!isConfirmed) {
-        minConfirmedNanosByWaiter.put(waiter, nowNanos - maxAgeNanos);
+        minConfirmedNanosByWaiter.put(waiter, minConfirmedNanos);
       }
       renewIfDue(nowNanos);
     }
@@ -106,33 +141,38 @@ public final class CallerLease {
     }
   }
 
-  /** Returns a future that completes if the client acknowledges a ping that is sent from now on. */
-  public CompletableFuture<Void> confirmCaller() {
-    CompletableFuture<Void> confirmation = new CompletableFuture<>();
-    runWhenConfirmed(0, () -> confirmation.complete(null));
-    return confirmation;
-  }
-
-  public synchronized void removeWaiter(Runnable waiter) {
-    minConfirmedNanosByWaiter.remove(waiter);
-  }
-
   private boolean isConfirmedSince(long minConfirmedNanos, long nowNanos) {
     return confirmedNanos - minConfirmedNanos >= 0 && expiryNanos - nowNanos >= DURATION_NANOS / 2;
   }
 
   private void renewIfDue(long nowNanos) {
-    if (isPingUnanswered || openCallCount == 0) {
+    boolean isIdle = openCallCount == 0;
+    if (pendingConfirmationCount == MAX_PENDING_CONFIRMATIONS
+        || (isIdle && !isRenewedWhileIdle(nowNanos))) {
       return;
     }
-    if (!minConfirmedNanosByWaiter.isEmpty()
-        || nowNanos - confirmedNanos >= PING_INTERVAL.toNanos()) {
-      isPingUnanswered = true;
-      connection.sendPing(() -> handleAck(nowNanos));
-    } else if (!isTimerScheduled) {
-      isTimerScheduled = true;
-      connection.scheduleTask(PING_INTERVAL, this::handleTimer);
+    long intervalNanos = isIdle ? IDLE_INTERVAL_NANOS : INTERVAL_NANOS;
+    if (nowNanos - lastStartNanos >= intervalNanos
+        || (!isIdle && pendingConfirmationCount == 0 && !minConfirmedNanosByWaiter.isEmpty())) {
+      pendingConfirmationCount++;
+      lastStartNanos = nowNanos;
+      connection.sendPing(
+          () -> {
+            long secondSendNanos = connection.getMonotonicNanos();
+            connection.sendPing(() -> completeConfirmation(nowNanos, secondSendNanos, isIdle));
+          });
     }
+    if (!isTimerScheduled) {
+      isTimerScheduled = true;
+      connection.scheduleTask(
+          Duration.ofNanos(lastStartNanos + intervalNanos - nowNanos), this::handleTimer);
+    }
+  }
+
+  private boolean isRenewedWhileIdle(long nowNanos) {
+    return roundTripNanos >= MIN_DISTANT_ROUND_TRIP_NANOS
+        && nowNanos - lastUseNanos < IDLE_TIMEOUT_NANOS
+        && connection.isOpen();
   }
 
   private synchronized void handleTimer() {
@@ -140,17 +180,16 @@ public final class CallerLease {
     renewIfDue(connection.getMonotonicNanos());
   }
 
-  private void handleAck(long sendNanos) {
+  private void completeConfirmation(long startNanos, long secondSendNanos, boolean wasIdle) {
     List<Runnable> confirmedWaiters = new ArrayList<>();
     synchronized (this) {
       long nowNanos = connection.getMonotonicNanos();
-      long roundTripNanos = nowNanos - sendNanos;
-      isPingUnanswered = false;
-      confirmedNanos = sendNanos;
-      ageOriginNanos = sendNanos + connection.getPingOverheadNanos();
-      // A connection that is slow twice in a row needs a longer lease. One outage does not.
-      expiryNanos = sendNanos + DURATION_NANOS + 2 * Math.min(roundTripNanos, lastRoundTripNanos);
-      lastRoundTripNanos = roundTripNanos;
+      long shorterNanos = Math.min(secondSendNanos - startNanos, nowNanos - secondSendNanos);
+      // A client without calls may read its connection only at long intervals.
+      roundTripNanos = wasIdle ? Math.min(shorterNanos, roundTripNanos) : shorterNanos;
+      pendingConfirmationCount--;
+      confirmedNanos = startNanos;
+      expiryNanos = startNanos + DURATION_NANOS + 2 * getConfirmationDurationNanos();
       minConfirmedNanosByWaiter.forEach(
           (waiter, minConfirmedNanos) -> {
             if (isConfirmedSince(minConfirmedNanos, nowNanos)) {

@@ -37,6 +37,23 @@ public final class ChangeOutcomes {
         || (request instanceof MoveRangeRequest move && !move.getServer().isEmpty());
   }
 
+  /** Returns whether {@code method} changes rows, tables or the cluster. */
+  public static boolean isChange(MethodDescriptor<?, ?> method) {
+    return changesRows(method) || isAdministrativeChange(method);
+  }
+
+  public static boolean changesRows(MethodDescriptor<?, ?> method) {
+    return switch (method.getFullMethodName()) {
+      case "google.bigtable.v2.Bigtable/MutateRow",
+          "google.bigtable.v2.Bigtable/MutateRows",
+          "google.bigtable.v2.Bigtable/CheckAndMutateRow",
+          "google.bigtable.v2.Bigtable/ReadModifyWriteRow",
+          "google.bigtable.admin.v2.BigtableTableAdmin/DropRowRange" ->
+          true;
+      default -> false;
+    };
+  }
+
   /** Returns whether {@code failure} proves that its call changed nothing. */
   public static boolean isUnapplied(Throwable failure) {
     return Refusals.isRefusal(failure) || Refusals.isConnectFailure(failure);

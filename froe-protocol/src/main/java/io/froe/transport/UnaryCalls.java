@@ -1,5 +1,6 @@
 package io.froe.transport;
 
+import io.froe.runtime.CancellableFutures;
 import io.froe.runtime.Failures;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -17,6 +18,21 @@ public final class UnaryCalls {
   /** Starts a call that is cancelled with the returned future, and not with the current context. */
   public static <Q, R> CompletableFuture<R> startCall(
       Channel channel, MethodDescriptor<Q, R> method, Q request, Deadline deadline) {
+    CompletableFuture<Void> cancellation = new CompletableFuture<>();
+    CompletableFuture<R> future = startCall(channel, method, request, deadline, cancellation);
+    CancellableFutures.propagateCancellation(future, cancellation);
+    return future;
+  }
+
+  /**
+   * Starts a call that is cancelled with {@code cancellation}. The future gets its final status.
+   */
+  public static <Q, R> CompletableFuture<R> startCall(
+      Channel channel,
+      MethodDescriptor<Q, R> method,
+      Q request,
+      Deadline deadline,
+      CompletableFuture<?> cancellation) {
     CompletableFuture<R> future = new CompletableFuture<>();
     StreamObserver<R> observer =
         new StreamObserver<>() {
@@ -35,9 +51,9 @@ public final class UnaryCalls {
         };
     CallOptions options = CallOptions.DEFAULT.withDeadline(deadline);
     Context.CancellableContext context = Context.ROOT.withCancellation();
-    future.whenComplete(
-        (response, failure) -> {
-          if (future.isCancelled()) {
+    cancellation.whenComplete(
+        (unused, failure) -> {
+          if (cancellation.isCancelled()) {
             context.cancel(failure);
           }
         });

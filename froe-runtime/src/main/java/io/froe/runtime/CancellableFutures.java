@@ -1,6 +1,8 @@
 package io.froe.runtime;
 
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,18 +46,40 @@ public final class CancellableFutures {
     };
   }
 
-  /** Returns the result of {@code source}. Cancelling it first cancels {@code work}. */
-  public static <T extends @Nullable Object> CompletableFuture<T> copyResult(
-      CompletableFuture<T> source, CompletableFuture<?> work) {
-    CompletableFuture<T> result = createFuture(() -> work.cancel(false));
-    copyOutcome(source, result);
-    return result;
+  /**
+   * Creates a future that {@code cancel} ends only if {@code canceller} returns true. Otherwise its
+   * work completes it later, possibly by {@link #completeAsCancelled}.
+   */
+  public static <T extends @Nullable Object> CompletableFuture<T> createConditionallyCancellable(
+      BooleanSupplier canceller) {
+    return new CompletableFuture<T>() {
+      @Override
+      public boolean cancel(boolean mayInterruptIfRunning) {
+        return canceller.getAsBoolean() ? super.cancel(mayInterruptIfRunning) : isCancelled();
+      }
+    };
   }
 
-  /** Returns the converted result of {@code source}. Cancelling it cancels {@code source}. */
+  /** Shows {@code future} as cancelled, without a call of its {@code cancel}. */
+  public static void completeAsCancelled(CompletableFuture<?> future) {
+    future.completeExceptionally(new CancellationException());
+  }
+
+  /** Returns the converted result of {@code source}, which is cancelled if and when that is. */
   public static <T extends @Nullable Object, R extends @Nullable Object>
       CompletableFuture<R> convertResult(CompletableFuture<T> source, Function<T, R> converter) {
-    return copyResult(source.thenApply(converter), source);
+    CompletableFuture<R> result = createConditionallyCancellable(() -> source.cancel(false));
+    source
+        .thenApply(converter)
+        .whenComplete(
+            (value, failure) -> {
+              if (source.isCancelled()) {
+                completeAsCancelled(result);
+              } else {
+                completeFuture(result, value, failure);
+              }
+            });
+    return result;
   }
 
   /** Cancels {@code target} when {@code source} is cancelled. */
@@ -100,15 +124,17 @@ public final class CancellableFutures {
         });
   }
 
-  private static <T extends @Nullable Object> void copyOutcome(
+  public static <T extends @Nullable Object> void copyOutcome(
       CompletableFuture<T> source, CompletableFuture<T> target) {
-    source.whenComplete(
-        (value, failure) -> {
-          if (failure == null) {
-            target.complete(value);
-          } else {
-            target.completeExceptionally(failure);
-          }
-        });
+    source.whenComplete((value, failure) -> completeFuture(target, value, failure));
+  }
+
+  private static <T extends @Nullable Object> void completeFuture(
+      CompletableFuture<T> future, T value, @Nullable Throwable failure) {
+    if (failure == null) {
+      future.complete(value);
+    } else {
+      future.completeExceptionally(failure);
+    }
   }
 }

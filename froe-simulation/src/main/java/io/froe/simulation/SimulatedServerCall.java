@@ -146,6 +146,11 @@ final class SimulatedServerCall<Q, R> extends ServerCall<Q, R> {
           }
 
           @Override
+          public boolean isOpen() {
+            return !context.isCancelled();
+          }
+
+          @Override
           public void scheduleTask(Duration delay, Runnable task) {
             process.schedule(delay, task);
           }

@@ -1,10 +1,13 @@
 package io.froe.client.dispatch;
 
+import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import io.froe.protocol.AttemptValidity;
+import io.froe.transport.CallerLease;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides until when one owner may apply each attempt of a write: not after its call's deadline,
@@ -55,14 +58,17 @@ final class AttemptValidities {
             .setOwner(ownerIncarnation)
             .setStartNanos(nowNanos)
             .setReturnsDeferrals(true);
+    boolean hasRemoteCaller = Iterables.any(entries, entry -> entry.getCall().callerLease != null);
     for (Operation entry : entries) {
-      validity.addConfirmationAgesMicros(computeConfirmationAge(entry.getCall(), nowNanos));
+      if (hasRemoteCaller) {
+        addConfirmation(validity, entry.getCall().callerLease, nowNanos);
+      }
       if (entry.deferral != null && entry.deferral.ownerIncarnation() == ownerIncarnation) {
         validity.putDeferrals(validity.getTimeoutsMillisCount(), entry.deferral.times());
       }
       int timeoutMillis = startAttempt(entry, nowNanos);
       // Checked last, because the lease says nothing about a call that is cancelled by now.
-      boolean hasEnded = entry.isCompleted() || entry.getCall().isCancelled;
+      boolean hasEnded = entry.isCompleted() || entry.getCall().isAbandoned();
       validity.addTimeoutsMillis(hasEnded ? 0 : timeoutMillis);
     }
     return validity.build();
@@ -74,13 +80,18 @@ final class AttemptValidities {
         .build();
   }
 
-  /** Returns a positive upper bound in microseconds of the owner's clock. */
-  private static long computeConfirmationAge(Call call, long nowNanos) {
-    if (call.callerLease == null) {
-      return 1; // A caller in this process waits now, but can cancel before the attempt arrives.
+  /** The age is a positive upper bound on the owner's clock; 0 for a caller in this process. */
+  private static void addConfirmation(
+      AttemptValidity.Builder validity, @Nullable CallerLease lease, long nowNanos) {
+    if (lease == null) {
+      validity.addConfirmationAgesMicros(0).addConfirmationDurationsMillis(0);
+      return;
     }
-    long ageNanos = -OwnerClock.subtractDrift(call.callerLease.getConfirmedNanos() - nowNanos);
-    return Math.max(0, ageNanos) / 1000 + 1;
+    long ageNanos = -OwnerClock.subtractDrift(lease.getConfirmedNanos() - nowNanos);
+    validity
+        .addConfirmationAgesMicros(Math.max(0, ageNanos) / 1000 + 1)
+        .addConfirmationDurationsMillis(
+            Ints.saturatedCast(lease.getConfirmationDurationNanos() / 1_000_000));
   }
 
   /** A conditional write may compute for seconds, so the lease bounds only its arrival. */

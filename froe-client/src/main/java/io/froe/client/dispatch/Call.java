@@ -2,6 +2,7 @@ package io.froe.client.dispatch;
 
 import io.froe.runtime.CancellableFutures;
 import io.froe.transport.CallerLease;
+import io.froe.transport.RemoteCaller;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,8 @@ abstract class Call {
 
   /** Null if the caller is in this process, or the call changes nothing. */
   final @Nullable CallerLease callerLease;
+
+  private final BooleanSupplier hasCallerEnded;
 
   /** The heap size of all operations. Set before the call starts. */
   long memoryBytes;
@@ -35,29 +38,61 @@ abstract class Call {
       DeadlineTracker deadlineTracker,
       String tableName,
       long deadlineNanos,
-      @Nullable CallerLease callerLease) {
+      @Nullable RemoteCaller caller) {
     this.deadlineTracker = deadlineTracker;
-    this.callerLease = callerLease;
+    callerLease = caller == null ? null : caller.lease();
+    hasCallerEnded = caller == null ? () -> false : caller.hasEnded();
     this.tableName = tableName;
     this.deadlineNanos = deadlineNanos;
   }
 
+  /** Returns whether the caller is gone, also if its cancellation still waits for a thread. */
+  final boolean isAbandoned() {
+    return isCancelled || hasCallerEnded.getAsBoolean();
+  }
+
   /** Fails every operation that has not completed. */
   abstract void abortOperations(String cause);
+
+  /** Ends each operation as soon as none of its attempts can be applied any more. */
+  abstract void withdrawOperations();
+
+  /**
+   * Returns whether a cancellation awaits the outstanding attempts, as that of a write does if its
+   * caller is in this process. The lease of any other caller stops them.
+   */
+  boolean awaitsAttempts() {
+    return callerLease == null;
+  }
 
   /** Delivers the results of the operations that have completed since the last flush. */
   void flushResults() {}
 
   /** Creates a future whose cancellation prevents further attempts of this call. */
   final <T> CompletableFuture<T> createFuture() {
-    return CancellableFutures.createFuture(
+    if (!awaitsAttempts()) {
+      return CancellableFutures.createFuture(this::cancelCall);
+    }
+    return CancellableFutures.createConditionallyCancellable(
         () -> {
-          // abortOperations runs the caller's listener, which may cancel again for each entry.
-          // Concurrent cancellations may both abort, which is harmless.
-          if (!isCancelled) {
-            isCancelled = true;
-            abortOperations("the call was cancelled");
-          }
+          cancelCall();
+          return false; // The end of the last operation completes the future.
         });
+  }
+
+  /**
+   * Ending an operation runs the caller's listener, which may cancel again for each entry.
+   * Concurrent cancellations may both pass the check, which is harmless.
+   */
+  private void cancelCall() {
+    if (isCancelled) {
+      return;
+    }
+    isCancelled = true;
+    if (awaitsAttempts()) {
+      withdrawOperations();
+    } else {
+      abortOperations(Operation.CANCELLED_MESSAGE);
+    }
   }
 }

@@ -44,9 +44,9 @@ record DeferredWrite(long ownerIncarnation, Deferral times, long receiptNanos) {
       return environment.createDelay(Duration.ofNanos(Math.max(delayNanos, MIN_DELAY_NANOS)));
     }
     return delayNanos < MIN_DELAY_NANOS
-        ? lease.confirmCaller()
+        ? lease.awaitConfirmation(receiptNanos)
         : environment
             .createDelay(Duration.ofNanos(delayNanos))
-            .thenCompose(unused -> lease.confirmCaller());
+            .thenCompose(unused -> lease.awaitConfirmation(receiptNanos));
   }
 }

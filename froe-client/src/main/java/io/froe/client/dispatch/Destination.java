@@ -407,6 +407,7 @@ final class Destination {
   /** Separates the valid entries of a refused batch from the one that caused the refusal. */
   private void resendHalves(List<WriteCall.Entry> entries) {
     entries.forEach(entry -> entry.endAttempt(/* isOutcomeUnknown= */ false));
+    Dispatcher.flushResults(entries); // Those of cancelled calls have ended.
     List<WriteCall.Entry> leaders = new ArrayList<>();
     for (WriteCall.Entry entry : entries) {
       if (entry.sequence != null && entry.isFollower) {

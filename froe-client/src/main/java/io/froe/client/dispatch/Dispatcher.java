@@ -16,9 +16,10 @@ import io.froe.protocol.RangeResponse;
 import io.froe.protocol.RangeRoute;
 import io.froe.protocol.Rejection;
 import io.froe.protocol.ServerAddress;
+import io.froe.runtime.CancellableFutures;
 import io.froe.runtime.Environment;
-import io.froe.transport.CallerLease;
 import io.froe.transport.ClientTransport;
+import io.froe.transport.RemoteCaller;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -112,7 +113,7 @@ public final class Dispatcher implements AutoCloseable {
       String tableName,
       List<MutateRowsRequest.Entry> entries,
       long deadlineNanos,
-      @Nullable CallerLease callerLease,
+      @Nullable RemoteCaller caller,
       EntryListener listener) {
     if (entries.isEmpty()) {
       return CompletableFuture.completedFuture(null);
@@ -123,7 +124,7 @@ public final class Dispatcher implements AutoCloseable {
             tableName,
             entries,
             deadlineNanos,
-            callerLease,
+            caller,
             /* isCoalesced= */ true,
             listener);
     List<WriteCall.Entry> operations = call.listPendingEntries();
@@ -142,7 +143,7 @@ public final class Dispatcher implements AutoCloseable {
   public CompletableFuture<Void> writeRow(
       MutateRowRequest request,
       long deadlineNanos,
-      @Nullable CallerLease callerLease,
+      @Nullable RemoteCaller caller,
       boolean isCoalesced) {
     MutateRowsRequest.Entry.Builder entry =
         MutateRowsRequest.Entry.newBuilder()
@@ -158,13 +159,16 @@ public final class Dispatcher implements AutoCloseable {
             request.getTableName(),
             List.of(entry.build()),
             deadlineNanos,
-            callerLease,
+            caller,
             isCoalesced,
             (index, status) -> statuses[0] = status);
-    CompletableFuture<Void> result = call.createFuture();
-    call.completion.thenRun(
-        () -> {
-          if (statuses[0].getCode() == Code.OK_VALUE) {
+    CompletableFuture<Void> result =
+        CancellableFutures.createConditionallyCancellable(() -> call.completion.cancel(false));
+    call.completion.whenComplete(
+        (unused, cancellation) -> {
+          if (cancellation != null) {
+            CancellableFutures.completeAsCancelled(result);
+          } else if (statuses[0].getCode() == Code.OK_VALUE) {
             result.complete(null);
           } else {
             result.completeExceptionally(new FroeException(statuses[0]));
@@ -176,13 +180,13 @@ public final class Dispatcher implements AutoCloseable {
 
   /** Executes a read or a conditional write. The future fails with a {@link FroeException}. */
   public CompletableFuture<RangeResponse> executeRequest(RangeRequest request, long deadlineNanos) {
-    return executeRequest(request, deadlineNanos, /* callerLease= */ null);
+    return executeRequest(request, deadlineNanos, /* caller= */ null);
   }
 
   /** Executes a request of any caller. With a {@code table_id}, it reaches no other table. */
   public CompletableFuture<RangeResponse> executeRequest(
-      RangeRequest request, long deadlineNanos, @Nullable CallerLease callerLease) {
-    return startRequest(request, deadlineNanos, callerLease, () -> false);
+      RangeRequest request, long deadlineNanos, @Nullable RemoteCaller caller) {
+    return startRequest(request, deadlineNanos, caller, () -> false);
   }
 
   /**
@@ -191,13 +195,13 @@ public final class Dispatcher implements AutoCloseable {
    */
   public CompletableFuture<RangeResponse> executeRead(
       RangeRequest request, long deadlineNanos, BooleanSupplier isCallerMemoryLow) {
-    return startRequest(request, deadlineNanos, /* callerLease= */ null, isCallerMemoryLow);
+    return startRequest(request, deadlineNanos, /* caller= */ null, isCallerMemoryLow);
   }
 
   private CompletableFuture<RangeResponse> startRequest(
       RangeRequest request,
       long deadlineNanos,
-      @Nullable CallerLease callerLease,
+      @Nullable RemoteCaller caller,
       BooleanSupplier isCallerMemoryLow) {
     if (FilterDepth.exceedsLimit(request)) {
       return CompletableFuture.failedFuture(
@@ -205,7 +209,7 @@ public final class Dispatcher implements AutoCloseable {
               Code.INVALID_ARGUMENT,
               "invalid filter: it is nested deeper than the limit of " + FilterDepth.MAX_DEPTH));
     }
-    RangeCall call = new RangeCall(deadlineTracker, request, deadlineNanos, callerLease);
+    RangeCall call = new RangeCall(deadlineTracker, request, deadlineNanos, caller);
     call.isCallerMemoryLow = isCallerMemoryLow;
     CompletableFuture<RangeResponse> result = call.getResult();
     startCall(call, List.of(call.operation));

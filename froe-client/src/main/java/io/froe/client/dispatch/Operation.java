@@ -17,9 +17,12 @@ import org.jspecify.annotations.Nullable;
  * unknown outcome it keeps its token; before one, each attempt gets a fresh token with the current
  * epoch, which a recovering range accepts before its replay ends.
  *
- * <p>One queue, RPC or thread owns an operation at a time. Only {@link #abort} may race with it.
+ * <p>One queue, RPC or thread owns an operation at a time. Only {@link #abort} and {@link
+ * #withdraw} may race with it.
  */
 abstract class Operation {
+  static final String CANCELLED_MESSAGE = "the call was cancelled";
+
   /** The approximate heap size of a gRPC call. */
   private static final int CALL_BYTES = 2000;
 
@@ -156,7 +159,9 @@ abstract class Operation {
     if (!hasUnknownAttempt) {
       releaseToken();
     }
-    STATE.compareAndSet(this, SENT, IDLE);
+    if (STATE.compareAndSet(this, SENT, IDLE) && getCall().isCancelled) {
+      withdraw();
+    }
   }
 
   /** Records whether the unknown attempts can still be applied. Precedes the next attempt. */
@@ -228,6 +233,13 @@ abstract class Operation {
     }
   }
 
+  /** Fails the operation from any thread, unless it is sent: the answer to that attempt ends it. */
+  final void withdraw() {
+    if (STATE.compareAndSet(this, IDLE, COMPLETED)) {
+      reportFailure(Code.CANCELLED_VALUE, CANCELLED_MESSAGE, hasUnknownAttempt);
+    }
+  }
+
   final void releaseToken() {
     if (tokenBlock != null) {
       tokenBlock.releaseToken();
@@ -237,18 +249,21 @@ abstract class Operation {
 
   private void completeWithFailure(int code, String message) {
     int previousState = STATE.getAndSet(this, COMPLETED);
-    if (previousState == COMPLETED) {
-      return;
+    if (previousState != COMPLETED) {
+      reportFailure(code, message, hasUnknownAttempt || (previousState == SENT && isWrite()));
     }
-    boolean isUnknown = hasUnknownAttempt || (previousState == SENT && isWrite());
+  }
+
+  private void reportFailure(int code, String message, boolean isUnknown) {
     Status status =
         Status.newBuilder()
             .setCode(isUnknown ? Code.UNKNOWN_VALUE : code)
             .setMessage(isUnknown ? "the write may have been applied; " + message : message)
             .build();
     DeadlineTracker tracker = getCall().deadlineTracker;
-    if (isUnknown && tracker.isClosed()) {
-      // Unlike a deadline, a close does not make the attempts expire.
+    if (isUnknown
+        && (tracker.isClosed() || (getCall().isCancelled && getCall().awaitsAttempts()))) {
+      // Unlike a deadline, a close or a cancellation does not make the attempts expire.
       boolean isLatest = !hasUnknownAttempt || attemptExpiryNanos - unknownAttemptsExpiryNanos > 0;
       tracker.runAt(
           isLatest ? attemptExpiryNanos : unknownAttemptsExpiryNanos,

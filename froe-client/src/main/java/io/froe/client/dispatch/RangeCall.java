@@ -2,13 +2,15 @@ package io.froe.client.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.rpc.Code;
 import com.google.rpc.Status;
 import io.froe.client.routing.TableRoutes;
 import io.froe.client.status.FroeException;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.RangeRoute;
-import io.froe.transport.CallerLease;
+import io.froe.runtime.CancellableFutures;
+import io.froe.transport.RemoteCaller;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +19,7 @@ final class RangeCall extends Call {
   final Request operation;
 
   /** Null after a success: a list of retried operations must not retain their pages. */
-  private volatile @Nullable CompletableFuture<RangeResponse> result = createFuture();
+  private volatile @Nullable CompletableFuture<RangeResponse> result;
 
   private volatile @Nullable CompletableFuture<RangeResponse> activeRpc;
 
@@ -25,9 +27,10 @@ final class RangeCall extends Call {
       DeadlineTracker deadlineTracker,
       RangeRequest request,
       long deadlineNanos,
-      @Nullable CallerLease callerLease) {
-    super(deadlineTracker, request.getTableName(), deadlineNanos, callerLease);
+      @Nullable RemoteCaller caller) {
+    super(deadlineTracker, request.getTableName(), deadlineNanos, caller);
     operation = new Request(request);
+    result = createFuture();
     memoryBytes = operation.getMemoryBytes();
     tableId = request.getTableId();
   }
@@ -44,6 +47,16 @@ final class RangeCall extends Call {
     if (rpc != null && isCancelled) {
       rpc.cancel(false);
     }
+  }
+
+  @Override
+  void withdrawOperations() {
+    operation.withdraw();
+  }
+
+  @Override
+  boolean awaitsAttempts() {
+    return super.awaitsAttempts() && operation.isWrite();
   }
 
   /** The only operation of the call. */
@@ -89,7 +102,7 @@ final class RangeCall extends Call {
     /** Records the RPC of the current attempt, which is cancelled with the call. */
     CompletableFuture<RangeResponse> setActiveRpc(CompletableFuture<RangeResponse> rpc) {
       activeRpc = rpc;
-      if (isCancelled) {
+      if (isCancelled && !awaitsAttempts()) {
         rpc.cancel(false);
       }
       return rpc;
@@ -128,7 +141,11 @@ final class RangeCall extends Call {
     @Override
     void deliverFailure(Status status) {
       deadlineTracker.removeCall(RangeCall.this);
-      getResult().completeExceptionally(new FroeException(status));
+      if (isCancelled && awaitsAttempts() && status.getCode() != Code.UNKNOWN_VALUE) {
+        CancellableFutures.completeAsCancelled(getResult());
+      } else {
+        getResult().completeExceptionally(new FroeException(status));
+      }
     }
 
     void succeed(RangeResponse response) {

@@ -2,11 +2,13 @@ package io.froe.client.dispatch;
 
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.common.collect.Lists;
+import com.google.rpc.Code;
 import com.google.rpc.Status;
 import io.froe.client.routing.TableRoutes;
 import io.froe.client.status.EntryListener;
 import io.froe.protocol.RangeRoute;
-import io.froe.transport.CallerLease;
+import io.froe.runtime.CancellableFutures;
+import io.froe.transport.RemoteCaller;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,15 +29,17 @@ final class WriteCall extends Call {
   /** Has null for a completed entry, which no budget counts while another entry is held. */
   private final AtomicReferenceArray<@Nullable Entry> pendingEntries;
 
+  private volatile boolean mayHaveAppliedEntry;
+
   WriteCall(
       DeadlineTracker deadlineTracker,
       String tableName,
       List<MutateRowsRequest.Entry> messages,
       long deadlineNanos,
-      @Nullable CallerLease callerLease,
+      @Nullable RemoteCaller caller,
       boolean isCoalesced,
       EntryListener listener) {
-    super(deadlineTracker, tableName, deadlineNanos, callerLease);
+    super(deadlineTracker, tableName, deadlineNanos, caller);
     this.isCoalesced = isCoalesced;
     this.listener = listener;
     remainingCount = new AtomicInteger(messages.size());
@@ -66,12 +70,22 @@ final class WriteCall extends Call {
   }
 
   @Override
+  void withdrawOperations() {
+    Lists.reverse(listPendingEntries()).forEach(Entry::withdraw);
+    flushResults();
+  }
+
+  @Override
   void flushResults() {
     if (remainingCount.get() > 0) {
       listener.onGroupCompleted();
     } else if (remainingCount.compareAndSet(0, -1)) {
       deadlineTracker.removeCall(this);
-      completion.complete(null);
+      if (isCancelled && !mayHaveAppliedEntry) {
+        CancellableFutures.completeAsCancelled(completion);
+      } else {
+        completion.complete(null);
+      }
     }
   }
 
@@ -184,6 +198,10 @@ final class WriteCall extends Call {
     }
 
     private void deliverStatus(Status status) {
+      if (!mayHaveAppliedEntry
+          && (status.getCode() == Code.OK_VALUE || status.getCode() == Code.UNKNOWN_VALUE)) {
+        mayHaveAppliedEntry = true;
+      }
       pendingEntries.lazySet(index, null);
       listener.onEntryCompleted(index, status);
       remainingCount.decrementAndGet();

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.rpc.Status;
 import io.froe.simulation.Simulation;
+import io.froe.transport.CallerLease;
+import io.froe.transport.RemoteCaller;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -52,21 +55,55 @@ final class WriteCallTest {
     assertThat(timeoutsMillis).isCompletedWithValue(List.of(0, 0, 0));
   }
 
+  /** A busy pool delivers the cancellation, while the connection's thread renews the lease. */
+  @Test
+  void startsNoValidAttemptForARemoteCallerWhoseCancellationIsQueued() {
+    WriteCall call =
+        createCall(1, new RemoteCaller(new CallerLease(new SilentConnection()), () -> true));
+    WriteCall.Entry entry = call.listPendingEntries().get(0);
+    entry.extensionNanos = TIMEOUT_NANOS;
+    AttemptValidities validities = new AttemptValidities(/* ownerIncarnation= */ 1, TIMEOUT_NANOS);
+
+    assertThat(validities.startBatch(List.of(entry), 0).getTimeoutsMillisList()).containsExactly(0);
+  }
+
   private void recordStatusAndCancel(int index, Status status) {
     endedIndexes.add(index);
     createdCall.join().completion.cancel(false);
   }
 
   private WriteCall createCall(int entryCount) {
+    return createCall(entryCount, null);
+  }
+
+  private WriteCall createCall(int entryCount, @Nullable RemoteCaller caller) {
     createdCall.complete(
         new WriteCall(
             new DeadlineTracker(simulation.createProcess("client")),
             "t",
             Collections.nCopies(entryCount, MutateRowsRequest.Entry.getDefaultInstance()),
             /* deadlineNanos= */ TIMEOUT_NANOS,
-            /* callerLease= */ null,
+            caller,
             /* isCoalesced= */ true,
             this::recordStatusAndCancel));
     return createdCall.join();
+  }
+
+  private static final class SilentConnection implements CallerLease.Connection {
+    @Override
+    public long getMonotonicNanos() {
+      return 0;
+    }
+
+    @Override
+    public boolean isOpen() {
+      return true;
+    }
+
+    @Override
+    public void scheduleTask(Duration delay, Runnable task) {}
+
+    @Override
+    public void sendPing(Runnable ackListener) {}
   }
 }

@@ -93,9 +93,7 @@ public class GrpcClientTransport implements ClientTransport, AutoCloseable {
     HostAndPort address = HostAndPort.fromString(key.endpoint);
     NettyChannelBuilder builder =
         NettyChannelBuilder.forAddress(
-                address.getHost(),
-                address.getPort(),
-                WriteQueueDrainer.wrapCredentials(credentials.createChannelCredentials()))
+                address.getHost(), address.getPort(), credentials.createChannelCredentials())
             .intercept(credentials.createClientInterceptors())
             .directExecutor()
             .disableRetry()

@@ -37,16 +37,16 @@ import io.froe.server.read.PageReader;
 import io.froe.server.scheduling.ApiSettings;
 import io.froe.server.scheduling.Rejections;
 import io.froe.server.scheduling.RequestScheduler;
-import io.froe.server.write.AttemptCondition;
 import io.froe.server.write.BackPressure;
 import io.froe.server.write.DropLimiter;
+import io.froe.server.write.RequestValidity;
 import io.froe.server.write.WriteRowsHandler;
 import io.froe.server.write.WriteTokens;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.ApiLimits;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.Range;
-import io.froe.storage.range.state.CommitCondition;
+import io.froe.storage.range.admission.WriteAttempt;
 import io.froe.storage.range.state.RangeUnavailableException;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.TableSchema;
@@ -127,7 +127,7 @@ public final class LocalOwner implements OwnerConnection {
             scheduler,
             request.getEntriesCount(),
             environment.getWallMicros(),
-            createCondition(request.getValidity(), () -> false));
+            readValidity(request.getValidity(), () -> false));
     if (!host.isOverloaded()) {
       return writer.writeEntries(request);
     }
@@ -160,34 +160,38 @@ public final class LocalOwner implements OwnerConnection {
       pageCounter.increment();
       return readPage(request, isCancelled, /* readsLargeRows= */ true);
     }
-    AttemptCondition condition = createCondition(request.getValidity(), isCancelled);
-    condition.setFirstAttempt(request.getToken().getIsFirstAttempt());
-    if (!condition.allowsStart()) {
+    RequestValidity validity = readValidity(request.getValidity(), isCancelled);
+    if (!validity.hasExpiry()) {
+      return reject(Rejections.MISSING_EXPIRY);
+    }
+    if (!validity.allowsStart()) {
       return reject(Rejections.EXPIRED);
     }
-    return executeWrite(request, isCancelled, condition)
+    WriteAttempt attempt =
+        validity.createAttempt(/* entryIndex= */ 0, request.getToken().getIsFirstAttempt());
+    return executeWrite(request, isCancelled, attempt)
         .thenApply(
             response ->
                 response.hasRejection()
-                    ? Rejections.createResponse(condition.addDeferralTimes(response.getRejection()))
+                    ? Rejections.createResponse(validity.addDeferralTimes(response.getRejection()))
                     : response);
   }
 
   private CompletableFuture<RangeResponse> executeWrite(
-      RangeRequest request, BooleanSupplier isCancelled, AttemptCondition condition) {
+      RangeRequest request, BooleanSupplier isCancelled, WriteAttempt attempt) {
     if (request.hasDropRows()) {
-      return dropRows(request, isCancelled, condition);
+      return dropRows(request, isCancelled, attempt);
     }
     conditionalWriteCounter.increment();
     if (!host.isOverloaded()) {
-      return writeConditionally(request, isCancelled, condition);
+      return writeConditionally(request, isCancelled, attempt);
     }
     return backPressure
         .awaitCapacity(HeapSizes.estimateBytes(request))
         .thenCompose(
             hasCapacity ->
                 hasCapacity
-                    ? writeConditionally(request, isCancelled, condition)
+                    ? writeConditionally(request, isCancelled, attempt)
                     : reject(backPressure.createRejection()));
   }
 
@@ -290,7 +294,7 @@ public final class LocalOwner implements OwnerConnection {
   }
 
   private CompletableFuture<RangeResponse> dropRows(
-      RangeRequest request, BooleanSupplier isCancelled, AttemptCondition condition) {
+      RangeRequest request, BooleanSupplier isCancelled, WriteAttempt attempt) {
     KeyInterval interval = request.getDropRows();
     Range range = findRange(request, interval.getStartKey());
     if (range == null) {
@@ -309,14 +313,14 @@ public final class LocalOwner implements OwnerConnection {
             return reject(rejection);
           }
           return range
-              .dropRows(interval.getStartKey(), KeyIntervals.getEndKey(interval), condition)
+              .dropRows(interval.getStartKey(), KeyIntervals.getEndKey(interval), attempt)
               .thenApply(unused -> response)
               .exceptionally(Rejections::createLateResponse);
         });
   }
 
   private CompletableFuture<RangeResponse> writeConditionally(
-      RangeRequest request, BooleanSupplier isCancelled, AttemptCondition condition) {
+      RangeRequest request, BooleanSupplier isCancelled, WriteAttempt attempt) {
     ByteString rowKey =
         request.hasCheckAndMutate()
             ? request.getCheckAndMutate().getRowKey()
@@ -342,8 +346,8 @@ public final class LocalOwner implements OwnerConnection {
           CompletableFuture<RangeResponse> response =
               request.hasCheckAndMutate()
                   ? checkAndMutate(
-                      range, request.getCheckAndMutate(), sampleSeed, token, budget, condition)
-                  : readModifyWrite(range, request.getReadModifyWrite(), token, budget, condition);
+                      range, request.getCheckAndMutate(), sampleSeed, token, budget, attempt)
+                  : readModifyWrite(range, request.getReadModifyWrite(), token, budget, attempt);
           return response.exceptionally(Rejections::createLateResponse);
         });
   }
@@ -354,7 +358,7 @@ public final class LocalOwner implements OwnerConnection {
       Supplier<Long> sampleSeed,
       @Nullable WriteToken token,
       ReadBudget budget,
-      AttemptCondition condition)
+      WriteAttempt attempt)
       throws InvalidRequestException, RangeUnavailableException, IOException {
     TableSchema schema = range.getSchema();
     CompiledFilter filter;
@@ -384,7 +388,7 @@ public final class LocalOwner implements OwnerConnection {
             token,
             budget,
             // The filter names the families of its own version of the schema.
-            condition.copyCondition(() -> range.getSchema().getVersion() != schema.getVersion()))
+            attempt.withRevocation(() -> range.getSchema().getVersion() != schema.getVersion()))
         .thenApply(
             isMatched ->
                 RangeResponse.newBuilder()
@@ -398,10 +402,10 @@ public final class LocalOwner implements OwnerConnection {
       ReadModifyWriteRowRequest request,
       @Nullable WriteToken token,
       ReadBudget budget,
-      CommitCondition condition)
+      WriteAttempt attempt)
       throws InvalidRequestException, RangeUnavailableException, IOException {
     return range
-        .readModifyWrite(request.getRowKey(), request.getRulesList(), token, budget, condition)
+        .readModifyWrite(request.getRowKey(), request.getRulesList(), token, budget, attempt)
         .thenApply(response -> RangeResponse.newBuilder().setReadModifyWrite(response).build());
   }
 
@@ -448,8 +452,8 @@ public final class LocalOwner implements OwnerConnection {
         .thenCompose(isSynced -> isSynced ? continuation.get() : reject(Rejections.WRONG_OWNER));
   }
 
-  private AttemptCondition createCondition(AttemptValidity validity, BooleanSupplier isCancelled) {
-    return new AttemptCondition(environment, routingTable, validity, isCancelled);
+  private RequestValidity readValidity(AttemptValidity validity, BooleanSupplier isCancelled) {
+    return new RequestValidity(environment, routingTable, validity, isCancelled);
   }
 
   private @Nullable Range findRange(RangeRequest request, ByteString key) {

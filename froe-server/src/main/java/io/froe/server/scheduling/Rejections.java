@@ -8,8 +8,8 @@ import io.froe.protocol.Rejection;
 import io.froe.runtime.Failures;
 import io.froe.storage.edit.ExpiredTokenException;
 import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.range.admission.WriteOutcome;
 import io.froe.storage.range.state.RangeUnavailableException;
-import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.row.MemoryShortageException;
 import io.froe.storage.row.ReadAbandonedException;
 import io.froe.storage.row.RowTooLargeException;
@@ -37,7 +37,12 @@ public final class Rejections {
           Rejection.Reason.EXPIRED,
           "the request reached its range too late, or from a server that has left the cluster");
 
-  /** {@link AttemptCondition#addDeferralTimes} completes it. */
+  public static final Rejection MISSING_EXPIRY =
+      createPermanent(
+          Code.FAILED_PRECONDITION_VALUE,
+          "the write has no expiry, so a delayed attempt could erase a later write; upgrade the froe-client library, whose releases 0.1.0 and 6caa28a3 can no longer write");
+
+  /** {@code RequestValidity.addDeferralTimes} completes it. */
   private static final Rejection DEFERRED =
       createUnavailable("the row has concurrent writes, whose clients must acknowledge a ping")
           .toBuilder()

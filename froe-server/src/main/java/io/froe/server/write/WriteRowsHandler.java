@@ -19,8 +19,8 @@ import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.edit.MutationTranslator;
 import io.froe.storage.range.MultiRangeWriter;
 import io.froe.storage.range.Range;
-import io.froe.storage.range.state.AmbiguousRetryException;
-import io.froe.storage.range.state.WriteOutcome;
+import io.froe.storage.range.admission.WriteAttempt;
+import io.froe.storage.range.admission.WriteOutcome;
 import io.froe.storage.range.write.RetriedWrite;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.WriteToken;
@@ -42,7 +42,7 @@ public final class WriteRowsHandler {
   private final RequestScheduler scheduler;
   private final int entryCount;
   private final long nowMicros;
-  private final AttemptCondition condition;
+  private final RequestValidity validity;
   private final Map<Rejection, RejectedEntries.Builder> entriesByRejection = new LinkedHashMap<>();
   private final BitSet isRejectedByIndex = new BitSet(0);
 
@@ -58,8 +58,8 @@ public final class WriteRowsHandler {
       RequestScheduler scheduler,
       int entryCount,
       long nowMicros,
-      AttemptCondition condition) {
-    this.condition = condition;
+      RequestValidity validity) {
+    this.validity = validity;
     this.host = host;
     this.scheduler = scheduler;
     this.entryCount = entryCount;
@@ -68,6 +68,9 @@ public final class WriteRowsHandler {
 
   /** Does not retain {@code request}, which no budget counts during the wait for the log. */
   public CompletableFuture<WriteRowsResponse> writeEntries(WriteRowsRequest request) {
+    if (!validity.hasExpiry()) {
+      return CompletableFuture.completedFuture(rejectRemainingEntries(Rejections.MISSING_EXPIRY));
+    }
     TableSchema table =
         host.findTable(
             request.getTableName(), request.getTableId(), request.getValidity().getOwner());
@@ -93,10 +96,11 @@ public final class WriteRowsHandler {
         run = runs.next();
         runStartIndex = index;
       }
-      condition.selectEntry(index);
-      condition.setFirstAttempt(
-          run.getIsFirstAttempt()
-              && request.getEntries(index).getIdempotency().getToken().isEmpty());
+      WriteAttempt attempt =
+          validity.createAttempt(
+              index,
+              run.getIsFirstAttempt()
+                  && request.getEntries(index).getIdempotency().getToken().isEmpty());
       WriteToken token = WriteTokens.findToken(run, index - runStartIndex);
       if (followerCount < request.getFollowerIndexesCount()
           && request.getFollowerIndexes(followerCount) == index) {
@@ -104,7 +108,7 @@ public final class WriteRowsHandler {
       } else {
         followerRejection = null;
       }
-      Rejection rejection = addEntry(batch, table, request, index, cells, token);
+      Rejection rejection = addEntry(batch, table, request, index, cells, token, attempt);
       if (rejection != null) {
         if (rejection.getReason() != Rejection.Reason.PERMANENT) {
           followerRejection = rejection;
@@ -173,7 +177,8 @@ public final class WriteRowsHandler {
       WriteRowsRequest request,
       int index,
       CompactCellReader cells,
-      @Nullable WriteToken clientToken) {
+      @Nullable WriteToken clientToken,
+      WriteAttempt attempt) {
     MutateRowsRequest.Entry entry = request.getEntries(index);
     long digest = index < request.getDigestsCount() ? request.getDigests(index) : 0;
     try {
@@ -198,23 +203,23 @@ public final class WriteRowsHandler {
           && !RetriedWrite.isRepeatable(entry.getMutationsList())) {
         digest = 0; // The range then assumes that an earlier attempt was applied.
       }
-      try {
-        WriteOutcome outcome =
-            batch.add(
-                range,
-                entry.getRowKey(),
-                entry.getMutationsList(),
-                isCompact ? cells : null,
-                token,
-                digest,
-                condition);
-        return outcome == WriteOutcome.ACCEPTED
-            ? null
-            : Rejections.convertOutcome(outcome, range.getState());
-      } catch (AmbiguousRetryException e) {
-        retriesByIndex.put(index, resolveRetry(range, entry, requireNonNull(token), digest));
+      WriteOutcome outcome =
+          batch.add(
+              range,
+              entry.getRowKey(),
+              entry.getMutationsList(),
+              isCompact ? cells : null,
+              token,
+              digest,
+              attempt);
+      if (outcome == WriteOutcome.AMBIGUOUS_RETRY) {
+        retriesByIndex.put(
+            index, resolveRetry(range, entry, requireNonNull(token), digest, attempt));
         return null;
       }
+      return outcome == WriteOutcome.ACCEPTED
+          ? null
+          : Rejections.convertOutcome(outcome, range.getState());
     } catch (IOException e) {
       return Rejections.convertException(
           MutationTranslator.convertParseFailure(e), /* isWrite= */ true);
@@ -228,13 +233,16 @@ public final class WriteRowsHandler {
   }
 
   private CompletableFuture<RangeResponse> resolveRetry(
-      Range range, MutateRowsRequest.Entry entry, WriteToken retryMark, long digest) {
+      Range range,
+      MutateRowsRequest.Entry entry,
+      WriteToken retryMark,
+      long digest,
+      WriteAttempt attempt) {
     RangeRequest.Builder description = RangeRequest.newBuilder();
     description
         .getCheckAndMutateBuilder()
         .setRowKey(entry.getRowKey())
         .addAllFalseMutations(entry.getMutationsList());
-    AttemptCondition entryCondition = condition.copyCondition(() -> false);
     AtomicBoolean isCommitted = new AtomicBoolean();
     CompletableFuture<RangeResponse> response =
         scheduler.runRequest(
@@ -250,7 +258,7 @@ public final class WriteRowsHandler {
                       retryMark,
                       digest,
                       budget,
-                      entryCondition);
+                      attempt);
               isCommitted.set(true);
               return result
                   .thenApply(unused -> RangeResponse.getDefaultInstance())
@@ -300,8 +308,7 @@ public final class WriteRowsHandler {
           && !host.getRangeContext().getLog().hasReadLease()) {
         entries.getRejectionBuilder().clearRefusingSchemaVersion(); // It may be outdated.
       }
-      response.addRejected(
-          entries.setRejection(condition.addDeferralTimes(entries.getRejection())));
+      response.addRejected(entries.setRejection(validity.addDeferralTimes(entries.getRejection())));
     }
     return response.build();
   }

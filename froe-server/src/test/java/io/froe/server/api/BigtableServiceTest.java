@@ -544,6 +544,7 @@ final class BigtableServiceTest {
   @ValueSource(booleans = {false, true})
   void refusesADirectBatchWhoseCellsOrTokensDoNotMatchItsEntries(boolean hasSurplusCells) {
     WriteRowsRequest.Builder request = WriteRowsRequest.newBuilder().setTableName(TABLE);
+    request.getValidityBuilder().setOwner(1);
     CompactCellWriter cells = new CompactCellWriter(2);
     createBatch(List.of("a", "b"))
         .getEntriesList()

@@ -13,6 +13,7 @@ import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
+import io.froe.protocol.AttemptValidity;
 import io.froe.protocol.DirectServiceGrpc;
 import io.froe.protocol.RangeRequest;
 import io.froe.runtime.memory.MemoryPool;
@@ -156,6 +157,13 @@ final class OpenRequestMemoryTest {
               DirectServiceGrpc.getWriteConditionallyMethod(),
               RangeRequest.newBuilder()
                   .setTableName(TABLE)
+                  .setValidity(
+                      AttemptValidity.newBuilder()
+                          .setOwner(1)
+                          .setStartNanos(
+                              cluster.servers.get(0).context.getEnvironment().getMonotonicNanos())
+                          .addTimeoutsMillis(Integer.MAX_VALUE)
+                          .setArrivalTimeoutMillis(Integer.MAX_VALUE))
                   .setCheckAndMutate(request.setRowKey(toBytes(rowKey)))
                   .build());
       call.halfClose();

@@ -19,7 +19,7 @@ import io.froe.simulation.FileOperation;
 import io.froe.storage.cell.EntryType;
 import io.froe.storage.range.MultiRangeWriter;
 import io.froe.storage.range.Range;
-import io.froe.storage.range.state.WriteOutcome;
+import io.froe.storage.range.admission.WriteOutcome;
 import io.froe.storage.token.WriteToken;
 import java.io.IOException;
 import java.time.Duration;

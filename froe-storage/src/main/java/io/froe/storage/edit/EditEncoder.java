@@ -2,6 +2,8 @@ package io.froe.storage.edit;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.ImmutableLongArray;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.froe.protocol.cells.CompactCellReader;
 import io.froe.storage.cell.Bytes;
@@ -35,6 +37,9 @@ public final class EditEncoder {
   private long storedBytes;
   private long earliestDeleteMicros;
   private boolean hasUnconfirmedDeleteTime;
+  private boolean hasDelete;
+  private long[] putTimestamps = new long[1];
+  private int putTimestampCount;
 
   void setMaxStoredBytes(long maxStoredBytes) {
     this.maxStoredBytes = maxStoredBytes;
@@ -58,6 +63,8 @@ public final class EditEncoder {
     storedBytes = 0;
     earliestDeleteMicros = Long.MAX_VALUE;
     hasUnconfirmedDeleteTime = false;
+    hasDelete = false;
+    putTimestampCount = 0;
     reserve(MAX_PREFIX_OVERHEAD + result.size() + rowKeyLength);
     if (token != null) {
       flags |= EditFormat.HAS_TOKEN;
@@ -108,6 +115,11 @@ public final class EditEncoder {
       EntryType type, int familyId, ByteString qualifier, long timestampMicros, ByteString value)
       throws InvalidRequestException {
     putMutation(type.getCode(), familyId, qualifier, timestampMicros, value);
+    if (type == EntryType.PUT) {
+      addPutTimestamp(timestampMicros);
+    } else if (type != EntryType.AGGREGATE_INPUT) {
+      hasDelete = true;
+    }
   }
 
   /** Adds a cell whose timestamp {@link #finishEdit} supplies. */
@@ -132,6 +144,7 @@ public final class EditEncoder {
     putBytes(cell.getBuffer(), cell.getQualifierOffset(), cell.getQualifierLength());
     putTimestamp(timestampMicros);
     putBytes(cell.getBuffer(), cell.getValueOffset(), cell.getValueLength());
+    addPutTimestamp(timestampMicros);
   }
 
   /** Makes the record carry a server-assigned timestamp. */
@@ -166,6 +179,18 @@ public final class EditEncoder {
     return needsServerTimestamp() || earliestDeleteMicros != Long.MAX_VALUE;
   }
 
+  /** Returns whether each mutation is a put or an aggregate input with a timestamp of its own. */
+  public boolean hasOnlyTimestampedCells() {
+    return !hasDelete && !needsServerTimestamp();
+  }
+
+  /** Returns the timestamps of the puts, without consecutive duplicates. */
+  public ImmutableLongArray copyPutTimestamps() {
+    return putTimestampCount == 1
+        ? ImmutableLongArray.of(putTimestamps[0])
+        : ImmutableLongArray.copyOf(Arrays.copyOf(putTimestamps, putTimestampCount));
+  }
+
   public boolean hasToken() {
     return (flags & EditFormat.HAS_TOKEN) != 0;
   }
@@ -198,6 +223,10 @@ public final class EditEncoder {
   /** Returns the offset of the row key in {@link #getBuffer}. */
   public int getRowOffset() {
     return rowOffset;
+  }
+
+  public int getRowLength() {
+    return rowKeyLength;
   }
 
   /** Returns the offset of the record in {@link #getBuffer}. */
@@ -237,6 +266,13 @@ public final class EditEncoder {
     buffer[end] = (byte) typeByte;
     end = Bytes.putVarint(buffer, end + 1, familyId);
     mutationCount++;
+  }
+
+  private void addPutTimestamp(long timestampMicros) {
+    if (putTimestampCount == 0 || putTimestamps[putTimestampCount - 1] != timestampMicros) {
+      putTimestamps = Longs.ensureCapacity(putTimestamps, putTimestampCount + 1, putTimestampCount);
+      putTimestamps[putTimestampCount++] = timestampMicros;
+    }
   }
 
   private void putTimestamp(long timestampMicros) {

@@ -4,12 +4,12 @@ import com.google.bigtable.v2.Mutation;
 import com.google.protobuf.ByteString;
 import io.froe.protocol.cells.CompactCellReader;
 import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.range.admission.WriteAttempt;
+import io.froe.storage.range.admission.WriteOutcome;
 import io.froe.storage.range.context.RangeContext;
-import io.froe.storage.range.state.CommitCondition;
 import io.froe.storage.range.state.EditWorkspace;
 import io.froe.storage.range.state.RangeCore;
 import io.froe.storage.range.state.RangeTokens;
-import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.range.write.RangeWriter;
 import io.froe.storage.token.WriteToken;
 import java.util.Arrays;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Writes to any ranges of one server that share one wait for the log. Each write is atomic by
  * itself, and cannot be withdrawn once it is accepted.
  *
- * <p>Never blocks, and allocates nothing per write. Not thread-safe, and used for one commit.
+ * <p>Never blocks. Not thread-safe, and used for one commit.
  */
 public final class MultiRangeWriter {
   private static final int INITIAL_CAPACITY = 4;
@@ -55,7 +55,7 @@ public final class MultiRangeWriter {
         /* compactCells= */ null,
         token,
         /* digest= */ 0,
-        CommitCondition.NONE);
+        WriteAttempt.createLocal(context.getEnvironment().getMonotonicNanos()));
   }
 
   /**
@@ -70,13 +70,13 @@ public final class MultiRangeWriter {
       @Nullable CompactCellReader compactCells,
       @Nullable WriteToken token,
       long digest,
-      CommitCondition condition)
+      WriteAttempt attempt)
       throws InvalidRequestException {
     if (token != null) {
       RangeTokens.validateToken(context, token, nowMicros);
     }
     WriteOutcome outcome =
-        range.writer.writeRow(workspace, rowKey, mutations, compactCells, token, digest, condition);
+        range.writer.writeRow(workspace, rowKey, mutations, compactCells, token, digest, attempt);
     if (outcome == WriteOutcome.ACCEPTED) {
       lastLogPosition = Math.max(lastLogPosition, workspace.getLogPosition());
       if (rangeCount == 0 || ranges[rangeCount - 1] != range.core) {

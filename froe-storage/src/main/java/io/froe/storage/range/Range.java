@@ -20,6 +20,7 @@ import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.edit.MutationTranslator;
+import io.froe.storage.range.admission.WriteAttempt;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.context.RangeSettings;
 import io.froe.storage.range.context.WorkTracker;
@@ -29,8 +30,6 @@ import io.froe.storage.range.file.KeyBounds;
 import io.froe.storage.range.maintenance.RangeCompactor;
 import io.froe.storage.range.maintenance.RangeFlusher;
 import io.froe.storage.range.maintenance.SplitKeyFinder;
-import io.froe.storage.range.state.AmbiguousRetryException;
-import io.froe.storage.range.state.CommitCondition;
 import io.froe.storage.range.state.FlushProgress;
 import io.froe.storage.range.state.RangeCore;
 import io.froe.storage.range.state.RangeStateMachine;
@@ -256,7 +255,7 @@ public final class Range {
       List<Mutation> falseMutations,
       @Nullable WriteToken token,
       ReadBudget budget,
-      CommitCondition condition)
+      WriteAttempt attempt)
       throws InvalidRequestException, RangeUnavailableException, IOException {
     // Before the mutations are encoded, because a time-range delete records the time.
     core.checkTime();
@@ -270,7 +269,7 @@ public final class Range {
       throw e.markInvalidInSchema(translator.getSchema().getVersion());
     }
     return conditionalWriter.executeOperation(
-        rowKey, operation, translator.getSchema(), token, condition, budget);
+        rowKey, operation, translator.getSchema(), token, attempt, budget);
   }
 
   /** Applies {@code rules} in order. Failures mean the same as for {@link #checkAndMutate}. */
@@ -279,7 +278,7 @@ public final class Range {
       List<ReadModifyWriteRule> rules,
       @Nullable WriteToken token,
       ReadBudget budget,
-      CommitCondition condition)
+      WriteAttempt attempt)
       throws InvalidRequestException, RangeUnavailableException, IOException {
     MutationTranslator translator = core.getTranslator();
     ReadModifyWrite operation;
@@ -289,11 +288,11 @@ public final class Range {
       throw e.markInvalidInSchema(translator.getSchema().getVersion());
     }
     return conditionalWriter.executeOperation(
-        rowKey, operation, translator.getSchema(), token, condition, budget);
+        rowKey, operation, translator.getSchema(), token, attempt, budget);
   }
 
   /**
-   * Completes a write that got an {@link AmbiguousRetryException}, unless that could undo a later
+   * Completes a write that got {@link WriteOutcome#AMBIGUOUS_RETRY}, unless that could undo a later
    * one. Failures mean the same as for {@link #checkAndMutate}.
    *
    * @return whether the row had to be changed
@@ -304,14 +303,14 @@ public final class Range {
       WriteToken retryMark,
       long digest,
       ReadBudget budget,
-      CommitCondition condition)
+      WriteAttempt attempt)
       throws InvalidRequestException, RangeUnavailableException, IOException {
     MutationTranslator translator = core.getTranslator();
     RetriedWrite operation =
         new RetriedWrite(
             core.getContext(), stateMachine, translator, rowKey, mutations, retryMark, digest);
     return conditionalWriter.executeOperation(
-        rowKey, operation, translator.getSchema(), retryMark, condition, budget);
+        rowKey, operation, translator.getSchema(), retryMark, attempt, budget);
   }
 
   /**
@@ -319,9 +318,9 @@ public final class Range {
    * is unbounded. The future completes when the edit is durable and visible.
    */
   public CompletableFuture<Void> dropRows(
-      ByteString startKey, ByteString endKey, CommitCondition condition)
-      throws RangeUnavailableException {
-    return writer.dropRows(new KeyBounds(startKey, endKey), condition);
+      ByteString startKey, ByteString endKey, WriteAttempt attempt)
+      throws InvalidRequestException, RangeUnavailableException {
+    return writer.dropRows(new KeyBounds(startKey, endKey), attempt);
   }
 
   /**

@@ -19,8 +19,7 @@ import io.froe.simulation.FileOperation;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.edit.InvalidRequestException;
-import io.froe.storage.range.state.CommitCondition;
-import io.froe.storage.range.state.WriteOutcome;
+import io.froe.storage.range.admission.WriteOutcome;
 import io.froe.storage.range.write.RowPredicate;
 import io.froe.storage.row.Cell;
 import io.froe.storage.row.ReadBudget;
@@ -91,7 +90,11 @@ class ConditionalWriteTest extends RangeTestBase {
     List<ReadModifyWriteRule> rules = List.of(createAppend("y"), createAppend("z"));
     simulation.await(
         range.readModifyWrite(
-            toBytes("a"), rules, null, new ReadBudget(ReadMode.CACHED_ONLY), CommitCondition.NONE));
+            toBytes("a"),
+            rules,
+            null,
+            new ReadBudget(ReadMode.CACHED_ONLY),
+            RangeFixture.createAttempt(range)));
 
     assertThat(readCells(range, "a"))
         .containsExactly(new Cell("data", ByteString.EMPTY, futureMicros, toBytes("xyz")));
@@ -118,7 +121,7 @@ class ConditionalWriteTest extends RangeTestBase {
                     List.of(createAppend("x")),
                     null,
                     new ReadBudget(ReadMode.CACHED_ONLY),
-                    CommitCondition.NONE))
+                    RangeFixture.createAttempt(range)))
         .isInstanceOf(WouldBlockException.class);
     Breakpoint fileRead = fixture.hdfs.addBreakpoint(FileOperation.READ, "/data/");
     CompletableFuture<Long> first = startBlockingIncrement(range);
@@ -155,7 +158,8 @@ class ConditionalWriteTest extends RangeTestBase {
     Breakpoint fileRead = fixture.hdfs.addBreakpoint(FileOperation.READ, "/data/");
     CompletableFuture<Long> increment = startBlockingIncrement(range);
     runUntilReached(fileRead);
-    simulation.await(range.dropRows(ByteString.EMPTY, ByteString.EMPTY, CommitCondition.NONE));
+    simulation.await(
+        range.dropRows(ByteString.EMPTY, ByteString.EMPTY, RangeFixture.createAttempt(range)));
     fileRead.resume();
 
     assertThat(simulation.await(increment)).isEqualTo(1);
@@ -207,7 +211,7 @@ class ConditionalWriteTest extends RangeTestBase {
         List.of(),
         null,
         new ReadBudget(ReadMode.CACHED_ONLY),
-        CommitCondition.NONE);
+        RangeFixture.createAttempt(range));
   }
 
   private Range createRangeWithUncachedCounter() throws Exception {
@@ -241,6 +245,6 @@ class ConditionalWriteTest extends RangeTestBase {
         List.of(),
         null,
         new ReadBudget(ReadMode.BLOCKING),
-        CommitCondition.NONE);
+        RangeFixture.createAttempt(range));
   }
 }

@@ -10,7 +10,6 @@ import com.google.bigtable.admin.v2.GcRule;
 import com.google.protobuf.ByteString;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.ApiLimits;
-import io.froe.storage.range.state.CommitCondition;
 import io.froe.storage.range.state.KeySampler;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
@@ -73,7 +72,8 @@ class LongKeyTest extends RangeTestBase {
 
     for (Range range : ranges) {
       simulation.await(range.setSchema(fixture.getSchema()));
-      simulation.await(range.dropRows(toBytes("b"), toBytes("d"), CommitCondition.NONE));
+      simulation.await(
+          range.dropRows(toBytes("b"), toBytes("d"), RangeFixture.createAttempt(range)));
       Range recovered = fixture.crashAndRecover(range);
       recovered.flush();
       recovered.compact(true);
@@ -87,7 +87,8 @@ class LongKeyTest extends RangeTestBase {
   void keepsTheLongestRowBeforeAnOverlongStartOfADrop() throws Exception {
     Range range = createRangeWithRows();
 
-    simulation.await(range.dropRows(toBytes(OVERLONG_KEY), ByteString.EMPTY, CommitCondition.NONE));
+    simulation.await(
+        range.dropRows(toBytes(OVERLONG_KEY), ByteString.EMPTY, RangeFixture.createAttempt(range)));
 
     assertThat(scanValues(fixture.crashAndRecover(range)))
         .containsExactly("a=1", LONGEST_ROW_KEY + "=2");

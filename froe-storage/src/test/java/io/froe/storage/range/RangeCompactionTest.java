@@ -25,7 +25,6 @@ import io.froe.storage.range.RangeFixture.Server;
 import io.froe.storage.range.context.RangeSettings;
 import io.froe.storage.range.maintenance.CompactionPolicy;
 import io.froe.storage.range.maintenance.FileSummary;
-import io.froe.storage.range.state.CommitCondition;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.RowCursor;
@@ -189,7 +188,7 @@ class RangeCompactionTest extends RangeTestBase {
     simulation.await(
         switch (change) {
           case "dropped rows" ->
-              range.dropRows(ByteString.EMPTY, ByteString.EMPTY, CommitCondition.NONE);
+              range.dropRows(ByteString.EMPTY, ByteString.EMPTY, RangeFixture.createAttempt(range));
           case "stricter rule" -> range.setSchema(fixture.changeGcRule(rule.build()));
           default ->
               range.setSchema(new TableSchema(table.removeFamilies(0).setSchemaVersion(2).build()));
@@ -232,7 +231,8 @@ class RangeCompactionTest extends RangeTestBase {
     parent.close();
     List<Long> childIds = fixture.catalog.splitRange(1, toBytes("m"));
     Range left = fixture.startServer().openRange(childIds.get(0));
-    simulation.await(left.dropRows(ByteString.EMPTY, ByteString.EMPTY, CommitCondition.NONE));
+    simulation.await(
+        left.dropRows(ByteString.EMPTY, ByteString.EMPTY, RangeFixture.createAttempt(left)));
     left.compact(true);
     left.close();
     Range merged =

@@ -30,12 +30,12 @@ import io.froe.storage.cell.EntryEncoder;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.memtable.Memtable;
+import io.froe.storage.range.admission.WriteAttempt;
+import io.froe.storage.range.admission.WriteOutcome;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.maintenance.TaskMutex;
-import io.froe.storage.range.state.CommitCondition;
 import io.froe.storage.range.state.RangeStatistics;
 import io.froe.storage.range.state.RecoveredRun;
-import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.row.Cell;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
@@ -262,7 +262,11 @@ final class RangeFixture implements AutoCloseable {
     ReadModifyWriteRule rule =
         ReadModifyWriteRule.newBuilder().setFamilyName("data").setIncrementAmount(1).build();
     return range.readModifyWrite(
-        toBytes(key), List.of(rule), token, new ReadBudget(mode), CommitCondition.NONE);
+        toBytes(key), List.of(rule), token, new ReadBudget(mode), createAttempt(range));
+  }
+
+  static WriteAttempt createAttempt(Range range) {
+    return WriteAttempt.createLocal(range.core.getContext().getEnvironment().getMonotonicNanos());
   }
 
   static long getCounterValue(ReadModifyWriteRowResponse response) {

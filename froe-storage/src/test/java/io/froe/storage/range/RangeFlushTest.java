@@ -13,7 +13,7 @@ import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
 import io.froe.storage.range.RangeFixture.Server;
-import io.froe.storage.range.state.WriteOutcome;
+import io.froe.storage.range.admission.WriteOutcome;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.bigtable.admin.v2.GcRule;
 import io.froe.protocol.RangeState;
 import io.froe.storage.range.context.RangeSettings;
-import io.froe.storage.range.state.CommitCondition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,7 +76,8 @@ class RangeModelTest {
     TreeMap<Long, String> versions = versionsByKey.computeIfAbsent(key, unused -> new TreeMap<>());
     int choice = random.nextInt(30);
     if (choice == 0 && range.getState() == RangeState.SERVING) {
-      fixture.simulation.await(range.dropRows(toBytes(key), toBytes("row3"), CommitCondition.NONE));
+      fixture.simulation.await(
+          range.dropRows(toBytes(key), toBytes("row3"), RangeFixture.createAttempt(range)));
       versionsByKey.subMap(key, "row3").clear();
     } else if (choice < 2) {
       fixture.mutateRow(range, key, deleteRow());

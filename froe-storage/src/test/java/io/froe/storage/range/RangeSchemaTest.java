@@ -13,9 +13,8 @@ import com.google.common.collect.Lists;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.TableDescriptor;
 import io.froe.storage.cell.ReadMode;
-import io.froe.storage.range.state.CommitCondition;
+import io.froe.storage.range.admission.WriteOutcome;
 import io.froe.storage.range.state.RangeUnavailableException;
-import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.range.write.RowPredicate;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
@@ -48,7 +47,7 @@ class RangeSchemaTest extends RangeTestBase {
                     List.of(),
                     null,
                     new ReadBudget(ReadMode.BLOCKING),
-                    CommitCondition.NONE))
+                    RangeFixture.createAttempt(range)))
         .isInstanceOf(RangeUnavailableException.class);
     fixture.putRow(range, "b", "1");
     assertThat(scanValues(range)).containsExactly("a=1", "b=1");

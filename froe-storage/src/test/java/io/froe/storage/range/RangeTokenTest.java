@@ -20,11 +20,10 @@ import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.range.admission.WriteAttempt;
+import io.froe.storage.range.admission.WriteOutcome;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.context.RangeSettings;
-import io.froe.storage.range.state.AmbiguousRetryException;
-import io.froe.storage.range.state.CommitCondition;
-import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.TableSchema;
@@ -34,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -170,7 +170,7 @@ class RangeTokenTest extends RangeTestBase {
     for (int index = 0; index < 600; index++) {
       retryWrite(range, "a", null, setCell(1000, "value-" + index));
     }
-    simulation.await(range.dropRows(toBytes("c"), toBytes("d"), CommitCondition.NONE));
+    simulation.await(range.dropRows(toBytes("c"), toBytes("d"), RangeFixture.createAttempt(range)));
     assertThat(fixture.getOwner(range).context.getTokenMemory().getUsedBytes())
         .isLessThan(600 * Long.BYTES);
 
@@ -186,7 +186,7 @@ class RangeTokenTest extends RangeTestBase {
   @Test
   void acceptsAMarkedRetryAfterADropOfOtherRows() throws Exception {
     Range range = fixture.createRange();
-    simulation.await(range.dropRows(toBytes("b"), toBytes("d"), CommitCondition.NONE));
+    simulation.await(range.dropRows(toBytes("b"), toBytes("d"), RangeFixture.createAttempt(range)));
 
     assertThatCode(() -> retryWrite(range, "a", createRetryMark("a"), setCell(1000, "1")))
         .doesNotThrowAnyException();
@@ -309,7 +309,7 @@ class RangeTokenTest extends RangeTestBase {
     fixture.setSetting(MemorySettings.TOKEN_FRACTION, "0.000001");
     Range range = fixture.createRange();
     WriteToken token = fixture.createToken(1, 1);
-    CommitCondition firstAttempt = startFirstAttempt(range);
+    WriteAttempt firstAttempt = startFirstAttempt(range);
     fixture.writeRow(range, "a", token, setCell(1000, "resend"));
     simulation.runFor(Duration.ofSeconds(35));
 
@@ -317,23 +317,20 @@ class RangeTokenTest extends RangeTestBase {
         .hasMessageContaining("status=EXPIRED");
   }
 
-  private CommitCondition startFirstAttempt(Range range) {
+  private WriteAttempt startFirstAttempt(Range range) {
     simulation.runFor(Duration.ofMillis(1));
-    long sendNanos = fixture.getOwner(range).process.getMonotonicNanos();
-    return new CommitCondition() {
-      @Override
-      public boolean allowsCommit() {
-        return true;
-      }
-
-      @Override
-      public boolean wasUnsentAt(long nanos) {
-        return sendNanos - nanos > 0;
-      }
-    };
+    WriteAttempt attempt = RangeFixture.createAttempt(range);
+    return new WriteAttempt(
+        attempt.arrivalNanos(),
+        attempt.expiryNanos(),
+        attempt.awaitedNanos(),
+        attempt.deferralNanos(),
+        attempt.confirmationDurationNanos(),
+        /* firstSendNanos= */ OptionalLong.of(attempt.arrivalNanos()),
+        attempt.isRevoked());
   }
 
-  private WriteOutcome sendFirstAttempt(Range range, WriteToken token, CommitCondition attempt)
+  private WriteOutcome sendFirstAttempt(Range range, WriteToken token, WriteAttempt attempt)
       throws Exception {
     return new MultiRangeWriter(fixture.getOwner(range).context)
         .add(range, toBytes("a"), List.of(setCell(1000, "first")), null, token, 0, attempt);
@@ -513,17 +510,18 @@ class RangeTokenTest extends RangeTestBase {
         token == null || token.isRetryMark() ? Objects.hash(key, mutation.toByteString()) : 0;
     List<Mutation> mutations = List.of(mutation);
     MultiRangeWriter batch = new MultiRangeWriter(fixture.getOwner(range).context);
-    try {
-      WriteOutcome outcome =
-          batch.add(range, toBytes(key), mutations, null, token, digest, CommitCondition.NONE);
+    WriteOutcome outcome =
+        batch.add(
+            range, toBytes(key), mutations, null, token, digest, RangeFixture.createAttempt(range));
+    if (outcome != WriteOutcome.AMBIGUOUS_RETRY) {
       simulation.await(batch.commit());
       return outcome;
-    } catch (AmbiguousRetryException e) {
+    } else {
       ReadBudget budget = new ReadBudget(ReadMode.BLOCKING);
       try {
         simulation.await(
             range.resolveRetry(
-                toBytes(key), mutations, token, digest, budget, CommitCondition.NONE));
+                toBytes(key), mutations, token, digest, budget, RangeFixture.createAttempt(range)));
       } catch (IOException failure) {
         Throwables.throwIfInstanceOf(
             Throwables.getRootCause(failure), InvalidRequestException.class);
@@ -549,6 +547,6 @@ class RangeTokenTest extends RangeTestBase {
             List.of(),
             token,
             new ReadBudget(ReadMode.BLOCKING),
-            CommitCondition.NONE));
+            RangeFixture.createAttempt(range)));
   }
 }

@@ -18,9 +18,8 @@ import io.froe.simulation.FileOperation;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.RangeFixture.Server;
-import io.froe.storage.range.state.CommitCondition;
+import io.froe.storage.range.admission.WriteOutcome;
 import io.froe.storage.range.state.RangeUnavailableException;
-import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.row.Cell;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
@@ -149,7 +148,7 @@ class RangeWriteTest extends RangeTestBase {
       fixture.putRow(range, key, "old");
     }
     range.flush();
-    simulation.await(range.dropRows(toBytes("b"), toBytes("d"), CommitCondition.NONE));
+    simulation.await(range.dropRows(toBytes("b"), toBytes("d"), RangeFixture.createAttempt(range)));
     fixture.putRow(range, "c", "new");
     List<String> expected = List.of("a=old", "c=new", "d=old");
 

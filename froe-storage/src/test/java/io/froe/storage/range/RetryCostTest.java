@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.bigtable.v2.Mutation;
 import io.froe.storage.cell.ReadMode;
-import io.froe.storage.range.state.CommitCondition;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.WriteToken;
@@ -59,7 +58,8 @@ class RetryCostTest extends RangeTestBase {
 
     assertThat(
             simulation.await(
-                range.resolveRetry(toBytes("a"), mutations, mark, 1, budget, CommitCondition.NONE)))
+                range.resolveRetry(
+                    toBytes("a"), mutations, mark, 1, budget, RangeFixture.createAttempt(range))))
         .isFalse();
     assertThat(budget.getStepCount()).isLessThan((long) MAX_STEPS_PER_MUTATION * mutations.size());
   }

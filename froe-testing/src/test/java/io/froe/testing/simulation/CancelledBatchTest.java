@@ -9,15 +9,18 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class CancelledBatchTest {
   /** An entry without a status can still be sent, and replace a write of that stage. */
-  @Test
-  void endsEveryEntryBeforeADependentStageRuns() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsEveryEntryBeforeADependentStageRuns(boolean isSent) throws IOException {
     try (SimulatedCluster cluster = SimulatedCluster.createBuilder(1).startCluster()) {
-      MutateRowsRequest.Builder request =
-          MutateRowsRequest.newBuilder().setTableName(cluster.createTable().getName());
+      // The client holds the entries of a table that it does not know yet.
+      String tableName = cluster.createTable().getName() + (isSent ? "" : "-unknown");
+      MutateRowsRequest.Builder request = MutateRowsRequest.newBuilder().setTableName(tableName);
       for (String key : List.of("a", "b", "c")) {
         request
             .addEntriesBuilder()
@@ -32,9 +35,10 @@ final class CancelledBatchTest {
               .mutateRows(request.build(), (index, status) -> endedIndexes.add(index));
       CompletableFuture<Integer> endedCount = batch.handle((value, failure) -> endedIndexes.size());
 
-      assertThat(batch.cancel(false)).isTrue();
+      assertThat(batch.cancel(false)).isEqualTo(!isSent);
+      cluster.runUntil(batch::isDone);
 
-      assertThat(batch).isCancelled();
+      assertThat(batch.isCancelled()).isEqualTo(!isSent);
       assertThat(endedCount).isCompletedWithValue(3);
     }
   }

@@ -15,6 +15,7 @@ import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest.Modification;
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.CheckAndMutateRowRequest;
+import com.google.bigtable.v2.CheckAndMutateRowResponse;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.Mutation;
@@ -27,7 +28,12 @@ import io.froe.client.FroeClient;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.DirectServiceGrpc;
 import io.froe.protocol.FenceServerRequest;
+import io.froe.protocol.GetClockRequest;
+import io.froe.protocol.GetClockResponse;
+import io.froe.protocol.RangeRequest;
+import io.froe.protocol.Rejection;
 import io.froe.protocol.WriteRowsRequest;
+import io.froe.protocol.WriteRowsResponse;
 import io.froe.simulation.LinkQuality;
 import io.froe.simulation.NetworkFault;
 import io.froe.simulation.SimulatedNetwork;
@@ -222,6 +228,7 @@ final class LateRequestTest {
   @CsvSource({"100, 5", "100, 1", "40, 2"})
   void resumesWritesOfABusyRowAfterCancellations(int timeoutMillis, int intervalMillis) {
     SimulatedProcess process = simulation.createProcess("canceller");
+    long setupDeferralCount = simulation.getProbeCount("range.write-deferred");
     assertWritesResumeAfterSlowLink(
         Duration.ofMillis(timeoutMillis + 10),
         Duration.ofMillis(intervalMillis),
@@ -233,6 +240,7 @@ final class LateRequestTest {
                   .thenRun(() -> write.cancel(false));
           return write;
         });
+    assertThat(simulation.getProbeCount("range.write-deferred")).isEqualTo(setupDeferralCount);
   }
 
   @ParameterizedTest
@@ -247,6 +255,7 @@ final class LateRequestTest {
                 BigtableGrpc.getMutateRowMethod(),
                 createPut(),
                 Duration.ofMillis(timeoutMillis)));
+    assertThat(simulation.getProbeCount("range.write-deferred")).isPositive();
   }
 
   private void assertWritesResumeAfterSlowLink(
@@ -255,7 +264,6 @@ final class LateRequestTest {
     network.setLinkQuality(CLIENT_HOST, LinkQuality.createDelayed(linkDelay));
     runWrites(Duration.ofMillis(300), interval, writer);
     network.healAllLinks();
-    assertThat(simulation.getProbeCount("range.write-deferred")).isPositive();
     runWrites(Duration.ofSeconds(1), interval, writer);
 
     List<CompletableFuture<?>> writes = runWrites(Duration.ofMillis(500), interval, writer);
@@ -278,16 +286,12 @@ final class LateRequestTest {
     return writes;
   }
 
-  /** A deferred write awaits the unanswered ping and a new one, 3 s in all. */
   @Test
   void completesWritesOfABusyRowOverALinkWithSlowConfirmations() throws IOException {
     assertBusyRowWritable(Duration.ofMillis(1500));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/second-ping-fails-distant-writes.md",
-      withExceptions = AssertionError.class)
   void completesWritesOfABusyRowWhoseConfirmationsOutlastAHold() throws IOException {
     assertBusyRowWritable(Duration.ofMillis(1800));
   }
@@ -442,14 +446,11 @@ final class LateRequestTest {
 
   /** That client sends no validity, and cancels its RPC only at the attempt's own timeout. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/released-client-writes-late.md",
-      withExceptions = AssertionError.class)
   void ignoresWriteOfReleasedFroeClientAfterItsTimeout() throws IOException {
     WriteRowsRequest.Builder attempt = WriteRowsRequest.newBuilder().setTableName(NAME);
     attempt.addEntriesBuilder().setRowKey(ROW_KEY).addMutations(DELETION);
     network.blockLink(CLIENT_HOST, "server-0");
-    var unused =
+    CompletableFuture<WriteRowsResponse> response =
         table.startCall(
             "server-0",
             DirectServiceGrpc.getWriteRowsMethod(),
@@ -458,6 +459,57 @@ final class LateRequestTest {
     simulation.runFor(TIMEOUT);
 
     assertLaterWriteSurvives(network::healAllLinks);
+    assertAsksForUpgrade(simulation.await(response).getRejected(0).getRejection());
+  }
+
+  @Test
+  void refusesConditionalWriteOfReleasedFroeClient() throws IOException {
+    RangeRequest attempt =
+        RangeRequest.newBuilder()
+            .setTableName(NAME)
+            .setCheckAndMutate(CONDITIONAL_DELETION)
+            .build();
+
+    assertAsksForUpgrade(
+        simulation
+            .await(
+                table.startCall(
+                    "server-0", DirectServiceGrpc.getWriteConditionallyMethod(), attempt, TIMEOUT))
+            .getRejection());
+    assertThat(table.readPresence("server-2", "a")).contains(true);
+  }
+
+  private static void assertAsksForUpgrade(Rejection rejection) {
+    assertThat(rejection.getReason()).isEqualTo(Rejection.Reason.PERMANENT);
+    assertThat(rejection.getMessage()).contains("upgrade the froe-client library");
+  }
+
+  /** That client completes a cancelled future at once, and so states that its caller waited. */
+  @Test
+  void defersOvertakenWriteOfThePreviousReleasesFroeClient() throws IOException {
+    GetClockResponse clock =
+        simulation.await(
+            table.startCall(
+                "server-0",
+                DirectServiceGrpc.getGetClockMethod(),
+                GetClockRequest.getDefaultInstance(),
+                TIMEOUT));
+    WriteRowsRequest.Builder attempt = WriteRowsRequest.newBuilder().setTableName(NAME);
+    attempt.addEntriesBuilder().setRowKey(ROW_KEY).addMutations(DELETION);
+    attempt
+        .getValidityBuilder()
+        .setOwner(cluster.getAdmin().findIncarnation("server-0"))
+        .setStartNanos(clock.getClockNanos())
+        .addTimeoutsMillis(9000)
+        .addConfirmationAgesMicros(1)
+        .setReturnsDeferrals(true);
+    network.blockLink(CLIENT_HOST, "server-0");
+    CompletableFuture<WriteRowsResponse> response =
+        table.startCall(
+            "server-0", DirectServiceGrpc.getWriteRowsMethod(), attempt.build(), TIMEOUT);
+
+    assertLaterWriteSurvives(network::healAllLinks);
+    assertThat(simulation.await(response).getRejected(0).getRejection().hasDeferral()).isTrue();
   }
 
   @Test
@@ -466,7 +518,7 @@ final class LateRequestTest {
     network.blockLink(CLIENT_HOST, "server-0");
     CompletableFuture<?> write = cluster.getClient().mutateRow(ROW_DELETION);
     simulation.runFor(SHORT_DELAY);
-    checkState(write.cancel(false));
+    cancelAndAwaitEnd(write);
 
     assertLaterWriteSurvives(network::healAllLinks);
   }
@@ -489,9 +541,57 @@ final class LateRequestTest {
     network.blockLink(CLIENT_HOST, "server-0");
     CompletableFuture<?> write = cluster.getClient().checkAndMutateRow(CONDITIONAL_DELETION);
     simulation.runFor(SHORT_DELAY);
-    checkState(write.cancel(false));
+    cancelAndAwaitEnd(write);
 
     assertLaterWriteSurvives(network::healAllLinks);
+  }
+
+  @Test
+  void ignoresCancelledWriteOfFroeClientAfterALaterReadOfItsRow() throws IOException {
+    simulation.await(cluster.getClient().mutateRow(createPut()));
+    network.blockLink(CLIENT_HOST, "server-0");
+    CompletableFuture<?> write = cluster.getClient().mutateRow(ROW_DELETION);
+    simulation.runFor(SHORT_DELAY);
+    cancelAndAwaitEnd(write);
+    checkState(table.readPresence("server-2", "a").orElseThrow());
+
+    assertRowSurvives(network::healAllLinks);
+  }
+
+  @Test
+  void completesCancelledWriteOfFroeClientWithTheAnswerToItsAttempt() throws IOException {
+    simulation.await(cluster.getClient().mutateRow(createPut()));
+    network.blockLink(CLIENT_HOST, "server-0");
+    CompletableFuture<CheckAndMutateRowResponse> write =
+        cluster.getClient().checkAndMutateRow(CONDITIONAL_DELETION);
+    simulation.runFor(SHORT_DELAY);
+
+    assertThat(write.cancel(false)).isFalse();
+    network.healAllLinks();
+
+    assertThat(simulation.await(write).getPredicateMatched()).isTrue();
+    assertThat(table.readPresence("server-2", "a")).contains(false);
+  }
+
+  @Test
+  void endsCancelledWriteOfFroeClientOnlyAfterItsLostAttemptHasExpired() throws IOException {
+    simulation.await(cluster.getClient().mutateRow(createPut()));
+    network.injectFault("WriteConditionally", NetworkFault.DROP_RESPONSE);
+    CompletableFuture<?> write = cluster.getClient().checkAndMutateRow(CONDITIONAL_DELETION);
+    assertThat(write.cancel(false)).isFalse();
+    simulation.runFor(Duration.ofSeconds(8));
+
+    assertThat(simulation.getProbeCount("client.write-outcome-unknown")).isEqualTo(1);
+    cancelAndAwaitEnd(write);
+    assertThat(network.getCallCount("WriteConditionally")).isEqualTo(1);
+  }
+
+  private void cancelAndAwaitEnd(CompletableFuture<?> write) {
+    assertThat(write.cancel(false))
+        .as("the result of cancel with an outstanding attempt")
+        .isFalse();
+    assertThat(write).isNotDone();
+    assertThatThrownBy(() -> simulation.await(write)).hasMessageStartingWith("UNKNOWN");
   }
 
   @Test

@@ -135,6 +135,8 @@ final class StatusOutputTest {
       hosts.forEach(host -> cluster.getProcess(host).crash());
       for (String host : hosts) {
         cluster.startNode(host, /* configuredName= */ "server-0");
+        // Until its connection is reset, the crashed process counts as a connected server.
+        cluster.getSimulation().runFor(Duration.ofMillis(10));
         cluster.getAdmin().awaitServing();
       }
 

@@ -2,6 +2,7 @@ package io.froe.rpc.server.lease;
 
 import io.froe.transport.CallerLease;
 import io.froe.transport.ChangeOutcomes;
+import io.froe.transport.RemoteCaller;
 import io.grpc.Attributes;
 import io.grpc.Context;
 import io.grpc.Contexts;
@@ -57,6 +58,12 @@ public final class CallerConfirmer implements ServerInterceptor {
     return LEASE_KEY.get();
   }
 
+  /** Returns the caller of the current call, or null if the call changes nothing. */
+  public static @Nullable RemoteCaller findCaller() {
+    CallerLease lease = findLease();
+    return lease == null ? null : new RemoteCaller(lease, Context.current()::isCancelled);
+  }
+
   /**
    * Returns the number of the current administrative change. A call that its client began after the
    * end of this one has a higher number, also if a {@link CallRelay} carries either.
@@ -66,18 +73,14 @@ public final class CallerConfirmer implements ServerInterceptor {
   }
 
   /**
-   * Returns how long the current request may have travelled, by which its deadline here is later
-   * than its client's. That is at least the round trip of a ping; 0 if the call changes nothing.
+   * Returns the deadline of the current call, less the longest time that a change was in transit.
    */
-  public static long estimateTransitNanos() {
-    CallerLease lease = findLease();
-    return lease == null ? 0 : lease.getAgeNanos();
-  }
-
-  /** Returns the deadline of the current call, less its time in transit. */
   public static @Nullable Deadline findClientDeadline() {
     Deadline deadline = Context.current().getDeadline();
-    return deadline == null ? null : deadline.offset(-estimateTransitNanos(), TimeUnit.NANOSECONDS);
+    CallerLease lease = findLease();
+    return deadline == null || lease == null
+        ? deadline
+        : deadline.offset(-lease.getAgeNanos(), TimeUnit.NANOSECONDS);
   }
 
   @Override
@@ -98,7 +101,8 @@ public final class CallerConfirmer implements ServerInterceptor {
       maxAgeNanos =
           deadline == null
               ? UNLIMITED_AGE_NANOS
-              : Math.max(0, deadline.timeRemaining(TimeUnit.NANOSECONDS) / 2);
+              : Math.max(0, deadline.timeRemaining(TimeUnit.NANOSECONDS) / 2)
+                  + lease.getConfirmationDurationNanos();
     }
     ServerCall<Q, R> serviceCall =
         policy == Policy.NEW_PING && headers.containsKey(EXPECTS_HEADERS_KEY)
@@ -109,14 +113,10 @@ public final class CallerConfirmer implements ServerInterceptor {
   }
 
   private static Policy choosePolicy(MethodDescriptor<?, ?> method) {
-    return switch (method.getFullMethodName()) {
-      case "google.bigtable.v2.Bigtable/MutateRow",
-          "google.bigtable.v2.Bigtable/MutateRows",
-          "google.bigtable.v2.Bigtable/CheckAndMutateRow",
-          "google.bigtable.v2.Bigtable/ReadModifyWriteRow" ->
-          Policy.VALID_LEASE;
-      default -> ChangeOutcomes.isAdministrativeChange(method) ? Policy.NEW_PING : Policy.NONE;
-    };
+    if (ChangeOutcomes.isAdministrativeChange(method)) {
+      return Policy.NEW_PING;
+    }
+    return ChangeOutcomes.changesRows(method) ? Policy.VALID_LEASE : Policy.NONE;
   }
 
   private static <Q, R> ServerCall<Q, R> sendHeadersEarly(ServerCall<Q, R> call) {

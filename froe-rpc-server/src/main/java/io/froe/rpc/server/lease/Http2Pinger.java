@@ -7,20 +7,21 @@ import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Exception;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2FrameListenerDecorator;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Sends pings on an accepted connection, for which gRPC has no API. One is unanswered at a time.
- */
+/** Sends pings on an accepted connection, for which gRPC has no API. */
 final class Http2Pinger extends Http2FrameListenerDecorator implements CallerLease.Connection {
+
+  /** Differs from the payloads of gRPC's own pings. */
+  private static final long PAYLOAD = 0x66726f65;
 
   private final ChannelHandlerContext context;
   private final Http2ConnectionHandler handler;
 
   // Confined to the connection's thread.
-  private @Nullable Runnable ackListener;
-  private long shorterRoundTripNanos;
+  private final Queue<Runnable> ackListeners = new ArrayDeque<>(2);
 
   private Http2Pinger(ChannelHandlerContext context, Http2ConnectionHandler handler) {
     super(handler.decoder().frameListener());
@@ -46,41 +47,19 @@ final class Http2Pinger extends Http2FrameListenerDecorator implements CallerLea
     context.executor().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
   }
 
-  /**
-   * Sends two pings in succession. gRPC for Java acknowledges the first as soon as it reads it, but
-   * writes its queued cancellations only afterwards, before it reads again.
-   */
   @Override
-  public void sendPing(Runnable newAckListener) {
-    long firstSendNanos = getMonotonicNanos();
-    writePing(
-        () -> {
-          long secondSendNanos = getMonotonicNanos();
-          writePing(
-              () -> {
-                shorterRoundTripNanos =
-                    Math.min(
-                        secondSendNanos - firstSendNanos, getMonotonicNanos() - secondSendNanos);
-                newAckListener.run();
-              });
-        });
+  public boolean isOpen() {
+    return context.channel().isActive();
   }
 
   @Override
-  public long getPingOverheadNanos() {
-    return shorterRoundTripNanos;
-  }
-
-  private void writePing(Runnable newAckListener) {
+  public void sendPing(Runnable ackListener) {
     context
         .executor()
         .execute(
             () -> {
-              ackListener = newAckListener;
-              handler
-                  .encoder()
-                  .writePing(
-                      context, /* ack= */ false, CallerLease.PING_PAYLOAD, context.newPromise());
+              ackListeners.add(ackListener);
+              handler.encoder().writePing(context, /* ack= */ false, PAYLOAD, context.newPromise());
               context.flush();
             });
   }
@@ -88,10 +67,8 @@ final class Http2Pinger extends Http2FrameListenerDecorator implements CallerLea
   @Override
   public void onPingAckRead(ChannelHandlerContext frameContext, long payload)
       throws Http2Exception {
-    Runnable pendingListener = ackListener;
-    if (payload == CallerLease.PING_PAYLOAD && pendingListener != null) {
-      ackListener = null;
-      pendingListener.run();
+    if (payload == PAYLOAD && !ackListeners.isEmpty()) {
+      ackListeners.remove().run();
     } else {
       super.onPingAckRead(frameContext, payload);
     }

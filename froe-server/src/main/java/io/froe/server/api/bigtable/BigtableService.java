@@ -35,8 +35,8 @@ import io.froe.server.api.admission.RequestAdmission;
 import io.froe.server.api.admission.RequestReservation;
 import io.froe.server.api.stream.PacedStream;
 import io.froe.server.api.stream.StalledScans;
-import io.froe.transport.CallerLease;
 import io.froe.transport.Refusals;
+import io.froe.transport.RemoteCaller;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -90,7 +90,7 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
           dispatcher.writeRow(
               request,
               deadlines.computeDeadline(),
-              CallerConfirmer.findLease(),
+              CallerConfirmer.findCaller(),
               /* isCoalesced= */ true),
           unused -> MutateRowResponse.getDefaultInstance(),
           !request.getIdempotency().getToken().isEmpty(),
@@ -119,7 +119,7 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
       return;
     }
     long deadlineNanos = deadlines.computeDeadline();
-    CallerLease callerLease = CallerConfirmer.findLease();
+    RemoteCaller caller = CallerConfirmer.findCaller();
     CompletableFuture<Void> cancellation = new CompletableFuture<>();
     setCancelHandler(observer, () -> cancellation.complete(null));
     MutateRowsStream stream = new MutateRowsStream(environment, request, observer);
@@ -133,11 +133,7 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
           }
           CompletableFuture<Void> completion =
               dispatcher.writeEntries(
-                  request.getTableName(),
-                  request.getEntriesList(),
-                  deadlineNanos,
-                  callerLease,
-                  stream);
+                  request.getTableName(), request.getEntriesList(), deadlineNanos, caller, stream);
           completion.thenRun(stream::endStream);
           cancellation.thenRun(() -> completion.cancel(false));
         });
@@ -233,7 +229,7 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
       StreamObserver<R> observer) {
     sendResult(
         dispatcher.executeRequest(
-            request.build(), deadlines.computeDeadline(), CallerConfirmer.findLease()),
+            request.build(), deadlines.computeDeadline(), CallerConfirmer.findCaller()),
         converter,
         /* hasToken= */ false,
         observer);

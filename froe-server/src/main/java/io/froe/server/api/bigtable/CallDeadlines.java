@@ -2,6 +2,7 @@ package io.froe.server.api.bigtable;
 
 import io.froe.rpc.server.lease.CallerConfirmer;
 import io.froe.runtime.Environment;
+import io.froe.transport.CallerLease;
 import io.grpc.Context;
 import io.grpc.Deadline;
 import java.time.Duration;
@@ -34,7 +35,9 @@ public final class CallDeadlines {
     long timeoutNanos = deadline.timeRemaining(TimeUnit.NANOSECONDS);
     // The margin lets the status reach the client, whose own timeout would hide the outcome.
     long marginNanos = Math.min(timeoutNanos / 10, MAX_MARGIN_NANOS);
-    long usableNanos = timeoutNanos - Math.max(marginNanos, CallerConfirmer.estimateTransitNanos());
+    CallerLease lease = CallerConfirmer.findLease();
+    long transitNanos = lease == null ? 0 : lease.estimateTransitNanos(timeoutNanos);
+    long usableNanos = timeoutNanos - Math.max(marginNanos, transitNanos);
     long startNanos = environment.getMonotonicNanos();
     return () -> {
       long now = environment.getMonotonicNanos();

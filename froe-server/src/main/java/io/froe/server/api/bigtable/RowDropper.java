@@ -12,7 +12,7 @@ import io.froe.protocol.keys.RowKeys;
 import io.froe.rpc.server.lease.CallerConfirmer;
 import io.froe.runtime.Failures;
 import io.froe.storage.edit.ApiLimits;
-import io.froe.transport.CallerLease;
+import io.froe.transport.RemoteCaller;
 import io.grpc.Context;
 import io.grpc.Status;
 import java.util.concurrent.CompletableFuture;
@@ -69,7 +69,7 @@ public final class RowDropper {
     private final String tableName;
     private final LongSupplier deadlineSupplier;
     private final AtomicBoolean hasDroppedRows = new AtomicBoolean();
-    private final @Nullable CallerLease callerLease = CallerConfirmer.findLease();
+    private final @Nullable RemoteCaller caller = CallerConfirmer.findCaller();
     private final RequestGroup requests = new RequestGroup();
 
     Execution(String tableName, LongSupplier deadlineSupplier) {
@@ -110,7 +110,7 @@ public final class RowDropper {
                           .setDropRows(interval)
                           .build(),
                       deadlineSupplier.getAsLong(),
-                      callerLease))
+                      caller))
           .whenComplete(
               (response, failure) -> {
                 if (failure == null

@@ -11,6 +11,7 @@ import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryPlan;
 import io.froe.runtime.memory.MemoryPool;
 import io.froe.runtime.memory.MemoryUse;
+import io.froe.storage.range.admission.ArrivalTimes;
 import io.froe.storage.range.file.OpenFiles;
 import io.froe.storage.range.file.RangeCatalog;
 import io.froe.storage.sstable.BlockCache;
@@ -34,7 +35,7 @@ public final class RangeContext {
   private final long tokenWindowMicros;
   private final TokenMemory tokenMemory;
   private final TokenExpirer tokenExpirer;
-  private final RowWriteTimes rowWriteTimes;
+  private final ArrivalTimes arrivalTimes;
   private final long maxEarlyWriteBytes;
 
   private final MemoryPool memory;
@@ -72,8 +73,8 @@ public final class RangeContext {
     tokenMemory = new TokenMemory(memory.getBudget(MemoryUse.TOKENS));
     tokenExpirer =
         new TokenExpirer(environment, tokenMemory, settings.get(RangeSettings.TOKEN_WINDOW));
-    rowWriteTimes =
-        new RowWriteTimes(environment.getMonotonicNanos(), memory.getPlan().getHeapBytes());
+    arrivalTimes =
+        new ArrivalTimes(environment.getMonotonicNanos(), memory.getPlan().getHeapBytes());
     maxEarlyWriteBytes =
         settings.get(RangeSettings.EARLY_WRITES)
             ? Math.min(settings.get(LogSettings.FILE_SIZE), earlyWriteBudget.getMaxBytes())
@@ -174,8 +175,8 @@ public final class RangeContext {
     return tokenExpirer;
   }
 
-  public RowWriteTimes getRowWriteTimes() {
-    return rowWriteTimes;
+  public ArrivalTimes getArrivalTimes() {
+    return arrivalTimes;
   }
 
   public long getMaxEarlyWriteBytes() {

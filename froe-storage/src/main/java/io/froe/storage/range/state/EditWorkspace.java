@@ -3,7 +3,6 @@ package io.froe.storage.range.state;
 import io.froe.storage.cell.EntryEncoder;
 import io.froe.storage.edit.EditEncoder;
 import io.froe.storage.edit.EditReader;
-import io.froe.storage.row.TableSchema;
 
 /** The reusable buffers of one writing task, and the log state that its last write depends on. */
 public final class EditWorkspace {
@@ -19,17 +18,6 @@ public final class EditWorkspace {
 
   /** Whether the reply rests on earlier edits alone, so that it needs the read lease. */
   private boolean needsReadLease;
-
-  /** The version of the schema with which the next edit is encoded. */
-  long schemaVersion;
-
-  CommitCondition condition = CommitCondition.NONE;
-
-  /** Sets what must still hold when the next edit of a row is applied. */
-  public void setPreconditions(TableSchema schema, CommitCondition commitCondition) {
-    schemaVersion = schema.getVersion();
-    condition = commitCondition;
-  }
 
   void setLastEdit(long editCounter, long editLogPosition) {
     counter = editCounter;

@@ -7,6 +7,7 @@ import io.froe.runtime.RetentionClock;
 import io.froe.storage.cell.Sequence;
 import io.froe.storage.edit.EditEncoder;
 import io.froe.storage.edit.MutationTranslator;
+import io.froe.storage.range.admission.WriteOutcome;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.context.WorkTracker;
 import io.froe.storage.range.file.KeyBounds;

@@ -1,5 +1,6 @@
 package io.froe.storage.range.state;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import io.froe.protocol.DataFile;
@@ -8,16 +9,18 @@ import io.froe.storage.cell.EntryType;
 import io.froe.storage.edit.EditEncoder;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.range.admission.EditExpiries;
+import io.froe.storage.range.admission.WriteAttempt;
+import io.froe.storage.range.admission.WriteOutcome;
+import io.froe.storage.range.admission.WriteSet;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.context.TokenExpirer;
 import io.froe.storage.range.file.FileReference;
 import io.froe.storage.range.file.KeyBounds;
+import io.froe.storage.range.state.WriteAdmission.ServingStep;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.TokenTable;
-import io.froe.storage.token.WriteToken;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +63,7 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
   private final RowTransactions transactions = new RowTransactions();
 
   @GuardedBy("lock")
-  private final WriteOrder writeOrder;
+  private final WriteAdmission admission;
 
   @GuardedBy("lock")
   private long lastCounter;
@@ -72,14 +75,6 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
   @GuardedBy("lock")
   private long loggedSchemaVersion;
 
-  /** Writes are refused with {@link WriteOutcome#NOT_READY} until this is done. */
-  @GuardedBy("lock")
-  private CompletableFuture<Void> writeSuspension = CompletableFuture.completedFuture(null);
-
-  /** The running or last read of the tokens in the data files. */
-  @GuardedBy("lock")
-  private CompletableFuture<Void> tokenLoad = CompletableFuture.completedFuture(null);
-
   public RangeStateMachine(RangeCore core) {
     this.core = core;
     context = core.getContext();
@@ -87,75 +82,62 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
     tokens = new RangeTokens(core);
     earlyWrites = new EarlyWrites(context);
     timestamps = new ServerTimestamps(core);
-    writeOrder = new WriteOrder(core);
+    admission =
+        new WriteAdmission(
+            core,
+            tokens,
+            earlyWrites,
+            transactions,
+            expiries,
+            () -> SavedTokens.startLoad(core, this::addSavedTokens));
   }
 
-  /** Applies an edit that does not depend on the row's content, unless its token is known. */
+  /** Applies the workspace's edit, which does not depend on its row, unless its token is known. */
   public WriteOutcome applyBlindWrite(
-      EditWorkspace workspace, ByteString rowKey, @Nullable WriteToken token, boolean lacksTime)
+      EditWorkspace workspace, PendingWrite write, boolean lacksTime)
       throws InvalidRequestException {
     EditEncoder edit = workspace.getEdit();
-    long row = WriteOrder.hashRow(edit.getBuffer(), edit.getRowOffset(), rowKey.size());
     synchronized (lock) {
-      if (core.isStopped() || !core.isTableAvailable()) {
-        return WriteOutcome.NOT_OWNED;
+      AdmissionDecision decision =
+          admission.decideWrite(
+              write, new WriteAdmission.BlindEdit(edit, lacksTime), lastCounter + 1);
+      if (decision instanceof AdmissionDecision.Refused refusal) {
+        return refusal.outcome();
       }
-      if (!writeSuspension.isDone() || !prepareTokenHistory(token)) {
+      if (decision instanceof AdmissionDecision.RowLocked) {
+        context.getEnvironment().reachProbe("range.write-to-reserved-row");
         return WriteOutcome.NOT_READY;
       }
-      if (token != null && tokens.findResult(token, workspace.condition) != null) {
-        if (tokens.isRenewedBy(token)) {
+      if (decision instanceof AdmissionDecision.Duplicate) {
+        if (write.token() != null && tokens.isRenewedBy(write.token())) {
           // An edit without mutations restarts the window of a token that has no start time.
-          edit.beginEdit(rowKey, token, ByteString.EMPTY);
+          edit.beginEdit(write.rowKey(), write.token(), ByteString.EMPTY);
           appendEdit(workspace, edit, 0);
         }
         dependOnAppliedEdits(workspace);
         return WriteOutcome.ACCEPTED;
       }
-      if (token != null && token.isRetryMark() && tokens.mayHaveApplied(token, edit.getDigest())) {
-        throw new AmbiguousRetryException();
-      }
-      if (lacksTime && edit.dependsOnTime()) {
-        return WriteOutcome.TIME_UNCONFIRMED;
-      }
-      if (core.getState() == RangeState.RECOVERING
-          && (edit.needsServerTimestamp() || !earlyWrites.hasCapacity(edit.getLength()))) {
-        return WriteOutcome.NOT_READY;
-      }
-      if (transactions.findReservation(rowKey) != null) {
-        context.getEnvironment().reachProbe("range.write-to-reserved-row");
-        return WriteOutcome.NOT_READY;
-      }
-      if (workspace.schemaVersion != core.getSchema().getVersion()) {
-        return WriteOutcome.NOT_OWNED;
-      }
-      if (!prepareCommit(workspace.condition)) {
-        return WriteOutcome.EXPIRED;
-      }
-      if (!writeOrder.admitWrite(row, workspace.condition)) {
-        return WriteOutcome.DEFERRED;
-      }
-      writeOrder.addWrite(row, workspace.condition);
-      transactions.invalidateRow(rowKey);
+      transactions.invalidateRow(write.rowKey());
       appendEdit(workspace, edit, edit.needsServerTimestamp() ? timestamps.getNextTimestamp() : 0);
+      return WriteOutcome.ACCEPTED;
     }
-    return WriteOutcome.ACCEPTED;
   }
 
   /** Deletes the rows in {@code interval}; returns false if it is empty. */
-  public boolean dropRows(EditWorkspace workspace, KeyBounds interval, CommitCondition condition)
-      throws RangeUnavailableException {
+  public boolean dropRows(EditWorkspace workspace, KeyBounds interval, WriteAttempt attempt)
+      throws InvalidRequestException, RangeUnavailableException {
     synchronized (lock) {
-      core.checkServing();
-      core.checkTableAvailable();
+      PendingWrite write =
+          new PendingWrite(
+              ByteString.EMPTY,
+              WriteSet.ALL_ROWS,
+              /* token= */ null,
+              core.getSchema().getVersion(),
+              attempt);
+      admitStep(workspace, write, ServingStep.DROP_ROWS);
       if (interval.isEmpty()) {
         return false;
       }
-      if (!prepareCommit(condition)) {
-        throw new RangeUnavailableException(core, WriteOutcome.EXPIRED);
-      }
-      checkAdmitted(WriteOrder.ALL_ROWS, condition);
-      writeOrder.addWrite(WriteOrder.ALL_ROWS, condition);
       appendRangeEdit(workspace, EntryType.DROP_ROW_RANGE, interval, 0);
       return true;
     }
@@ -165,7 +147,7 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
   public boolean setSchema(EditWorkspace workspace, TableSchema schema) {
     synchronized (lock) {
       if (schema.getVersion() > core.getSchema().getVersion()) {
-        writeOrder.addWrite(WriteOrder.ALL_ROWS, CommitCondition.NONE); // It may drop a family.
+        admission.recordSchemaChange();
       }
       if (schema.getVersion() >= core.getSchema().getVersion()) {
         core.publishSchema(schema);
@@ -187,24 +169,16 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
    *     invalidating it
    */
   public TransactionStart beginTransaction(
-      EditWorkspace workspace, ByteString rowKey, @Nullable WriteToken token, boolean reservesRow)
+      EditWorkspace workspace, PendingWrite write, boolean reservesRow)
       throws InvalidRequestException, RangeUnavailableException {
     synchronized (lock) {
-      ByteString earlierResult = findEarlierResult(workspace, token);
-      if (earlierResult != null) {
-        return new TransactionStart.Duplicate(earlierResult);
+      if (admitStep(workspace, write, ServingStep.BEGIN_TRANSACTION)
+          instanceof TransactionStart start) {
+        return start;
       }
-      CompletableFuture<Void> reservation = transactions.findReservation(rowKey);
-      if (reservation != null) {
-        return new TransactionStart.RowReserved(reservation);
-      }
-      // Any write of the row before the commit invalidates the transaction.
-      checkAdmitted(
-          WriteOrder.hashRow(rowKey.toByteArray(), 0, rowKey.size()), workspace.condition);
       RowTransaction transaction =
           new RowTransaction(
-              rowKey,
-              token,
+              write,
               core.acquireView(),
               lastCounter,
               timestamps.getNextTimestamp(),
@@ -226,23 +200,17 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
       if (!transactions.removeTransaction(transaction)) {
         return null;
       }
-      ByteString earlierResult = findEarlierResult(workspace, transaction.token);
-      if (earlierResult != null) {
-        return earlierResult;
+      AdmissionDecision decision =
+          admitStep(workspace, transaction.write, ServingStep.COMMIT_TRANSACTION);
+      if (decision instanceof AdmissionDecision.Duplicate duplicate) {
+        return duplicate.result();
       }
-      core.checkSchemaVersion(workspace.schemaVersion);
-      if (!prepareCommit(workspace.condition)) {
-        throw new RangeUnavailableException(core, WriteOutcome.EXPIRED);
+      if (decision instanceof AdmissionDecision.RowLocked) {
+        return null;
       }
       if (edit.getMutationCount() > 0) {
-        if (transactions.findReservation(transaction.rowKey) != null) {
-          return null;
-        }
-        transactions.invalidateRow(transaction.rowKey);
+        transactions.invalidateRow(transaction.write.rowKey());
       }
-      writeOrder.addWrite(
-          WriteOrder.hashRow(edit.getBuffer(), edit.getRowOffset(), transaction.rowKey.size()),
-          workspace.condition);
       if (edit.getMutationCount() == 0 && !edit.hasToken()) {
         dependOnAppliedEdits(workspace);
         return result;
@@ -293,10 +261,7 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
   /** Returns the futures of the conditions, other than the replay, that now delay some writes. */
   public List<CompletableFuture<Void>> getWriteBarriers() {
     synchronized (lock) {
-      List<CompletableFuture<Void>> barriers = new ArrayList<>(transactions.getReservations());
-      barriers.add(writeSuspension);
-      barriers.add(tokenLoad);
-      return barriers;
+      return admission.getBarriers();
     }
   }
 
@@ -391,7 +356,7 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
   public void expireTokens() {
     synchronized (lock) {
       tokens.expireTokens();
-      writeOrder.sweepReservations();
+      admission.removeExpiredReservations();
     }
   }
 
@@ -413,20 +378,20 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
 
   public void suspendWritesUntil(CompletableFuture<Void> suspension) {
     synchronized (lock) {
-      writeSuspension = suspension;
+      admission.suspendWritesUntil(suspension);
     }
   }
 
   public boolean areWritesSuspended() {
     synchronized (lock) {
-      return !writeSuspension.isDone();
+      return admission.areWritesSuspended();
     }
   }
 
   /** Stops serving unless writes have resumed, and returns whether the range is stopped. */
   public boolean stopIfSuspended() {
     synchronized (lock) {
-      if (!writeSuspension.isDone() && !core.isStopped()) {
+      if (admission.areWritesSuspended() && !core.isStopped()) {
         core.publishState(RangeState.CLOSING);
       }
       return core.isStopped();
@@ -454,56 +419,19 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
     }
   }
 
-  /**
-   * Returns whether the table holds all that earlier epochs know about {@code token}. If it does
-   * not, the missing part is being read or replayed.
-   */
+  /** Returns any decision but a refusal, and prepares the reply to a duplicate. */
+  @CanIgnoreReturnValue
   @GuardedBy("lock")
-  private boolean prepareTokenHistory(@Nullable WriteToken token) {
-    if (token == null || token.epochStamp() >= core.getEpoch()) {
-      return true;
-    }
-    if (!tokens.mayBeOnlyInFiles(token)) {
-      return core.getState() != RangeState.RECOVERING;
-    }
-    if (tokenLoad.isDone()) {
-      tokenLoad = SavedTokens.startLoad(core, this::addSavedTokens);
-    }
-    return false;
-  }
-
-  @GuardedBy("lock")
-  private @Nullable ByteString findEarlierResult(
-      EditWorkspace workspace, @Nullable WriteToken token)
+  private AdmissionDecision admitStep(EditWorkspace workspace, PendingWrite write, ServingStep step)
       throws InvalidRequestException, RangeUnavailableException {
-    boolean hasHistory = core.isStopped() || prepareTokenHistory(token);
-    core.checkServing();
-    core.checkTableAvailable();
-    if (!hasHistory || !writeSuspension.isDone()) {
-      throw new RangeUnavailableException(core, WriteOutcome.NOT_READY);
+    AdmissionDecision decision = admission.decideWrite(write, step, lastCounter + 1);
+    if (decision instanceof AdmissionDecision.Refused refusal) {
+      throw new RangeUnavailableException(core, refusal.outcome());
     }
-    ByteString result = token == null ? null : tokens.findResult(token, workspace.condition);
-    if (result != null) {
+    if (decision instanceof AdmissionDecision.Duplicate) {
       dependOnAppliedEdits(workspace);
     }
-    return result;
-  }
-
-  /** Returns whether the edit may commit. Records its expiry first, for reads without the lock. */
-  @GuardedBy("lock")
-  private boolean prepareCommit(CommitCondition condition) {
-    OptionalLong expiryNanos = condition.findExpiryNanos();
-    if (expiryNanos.isPresent()) {
-      expiries.addEdit(lastCounter + 1, expiryNanos.getAsLong(), core.getVisibleCounter());
-    }
-    return condition.allowsCommit();
-  }
-
-  @GuardedBy("lock")
-  private void checkAdmitted(long row, CommitCondition condition) throws RangeUnavailableException {
-    if (!writeOrder.admitWrite(row, condition)) {
-      throw new RangeUnavailableException(core, WriteOutcome.DEFERRED);
-    }
+    return decision;
   }
 
   /** Prepares a reply that reveals the applied edits without adding one. */

@@ -6,6 +6,7 @@ import io.froe.protocol.TableDescriptor;
 import io.froe.storage.edit.EditReader;
 import io.froe.storage.edit.ExpiredTokenException;
 import io.froe.storage.edit.InvalidRequestException;
+import io.froe.storage.range.admission.WriteAttempt;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.context.TokenMemory;
 import io.froe.storage.token.TokenTable;
@@ -95,7 +96,7 @@ public final class RangeTokens {
    *
    * @throws InvalidRequestException if the table has forgotten the answer, or cannot grow
    */
-  @Nullable ByteString findResult(WriteToken token, CommitCondition attempt)
+  @Nullable ByteString findResult(WriteToken token, WriteAttempt attempt)
       throws InvalidRequestException {
     TokenTable.Status status = getStatus(token, attempt);
     if (status == TokenTable.Status.APPLIED) {
@@ -123,7 +124,7 @@ public final class RangeTokens {
   }
 
   /** Admits new tokens below a horizon that clocks have raised while they were ahead. */
-  private TokenTable.Status getStatus(WriteToken token, CommitCondition attempt) {
+  private TokenTable.Status getStatus(WriteToken token, WriteAttempt attempt) {
     TokenTable.Status status = table.getStatus(token);
     if (status != TokenTable.Status.EXPIRED) {
       return status;

@@ -1,6 +1,7 @@
 package io.froe.storage.range.state;
 
 import io.froe.protocol.RangeState;
+import io.froe.storage.range.admission.WriteOutcome;
 
 /** Refuses a request that can be tried again; nothing was applied. Has no stack trace. */
 public final class RangeUnavailableException extends Exception {

@@ -1,7 +1,5 @@
 package io.froe.storage.range.state;
 
-import com.google.protobuf.ByteString;
-import io.froe.storage.token.WriteToken;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +8,7 @@ import org.jspecify.annotations.Nullable;
  * or aborts the transaction, and then closes it. Compared by identity.
  */
 public final class RowTransaction implements TransactionStart, AutoCloseable {
-  final ByteString rowKey;
-  final @Nullable WriteToken token;
+  final PendingWrite write;
   private final RangeView view;
 
   /** The last edit in the snapshot, which need not be durable yet. */
@@ -23,14 +20,12 @@ public final class RowTransaction implements TransactionStart, AutoCloseable {
   private final @Nullable CompletableFuture<Void> reservation;
 
   RowTransaction(
-      ByteString rowKey,
-      @Nullable WriteToken token,
+      PendingWrite write,
       RangeView view,
       long counter,
       long serverTimestamp,
       @Nullable CompletableFuture<Void> reservation) {
-    this.rowKey = rowKey;
-    this.token = token;
+    this.write = write;
     this.view = view;
     this.counter = counter;
     this.serverTimestamp = serverTimestamp;

@@ -27,7 +27,7 @@ final class RowTransactions {
 
   void invalidateRow(ByteString rowKey) {
     if (!validTransactions.isEmpty()) {
-      validTransactions.removeIf(transaction -> transaction.rowKey.equals(rowKey));
+      validTransactions.removeIf(transaction -> transaction.write.rowKey().equals(rowKey));
     }
   }
 
@@ -38,7 +38,7 @@ final class RowTransactions {
   @Nullable CompletableFuture<Void> findReservation(ByteString rowKey) {
     for (int index = 0; index < validTransactions.size(); index++) {
       RowTransaction transaction = validTransactions.get(index);
-      if (transaction.getReservation() != null && transaction.rowKey.equals(rowKey)) {
+      if (transaction.getReservation() != null && transaction.write.rowKey().equals(rowKey)) {
         return transaction.getReservation();
       }
     }

@@ -4,15 +4,18 @@ import com.google.protobuf.ByteString;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
 import io.froe.storage.edit.InvalidRequestException;
-import io.froe.storage.range.state.CommitCondition;
+import io.froe.storage.range.admission.WriteAttempt;
+import io.froe.storage.range.admission.WriteOutcome;
+import io.froe.storage.range.admission.WriteSet;
+import io.froe.storage.range.state.AdmissionDecision;
 import io.froe.storage.range.state.EditWorkspace;
+import io.froe.storage.range.state.PendingWrite;
 import io.froe.storage.range.state.RangeCore;
 import io.froe.storage.range.state.RangeStateMachine;
 import io.froe.storage.range.state.RangeTokens;
 import io.froe.storage.range.state.RangeUnavailableException;
 import io.froe.storage.range.state.RowTransaction;
 import io.froe.storage.range.state.TransactionStart;
-import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.TableSchema;
@@ -54,7 +57,7 @@ public final class ConditionalWriter {
       ConditionalOperation<R> operation,
       TableSchema schema,
       @Nullable WriteToken token,
-      CommitCondition condition,
+      WriteAttempt attempt,
       ReadBudget budget)
       throws InvalidRequestException, RangeUnavailableException, IOException {
     core.checkContainsRow(rowKey.toByteArray());
@@ -63,16 +66,18 @@ public final class ConditionalWriter {
           core.getContext(), token, core.getContext().getEnvironment().getWallMicros());
     }
     EditWorkspace workspace = new EditWorkspace();
-    workspace.setPreconditions(schema, condition);
+    PendingWrite write =
+        new PendingWrite(
+            rowKey, WriteSet.createExclusive(rowKey), token, schema.getVersion(), attempt);
     boolean mayBlock = budget.getMode() != ReadMode.CACHED_ONLY;
     CompletableFuture<Void> timeout = null;
-    for (int attempt = 0; mayBlock || attempt < MAX_OPTIMISTIC_ATTEMPTS; attempt++) {
+    for (int runCount = 0; mayBlock || runCount < MAX_OPTIMISTIC_ATTEMPTS; runCount++) {
       budget.checkNotAbandoned();
       // Read first, because the start of a transaction takes a server timestamp.
       boolean wasUnconfirmed = core.getContext().getClock().isUnconfirmed();
       TransactionStart start =
-          stateMachine.beginTransaction(workspace, rowKey, token, /* reservesRow= */ mayBlock);
-      if (start instanceof TransactionStart.Duplicate duplicate) {
+          stateMachine.beginTransaction(workspace, write, /* reservesRow= */ mayBlock);
+      if (start instanceof AdmissionDecision.Duplicate duplicate) {
         return createReply(workspace, operation, duplicate.result());
       } else if (start instanceof RowTransaction transaction) {
         ByteString result =
@@ -85,7 +90,7 @@ public final class ConditionalWriter {
             timeout != null
                 ? timeout
                 : core.getContext().getEnvironment().createDelay(RESERVATION_TIMEOUT);
-        CompletableFuture<Void> release = ((TransactionStart.RowReserved) start).release();
+        CompletableFuture<Void> release = ((AdmissionDecision.RowLocked) start).release();
         core.getContext().getEnvironment().await(CompletableFuture.anyOf(release, timeout));
         if (timeout.isDone()) {
           throw new RangeUnavailableException(core, WriteOutcome.NOT_READY);

@@ -8,13 +8,15 @@ import io.froe.storage.edit.ApiLimits;
 import io.froe.storage.edit.EditEncoder;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.edit.MutationTranslator;
+import io.froe.storage.range.admission.WriteAttempt;
+import io.froe.storage.range.admission.WriteOutcome;
+import io.froe.storage.range.admission.WriteSet;
 import io.froe.storage.range.file.KeyBounds;
-import io.froe.storage.range.state.CommitCondition;
 import io.froe.storage.range.state.EditWorkspace;
+import io.froe.storage.range.state.PendingWrite;
 import io.froe.storage.range.state.RangeCore;
 import io.froe.storage.range.state.RangeStateMachine;
 import io.froe.storage.range.state.RangeUnavailableException;
-import io.froe.storage.range.state.WriteOutcome;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.WriteToken;
 import java.util.List;
@@ -43,10 +45,10 @@ public final class RangeWriter {
       @Nullable CompactCellReader compactCells,
       @Nullable WriteToken token,
       long digest,
-      CommitCondition condition)
+      WriteAttempt attempt)
       throws InvalidRequestException {
     MutationTranslator translator = core.getTranslator();
-    workspace.setPreconditions(translator.getSchema(), condition);
+
     EditEncoder edit = workspace.getEdit();
     // Read first, because the encoding of a time-range delete records the time.
     boolean wasUnconfirmed = core.getContext().getClock().isUnconfirmed();
@@ -66,15 +68,22 @@ public final class RangeWriter {
     if (!core.getBounds().containsKey(edit.getBuffer(), edit.getRowOffset(), rowKey.size())) {
       return WriteOutcome.NOT_OWNED;
     }
+    // A marked retry must stop its earlier attempts, which can have other timestamps.
+    WriteSet writeSet =
+        token != null && token.isRetryMark()
+            ? WriteSet.createExclusive(rowKey)
+            : WriteSet.fromBlindEdit(edit);
     return stateMachine.applyBlindWrite(
-        workspace, rowKey, token, core.lacksTime(edit, wasUnconfirmed));
+        workspace,
+        new PendingWrite(rowKey, writeSet, token, translator.getSchema().getVersion(), attempt),
+        core.lacksTime(edit, wasUnconfirmed));
   }
 
   /** Deletes the range's rows within {@code interval}. */
-  public CompletableFuture<Void> dropRows(KeyBounds interval, CommitCondition condition)
-      throws RangeUnavailableException {
+  public CompletableFuture<Void> dropRows(KeyBounds interval, WriteAttempt attempt)
+      throws InvalidRequestException, RangeUnavailableException {
     EditWorkspace workspace = new EditWorkspace();
-    return stateMachine.dropRows(workspace, core.getBounds().intersectWith(interval), condition)
+    return stateMachine.dropRows(workspace, core.getBounds().intersectWith(interval), attempt)
         ? awaitVisible(workspace)
         : CompletableFuture.completedFuture(null);
   }

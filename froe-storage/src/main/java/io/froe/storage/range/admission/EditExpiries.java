@@ -1,4 +1,4 @@
-package io.froe.storage.range.state;
+package io.froe.storage.range.admission;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The earliest monotonic time at which the caller of an edit that is not yet visible can have got a
  * timeout. Guarded by the range lock, except {@link #mayHaveExpired}.
  */
-final class EditExpiries {
+public final class EditExpiries {
   /** An edit that expires at most this long after its predecessor shares that one's time. */
   private static final long RESOLUTION_NANOS = Duration.ofMillis(10).toNanos();
 
@@ -28,7 +28,7 @@ final class EditExpiries {
   private volatile @Nullable Expiry firstExpiry;
 
   /** {@code counter} is at least that of every earlier call. */
-  void addEdit(long counter, long expiryNanos, long visibleCounter) {
+  public void addEdit(long counter, long expiryNanos, long visibleCounter) {
     while (!expiries.isEmpty() && expiries.getLast().nanos - expiryNanos > 0) {
       expiries.removeLast();
     }
@@ -39,7 +39,7 @@ final class EditExpiries {
     removeVisibleEdits(visibleCounter);
   }
 
-  void removeVisibleEdits(long visibleCounter) {
+  public void removeVisibleEdits(long visibleCounter) {
     while (!expiries.isEmpty() && expiries.getFirst().lastCounter <= visibleCounter) {
       expiries.removeFirst();
     }
@@ -49,7 +49,7 @@ final class EditExpiries {
   }
 
   /** Returns false only if each edit that has expired at {@code nowNanos} is visible. */
-  boolean mayHaveExpired(long nowNanos) {
+  public boolean mayHaveExpired(long nowNanos) {
     Expiry first = firstExpiry;
     return first != null && nowNanos - first.nanos >= 0;
   }

@@ -1,0 +1,134 @@
+package io.froe.client;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import io.froe.transport.CallerLease;
+import io.froe.transport.ChangeOutcomes;
+import io.froe.transport.Refusals;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/**
+ * Keeps a write that ends without a server's answer from following its program's next call.
+ *
+ * <p>Such a write can be applied until its {@link CallerLease} expires, so its status is delayed
+ * until then. A program that cancels a call need not await its status. So later reads wait for that
+ * status, and later writes until the connection has sent the cancellation, which gRPC can otherwise
+ * queue behind the acknowledgment of a ping. Thread-safe.
+ */
+final class AbandonedWriteInterceptor implements ClientInterceptor {
+  /** The margin covers the lease of a connection with a round trip of up to 100 ms. */
+  private static final Duration EXPIRY_DELAY = CallerLease.DURATION.plusMillis(250);
+
+  private final Function<Duration, CompletableFuture<Void>> delayFactory;
+
+  // Each completes once all calls that were cancelled so far have reached that state.
+  private volatile CompletableFuture<Void> cancellationsSent = CompletableFuture.allOf();
+  private volatile CompletableFuture<Void> cancelledWritesExpired = CompletableFuture.allOf();
+
+  AbandonedWriteInterceptor(Function<Duration, CompletableFuture<Void>> delayFactory) {
+    this.delayFactory = delayFactory;
+  }
+
+  @Override
+  public <Q, R> ClientCall<Q, R> interceptCall(
+      MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+    return new OrderedCall<>(next.newCall(method, options), method, options);
+  }
+
+  private synchronized void addCancelledCall(OrderedCall<?, ?> call) {
+    cancellationsSent = CompletableFuture.allOf(cancellationsSent, call.streamEnd);
+    cancelledWritesExpired = CompletableFuture.allOf(cancelledWritesExpired, call.expiry);
+  }
+
+  /** A server's failure before any response has the headers in its trailers. */
+  private static boolean isUnanswered(Status status, Metadata trailers) {
+    return switch (status.getCode()) {
+      case CANCELLED, DEADLINE_EXCEEDED, UNAVAILABLE, INTERNAL, UNKNOWN ->
+          trailers.keys().isEmpty() && !Refusals.isConnectFailure(status.asException());
+      default -> false;
+    };
+  }
+
+  private final class OrderedCall<Q, R> extends SimpleForwardingClientCall<Q, R> {
+    private final MethodDescriptor<Q, R> method;
+    private final Executor listenerExecutor;
+    private final CompletableFuture<Void> streamEnd = new CompletableFuture<>();
+    private final CompletableFuture<Void> expiry = new CompletableFuture<>();
+
+    /** Serializes a delayed {@link #halfClose} with {@link #cancel}. */
+    private final Executor callExecutor = MoreExecutors.newSequentialExecutor(Runnable::run);
+
+    private boolean isCancelled;
+    private volatile boolean isStarted;
+    private volatile boolean isHalfClosed;
+
+    OrderedCall(ClientCall<Q, R> call, MethodDescriptor<Q, R> method, CallOptions options) {
+      super(call);
+      this.method = method;
+      listenerExecutor = Objects.requireNonNullElse(options.getExecutor(), Runnable::run);
+    }
+
+    @Override
+    public void start(Listener<R> listener, Metadata headers) {
+      super.start(
+          new SimpleForwardingClientCallListener<>(listener) {
+            @Override
+            public void onClose(Status status, Metadata trailers) {
+              streamEnd.complete(null);
+              Runnable delivery =
+                  () -> {
+                    expiry.complete(null);
+                    super.onClose(status, trailers);
+                  };
+              if (isHalfClosed
+                  && isUnanswered(status, trailers)
+                  && ChangeOutcomes.changesRows(method)) {
+                delayFactory.apply(EXPIRY_DELAY).thenRunAsync(delivery, listenerExecutor);
+              } else {
+                delivery.run();
+              }
+            }
+          },
+          headers);
+      isStarted = true;
+    }
+
+    /** A server executes a request only after this. */
+    @Override
+    public void halfClose() {
+      (ChangeOutcomes.isChange(method) ? cancellationsSent : cancelledWritesExpired)
+          .thenRunAsync(
+              () -> {
+                if (!isCancelled) {
+                  isHalfClosed = true;
+                  super.halfClose();
+                }
+              },
+              callExecutor);
+    }
+
+    @Override
+    public void cancel(String message, Throwable cause) {
+      if (isStarted && ChangeOutcomes.isChange(method)) {
+        addCancelledCall(this);
+      }
+      callExecutor.execute(
+          () -> {
+            isCancelled = true;
+            super.cancel(message, cause);
+          });
+    }
+  }
+}

@@ -1,0 +1,271 @@
+package io.froe.client;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.MutateRowRequest;
+import com.google.common.primitives.Bytes;
+import io.froe.rpc.client.GrpcClientTransport;
+import io.froe.runtime.Settings;
+import io.froe.transport.Refusals;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2CodecUtil;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Flags;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2FrameTypes;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+final class AbandonedWriteInterceptorTest {
+  private static final int TIMEOUT_MILLIS = 30_000;
+
+  private record FrameHeader(byte type, int streamId) {}
+
+  private final CompletableFuture<Void> leaseExpiry = new CompletableFuture<>();
+  private final ClientInterceptor interceptor = new AbandonedWriteInterceptor(delay -> leaseExpiry);
+
+  @ParameterizedTest
+  @EnumSource(names = {"DEADLINE_EXCEEDED", "UNAVAILABLE"})
+  void reportsUnansweredWriteOnlyAfterItsLeaseHasExpired(Status.Code code) {
+    RecordedCall<?, ?> write = startCall(BigtableGrpc.getMutateRowMethod());
+
+    write.listener.join().onClose(code.toStatus(), new Metadata());
+    assertThat(write.reportedCode).isNotDone();
+    leaseExpiry.complete(null);
+
+    assertThat(write.reportedCode).isCompletedWithValue(code);
+  }
+
+  @Test
+  void reportsRefusalOfAServerAtOnce() {
+    RecordedCall<?, ?> write = startCall(BigtableGrpc.getMutateRowMethod());
+
+    write
+        .listener
+        .join()
+        .onClose(Status.UNAVAILABLE, Refusals.createTrailers(BigtableGrpc.getMutateRowMethod()));
+
+    assertThat(write.reportedCode).isCompletedWithValue(Status.Code.UNAVAILABLE);
+  }
+
+  @Test
+  void delaysReadUntilTheLeaseOfACancelledWriteHasExpired() {
+    RecordedCall<?, ?> write = startCall(BigtableGrpc.getMutateRowMethod());
+    write.interceptedCall.join().cancel("test", null);
+    RecordedCall<?, ?> read = startCall(BigtableGrpc.getReadRowsMethod());
+
+    write.listener.join().onClose(Status.CANCELLED, new Metadata());
+    assertThat(read.requestEnd).isNotDone();
+    leaseExpiry.complete(null);
+
+    assertThat(read.requestEnd).isDone();
+  }
+
+  /**
+   * The headers and the ping arrive together, so a plain channel acknowledges the ping before it
+   * resets the call. A later write on another channel must not precede such a ping.
+   */
+  @Test
+  void sendsLaterWriteOnlyWhenNoAcknowledgmentCanPrecedeTheReset() throws IOException {
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        GrpcClientTransport transport = new GrpcClientTransport(Settings.DEFAULTS)) {
+      listener.setSoTimeout(TIMEOUT_MILLIS);
+      CompletableFuture<Boolean> wasLaterWriteDelayed = new CompletableFuture<>();
+      startCallThatCancelsOnHeaders(
+          interceptor.interceptCall(
+              BigtableGrpc.getMutateRowMethod(),
+              CallOptions.DEFAULT,
+              transport.getChannel("127.0.0.1:" + listener.getLocalPort())),
+          () -> {
+            CompletableFuture<Void> requestEnd =
+                startCall(BigtableGrpc.getMutateRowMethod()).requestEnd;
+            boolean isDelayed = !requestEnd.isDone();
+            var unused = requestEnd.thenRun(() -> wasLaterWriteDelayed.complete(isDelayed));
+          });
+      try (Socket socket = listener.accept()) {
+        FakeServer server = new FakeServer(socket);
+        assertThat(wasLaterWriteDelayed)
+            .succeedsWithin(Duration.ofMillis(TIMEOUT_MILLIS))
+            .isEqualTo(true);
+        server.sendPing();
+
+        assertThat(List.of(server.readResetOrPing(), server.readResetOrPing()))
+            .contains(new FrameHeader(Http2FrameTypes.RST_STREAM, server.streamId));
+        assertThat(server.readResetOrPing().type()).isEqualTo(Http2FrameTypes.PING);
+      }
+    }
+  }
+
+  /** Google's Java clients use such a channel. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/google-java-cancel-follows-ping.md",
+      withExceptions = AssertionError.class)
+  void sendsTheResetFirstOnAPlainChannel() throws IOException {
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        GrpcClientTransport transport = new GrpcClientTransport(Settings.DEFAULTS)) {
+      listener.setSoTimeout(TIMEOUT_MILLIS);
+      startCallThatCancelsOnHeaders(
+          transport
+              .getChannel("127.0.0.1:" + listener.getLocalPort())
+              .newCall(BigtableGrpc.getMutateRowMethod(), CallOptions.DEFAULT),
+          () -> {});
+      try (Socket socket = listener.accept()) {
+        assertThat(new FakeServer(socket).readResetOrPing().type())
+            .isEqualTo(Http2FrameTypes.RST_STREAM);
+      }
+    }
+  }
+
+  private <Q, R> RecordedCall<Q, R> startCall(MethodDescriptor<Q, R> method) {
+    RecordedCall<Q, R> call = new RecordedCall<>();
+    Channel channel =
+        new Channel() {
+          @Override
+          @SuppressWarnings("unchecked") // The only call is that of method.
+          public <A, B> ClientCall<A, B> newCall(
+              MethodDescriptor<A, B> unused, CallOptions options) {
+            return (ClientCall<A, B>) call;
+          }
+
+          @Override
+          public String authority() {
+            return "test";
+          }
+        };
+    call.interceptedCall.complete(interceptor.interceptCall(method, CallOptions.DEFAULT, channel));
+    call.interceptedCall
+        .join()
+        .start(
+            new ClientCall.Listener<>() {
+              @Override
+              public void onClose(Status status, Metadata trailers) {
+                call.reportedCode.complete(status.getCode());
+              }
+            },
+            new Metadata());
+    call.interceptedCall.join().halfClose();
+    return call;
+  }
+
+  private static <R> void startCallThatCancelsOnHeaders(
+      ClientCall<MutateRowRequest, R> call, Runnable nextAction) {
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onHeaders(Metadata headers) {
+            call.cancel("the response headers have arrived", null);
+            nextAction.run();
+          }
+        },
+        new Metadata());
+    call.sendMessage(MutateRowRequest.getDefaultInstance());
+    call.halfClose();
+  }
+
+  /** Returns the HPACK encoding of {@code :status: 200} and gRPC's {@code content-type}. */
+  private static byte[] encodeHeaders() {
+    byte[] contentType = "application/grpc".getBytes(US_ASCII);
+    return ByteBuffer.allocate(3 + contentType.length)
+        .put(new byte[] {(byte) 0x88, 0x5f, (byte) contentType.length})
+        .put(contentType)
+        .array();
+  }
+
+  private static void writeFrame(
+      DataOutputStream output, byte type, int flags, int streamId, byte[] payload)
+      throws IOException {
+    output.writeInt((payload.length << 8) | type);
+    output.writeByte(flags);
+    output.writeInt(streamId);
+    output.write(payload);
+  }
+
+  private static FrameHeader readUntilType(DataInputStream input, byte... types)
+      throws IOException {
+    while (true) {
+      int lengthAndType = input.readInt();
+      input.skipNBytes(1);
+      FrameHeader header = new FrameHeader((byte) lengthAndType, input.readInt());
+      input.skipNBytes(lengthAndType >>> 8);
+      if (Bytes.contains(types, header.type())) {
+        return header;
+      }
+    }
+  }
+
+  private static final class RecordedCall<Q, R> extends ClientCall<Q, R> {
+    final CompletableFuture<ClientCall<Q, R>> interceptedCall = new CompletableFuture<>();
+    final CompletableFuture<Listener<R>> listener = new CompletableFuture<>();
+    final CompletableFuture<Void> requestEnd = new CompletableFuture<>();
+    final CompletableFuture<Status.Code> reportedCode = new CompletableFuture<>();
+
+    @Override
+    public void start(Listener<R> responseListener, Metadata headers) {
+      listener.complete(responseListener);
+    }
+
+    @Override
+    public void halfClose() {
+      requestEnd.complete(null);
+    }
+
+    @Override
+    public void request(int messageCount) {}
+
+    @Override
+    public void cancel(String message, Throwable cause) {}
+
+    @Override
+    public void sendMessage(Q message) {}
+  }
+
+  /** Answers the first call with its headers and a ping, in one packet. */
+  private static final class FakeServer {
+    private final DataInputStream input;
+    private final DataOutputStream output;
+    private final int streamId;
+
+    FakeServer(Socket socket) throws IOException {
+      socket.setSoTimeout(TIMEOUT_MILLIS);
+      input = new DataInputStream(socket.getInputStream());
+      output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+      input.skipNBytes(Http2CodecUtil.connectionPrefaceBuf().readableBytes());
+      writeFrame(output, Http2FrameTypes.SETTINGS, 0, 0, new byte[0]);
+      output.flush();
+      streamId = readUntilType(input, Http2FrameTypes.DATA).streamId();
+
+      writeFrame(
+          output, Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS, streamId, encodeHeaders());
+      sendPing();
+    }
+
+    void sendPing() throws IOException {
+      writeFrame(output, Http2FrameTypes.PING, 0, 0, new byte[Long.BYTES]);
+      output.flush();
+    }
+
+    FrameHeader readResetOrPing() throws IOException {
+      return readUntilType(input, Http2FrameTypes.RST_STREAM, Http2FrameTypes.PING);
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.froe.storage.range.admission;
+
+/**
+ * Keeps a write whose call has ended from following a conflicting write that began after that end.
+ *
+ * <p>Safety: a write is admitted only if its caller still waited when each applied write that
+ * conflicts with it first arrived. Otherwise it is deferred, and its sender confirms the caller and
+ * sends it again.
+ *
+ * <p>Progress: a write that is deferred for safety reserves its {@link WriteSet} against writes
+ * that first arrive later, so its next confirmation is recent enough. One that only waits for a
+ * reservation has none, so the reservations of abandoned writes cannot cause further ones without
+ * end. All times are monotonic. Guarded by the range lock.
+ */
+public final class WriteOrder {
+  // The keys of a row in the table, beside its cells' timestamps, which are not negative.
+  private static final long ANY_WRITE_KEY = -1;
+  private static final long EXCLUSIVE_WRITE_KEY = -2;
+
+  private static final long GOLDEN_RATIO = 0x9E37_79B9_7F4A_7C15L;
+
+  private final ArrivalTimes arrivalTimes;
+  private final RowReservations reservations;
+  private final long hashSeed;
+
+  /** Any row may have an exclusive write that arrived at this time, as at the previous owner. */
+  private long allRowsNanos;
+
+  private long lastArrivalNanos;
+
+  public WriteOrder(ArrivalTimes arrivalTimes, long epoch, long nowNanos) {
+    this.arrivalTimes = arrivalTimes;
+    reservations = new RowReservations(nowNanos);
+    hashSeed = mixBits(mixBits(epoch));
+    allRowsNanos = nowNanos;
+    lastArrivalNanos = nowNanos;
+  }
+
+  /** Returns false if the write is deferred. */
+  public boolean admitWrite(WriteSet writeSet, WriteAttempt attempt, long nowNanos) {
+    // No reservation delays a change of the schema. One does replace the table, which under load
+    // evicts keys sooner than a distant caller can be confirmed.
+    if (!attempt.wasAwaitedAt(allRowsNanos)
+        || (isOvertaken(writeSet, attempt)
+            && !reservations.isReservedFor(writeSet, attempt, nowNanos))) {
+      reservations.addReservation(writeSet, attempt, nowNanos);
+      return false;
+    }
+    if (reservations.isReservedAgainst(writeSet, attempt, nowNanos)) {
+      reservations.removeReservation(writeSet, attempt.arrivalNanos());
+      return false;
+    }
+    return true;
+  }
+
+  /** Records an applied write. */
+  public void addWrite(WriteSet writeSet, long arrivalNanos) {
+    reservations.removeReservation(writeSet, arrivalNanos);
+    lastArrivalNanos += Math.max(0, arrivalNanos - lastArrivalNanos);
+    if (writeSet.coversAllRows()) {
+      allRowsNanos += Math.max(0, arrivalNanos - allRowsNanos);
+      return;
+    }
+    arrivalTimes.raiseTime(hashKey(writeSet, ANY_WRITE_KEY), arrivalNanos);
+    if (writeSet.isExclusive()) {
+      arrivalTimes.raiseTime(hashKey(writeSet, EXCLUSIVE_WRITE_KEY), arrivalNanos);
+    }
+    for (int index = 0; index < writeSet.putTimestamps().length(); index++) {
+      arrivalTimes.raiseTime(hashKey(writeSet, writeSet.putTimestamps().get(index)), arrivalNanos);
+    }
+  }
+
+  public void removeExpiredReservations(long nowNanos) {
+    reservations.removeExpired(nowNanos);
+  }
+
+  /** Returns whether a conflicting write may have arrived after the caller's confirmation. */
+  private boolean isOvertaken(WriteSet writeSet, WriteAttempt attempt) {
+    if (attempt.wasAwaitedAt(lastArrivalNanos)) {
+      return false;
+    }
+    boolean isOvertaken =
+        writeSet.coversAllRows()
+            || hasLaterWrite(
+                writeSet, writeSet.isExclusive() ? ANY_WRITE_KEY : EXCLUSIVE_WRITE_KEY, attempt);
+    for (int index = 0; index < writeSet.putTimestamps().length() && !isOvertaken; index++) {
+      isOvertaken = hasLaterWrite(writeSet, writeSet.putTimestamps().get(index), attempt);
+    }
+    return isOvertaken;
+  }
+
+  private boolean hasLaterWrite(WriteSet writeSet, long key, WriteAttempt attempt) {
+    return !attempt.wasAwaitedAt(arrivalTimes.getMaxNanos(hashKey(writeSet, key)));
+  }
+
+  private long hashKey(WriteSet writeSet, long key) {
+    return mixBits(mixBits(key) ^ writeSet.rowHash() ^ hashSeed);
+  }
+
+  private static long mixBits(long value) {
+    return (value * GOLDEN_RATIO) ^ Math.multiplyHigh(value, GOLDEN_RATIO);
+  }
+}
