@@ -1,6 +1,7 @@
 package io.froe.bench;
 
 import io.froe.bench.balance.BalanceCommand;
+import io.froe.bench.busyrows.BusyRowsCommand;
 import io.froe.bench.distributed.DistributedCommand;
 import io.froe.bench.distributed.FaultCommand;
 import io.froe.bench.latency.LatencyCommand;
@@ -11,6 +12,7 @@ import io.froe.bench.recovery.ChartCommand;
 import io.froe.bench.recovery.RackCommand;
 import io.froe.bench.recovery.RecoveryCommand;
 import io.froe.bench.telemetry.TelemetryCommand;
+import io.froe.bench.write.ProductionCommand;
 import io.froe.bench.write.WriteCommand;
 import io.froe.bench.ycsb.YcsbCommand;
 import io.froe.cli.Subcommand;
@@ -32,6 +34,8 @@ import picocli.CommandLine.Spec;
       DistributedCommand.class,
       FaultCommand.class,
       WriteCommand.class,
+      ProductionCommand.class,
+      BusyRowsCommand.class,
       ReadCommand.class,
       ScanCommand.class,
       LatencyCommand.class,

@@ -1,5 +1,6 @@
 package io.froe.bench.cluster;
 
+import io.froe.bench.driver.EntryWriter;
 import io.froe.bench.driver.TableDriver;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.protocol.RecoveryStatus;
@@ -15,6 +16,11 @@ public interface BenchCluster extends AutoCloseable {
   /** Returns a driver that writes and reads with Google's Java client, through one server. */
   default TableDriver getGoogleClientDriver() throws IOException {
     throw new IOException("--google-client needs a Froe cluster that the benchmark starts");
+  }
+
+  /** Returns the client of one of the two drivers, which the cluster closes. */
+  default EntryWriter getEntryWriter(boolean usesGoogleClient) throws IOException {
+    throw new IOException("this benchmark needs a Froe cluster of its own");
   }
 
   /** Returns the endpoints of the servers, for further clients of the driver's table. */

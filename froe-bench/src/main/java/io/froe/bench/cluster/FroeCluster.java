@@ -3,6 +3,7 @@ package io.froe.bench.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Doubles;
+import io.froe.bench.driver.EntryWriter;
 import io.froe.bench.driver.TableDriver;
 import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
@@ -69,7 +70,12 @@ final class FroeCluster implements BenchCluster {
   }
 
   @Override
-  public TableDriver getGoogleClientDriver() throws IOException {
+  public EntryWriter getEntryWriter(boolean usesGoogleClient) throws IOException {
+    return usesGoogleClient ? getGoogleClientDriver() : driver;
+  }
+
+  @Override
+  public FroeDriver getGoogleClientDriver() throws IOException {
     if (googleClientDriver == null) {
       GoogleClientDriver.checkEnvironment();
       googleClientDriver =

@@ -18,6 +18,7 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import io.froe.bench.driver.CellLayout;
+import io.froe.bench.driver.EntryWriter;
 import io.froe.bench.driver.SeriesTable;
 import io.froe.bench.driver.TableDriver;
 import io.froe.bench.driver.TableDriver.FieldRow;
@@ -46,8 +47,8 @@ import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 
 /** Drives Froe through {@link FroeClient}. */
-public class FroeDriver implements TableDriver {
-  private static final String INSTANCE = "projects/fulcrum/instances/bench";
+public class FroeDriver implements TableDriver, EntryWriter {
+  public static final String INSTANCE = "projects/fulcrum/instances/bench";
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
   private static final String SERVER_PREFIX = "server-";
   private static final long SERVER_TIMESTAMP = -1;
@@ -103,6 +104,18 @@ public class FroeDriver implements TableDriver {
   @Override
   public CompletableFuture<BitSet> writeRows(byte[][] keys, byte[][] values) {
     return mutateRows(keys, values, getTimestampMicros(), index -> {});
+  }
+
+  @Override
+  public CompletableFuture<?> writeEntry(MutateRowRequest request) {
+    return client.mutateRow(request);
+  }
+
+  @Override
+  public CompletableFuture<?> writeEntries(MutateRowsRequest request) {
+    return client
+        .mutateRows(request)
+        .thenAccept(statuses -> statuses.forEach(EntryWriter::checkApplied));
   }
 
   /** Like {@link #writeRows}, and reports the index of each row as soon as it is acknowledged. */

@@ -9,6 +9,8 @@ import com.google.api.gax.grpc.ChannelPoolSettings;
 import com.google.api.gax.grpc.InstantiatingGrpcChannelProvider;
 import com.google.api.gax.rpc.ResponseObserver;
 import com.google.api.gax.rpc.StreamController;
+import com.google.bigtable.v2.MutateRowRequest;
+import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.cloud.bigtable.data.v2.BigtableDataClient;
 import com.google.cloud.bigtable.data.v2.BigtableDataSettings;
 import com.google.cloud.bigtable.data.v2.models.BulkMutation;
@@ -100,6 +102,16 @@ public final class GoogleClientDriver extends FroeDriver {
     Mutation mutation = createMutation(value, System.currentTimeMillis() * 1000);
     return convertFuture(
         googleClient.mutateRowAsync(RowMutation.create(table, unsafeWrap(key), mutation)));
+  }
+
+  @Override
+  public CompletableFuture<?> writeEntry(MutateRowRequest request) {
+    return convertFuture(googleClient.mutateRowAsync(RowMutation.fromProto(request)));
+  }
+
+  @Override
+  public CompletableFuture<?> writeEntries(MutateRowsRequest request) {
+    return convertFuture(googleClient.bulkMutateRowsAsync(BulkMutation.fromProto(request)));
   }
 
   @Override

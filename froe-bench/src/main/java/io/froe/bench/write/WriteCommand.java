@@ -43,6 +43,16 @@ public final class WriteCommand implements Callable<Integer> {
     for (String arguments : furtherLoads) {
       loads.add(CommandLine.populateCommand(new WriteOptions(), arguments.strip().split("\\s+")));
     }
+    return runLoads(clusterOptions, dataOptions, loads, output);
+  }
+
+  /** Prints the result, and returns the exit code. */
+  static int runLoads(
+      ClusterOptions clusterOptions,
+      DataOptions dataOptions,
+      List<WriteOptions> loads,
+      OutputOptions output)
+      throws IOException {
     WriteBenchmark.Result result =
         WriteBenchmark.run(clusterOptions, dataOptions, loads, output.createProgress());
     output.printResult(result, result.formatText());
