@@ -33,6 +33,7 @@ public final class CellRun {
   }
 
   /** Makes this the cells whose timestamps start at {@code startIndex}, which may be none. */
+  @SuppressWarnings("ReferenceEquality")
   public void setCells(ColumnName name, long[] allTimestamps, int startIndex, int cellCount) {
     if (column != name) {
       column = name;

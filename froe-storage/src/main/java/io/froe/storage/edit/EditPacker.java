@@ -29,7 +29,16 @@ public final class EditPacker {
   @CanIgnoreReturnValue
   public boolean tryPackEdit(EditReader edit, EntryEncoder output) {
     int cellCount = edit.countPackableCells();
-    if (cellCount < 2 || rowCount == MAX_ROW_COUNT) {
+    if (cellCount < 2 || !addRow(edit)) {
+      return false;
+    }
+    edit.addPackedEntry(output, cellCount);
+    return true;
+  }
+
+  /** Notes the row of {@code edit}, and returns false if it may have been noted before. */
+  public boolean addRow(EditReader edit) {
+    if (isFull()) {
       return false;
     }
     if (2 * rowCount == rowHashes.length) {
@@ -42,8 +51,12 @@ public final class EditPacker {
     }
     rowHashes[slot] = hash;
     rowCount++;
-    edit.addPackedEntry(output, cellCount);
     return true;
+  }
+
+  /** Returns whether every further row counts as noted before. */
+  public boolean isFull() {
+    return rowCount == MAX_ROW_COUNT;
   }
 
   public long getMemoryBytes() {

@@ -4,14 +4,18 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.froe.storage.cell.Bytes;
+import io.froe.storage.cell.CellSelection;
 import io.froe.storage.cell.Entries;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.EntryEncoder;
 import io.froe.storage.cell.EntryType;
 import io.froe.storage.cell.Sequence;
+import io.froe.storage.sample.Sample;
 import io.froe.storage.token.RecentDeletes;
 import io.froe.storage.token.TokenTable;
+import java.io.IOException;
 import java.util.function.LongSupplier;
 
 /**
@@ -249,11 +253,7 @@ public final class EditReader {
     int qualifierLength = readLength();
     int qualifierOffset = position;
     position += qualifierLength;
-    long timestampMicros =
-        (typeByte & EditFormat.USES_SERVER_TIMESTAMP) == 0
-            ? Bytes.getLong(buffer, position)
-            : serverTimestamp;
-    position += Long.BYTES;
+    long timestampMicros = readTimestamp(typeByte);
     int valueLength = readLength();
     int valueOffset = position;
     position += valueLength;
@@ -315,6 +315,59 @@ public final class EditReader {
     boolean isComplete = !hasNextEntry() && freeBytes >= 0;
     position = start;
     return isComplete ? cellCount : 0;
+  }
+
+  /** Makes {@code sample} a view of the remaining mutations, or returns false. Consumes none. */
+  public boolean peekSample(Sample sample) {
+    if (end - position > MAX_UNPACKED_BYTES) {
+      return false;
+    }
+    int start = position;
+    sample.reset(buffer, rowOffset, rowLength, epoch, counter);
+    boolean isSample = true;
+    while (isSample && hasNextEntry()) {
+      int typeByte = buffer[position++];
+      int familyId = readVarint();
+      int qualifierLength = readLength();
+      int qualifierOffset = position;
+      position += qualifierLength;
+      long timestamp = readTimestamp(typeByte);
+      int valueLength = readLength();
+      isSample =
+          (typeByte & ~EditFormat.USES_SERVER_TIMESTAMP) == EntryType.PUT.getCode()
+              && sample.tryAddCell(
+                  familyId, qualifierOffset, qualifierLength, timestamp, position, valueLength);
+      position += valueLength;
+    }
+    position = start;
+    return isSample && sample.hasSmallValues();
+  }
+
+  /** Moves past the next put and returns true, unless {@code selection} needs it. */
+  boolean skipUnselectedPut(CellSelection selection) throws IOException {
+    int start = position;
+    int typeByte = buffer[position++];
+    int familyId = readVarint();
+    int qualifierLength = readLength();
+    ByteString qualifier = UnsafeByteOperations.unsafeWrap(buffer, position, qualifierLength);
+    position += qualifierLength;
+    long timestamp = readTimestamp(typeByte);
+    if (selection.overlapsTime(timestamp, timestamp)
+        && selection.containsColumn(EntryType.PUT, familyId, qualifier)) {
+      position = start;
+      return false;
+    }
+    int valueLength = readLength();
+    position += valueLength;
+    mutationIndex++;
+    return true;
+  }
+
+  private long readTimestamp(int typeByte) {
+    position += Long.BYTES;
+    return (typeByte & EditFormat.USES_SERVER_TIMESTAMP) == 0
+        ? Bytes.getLong(buffer, position - Long.BYTES)
+        : serverTimestamp;
   }
 
   private int readVarint() {

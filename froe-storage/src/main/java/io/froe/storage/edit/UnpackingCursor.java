@@ -2,12 +2,14 @@ package io.froe.storage.edit;
 
 import com.google.common.primitives.Ints;
 import io.froe.storage.cell.CellCursor;
+import io.froe.storage.cell.CellSelection;
 import io.froe.storage.cell.Entries;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.EntryEncoder;
 import io.froe.storage.cell.MemoryMeter;
 import io.froe.storage.cell.SeekKeys;
 import java.io.IOException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the cells of each row's packed entry with the row's other entries. Not thread-safe. */
@@ -18,6 +20,7 @@ final class UnpackingCursor implements CellCursor {
   private final CellCursor cursor;
   private final Entry cell = new Entry();
   private byte[] endHint = EMPTY;
+  private CellSelection selection = CellSelection.ALL;
 
   /** The current entry of {@code cursor}. */
   private @Nullable Entry stored;
@@ -83,6 +86,11 @@ final class UnpackingCursor implements CellCursor {
   public void setEndHint(byte[] endKey) {
     endHint = endKey;
     cursor.setEndHint(endKey);
+  }
+
+  @Override
+  public void setSelection(CellSelection selection) {
+    this.selection = selection;
   }
 
   @Override
@@ -156,16 +164,28 @@ final class UnpackingCursor implements CellCursor {
   }
 
   /** Uses a new buffer, because the bytes that a cursor has shown must not change. */
-  private void unpackEntry(Entry packed) {
+  private void unpackEntry(Entry packed) throws IOException {
     EditReader reader = new EditReader();
     int[] offsets = new int[reader.resetToPackedEntry(packed)];
     int keyLength = packed.getValueOffset() - packed.getOffset();
-    EntryEncoder entries = new EntryEncoder(packed.getLength() + offsets.length * keyLength);
+    EntryEncoder entries =
+        new EntryEncoder(
+            packed.getLength()
+                + (selection.columnFilter() == null ? offsets.length * keyLength : 0));
     boolean isSorted = true;
+    boolean selectsAll = selection.columnFilter() == null && selection.minMicros() <= 0;
+    int count = 0;
     for (int i = 0; i < offsets.length; i++) {
-      offsets[i] = reader.addNextEntry(entries);
-      isSorted &= i == 0 || compareCells(entries, offsets[i - 1], offsets[i]) < 0;
+      // At least one cell remains, so that the caller counts the row's work.
+      if (selectsAll
+          || (count == 0 && i == offsets.length - 1)
+          || !reader.skipUnselectedPut(selection)) {
+        offsets[count] = reader.addNextEntry(entries);
+        isSorted &= count == 0 || compareCells(entries, offsets[count - 1], offsets[count]) < 0;
+        count++;
+      }
     }
+    offsets = count == offsets.length ? offsets : Arrays.copyOf(offsets, count);
     if (!isSorted) {
       Ints.asList(offsets).sort((left, right) -> compareCells(entries, left, right));
     }

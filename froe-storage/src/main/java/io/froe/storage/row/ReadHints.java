@@ -154,7 +154,14 @@ public record ReadHints(
     return new CellSelection(
         startMicros,
         endMicros == Long.MAX_VALUE || schema.hasHadVersionLimit() ? Long.MAX_VALUE : endMicros - 1,
-        selectsAllColumns() ? null : this::containsColumn);
+        selectsAllColumns() ? null : createColumnFilter());
+  }
+
+  private ColumnFilter createColumnFilter() {
+    return columnFilter == null && RowKeys.getSuccessor(startQualifier).equals(endQualifier)
+        ? (familyId, qualifier) ->
+            startQualifier.equals(qualifier) && (familyIds == null || familyIds.contains(familyId))
+        : this::containsColumn;
   }
 
   public ReadHints withSelector(CellSelector newSelector) {

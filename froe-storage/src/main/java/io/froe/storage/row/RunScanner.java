@@ -116,7 +116,7 @@ final class RunScanner implements RowRunCursor {
 
   /** Consumes the next cells, and returns whether it has set the output to some of them. */
   private boolean resolveCells(CellRun run) throws IOException {
-    if (column != run.getColumn() && (column == null || column.compareName(run.getColumn()) != 0)) {
+    if (column == null || !column.equals(run.getColumn())) {
       startColumn(run.getColumn());
     }
     if (isColumnEnded) {

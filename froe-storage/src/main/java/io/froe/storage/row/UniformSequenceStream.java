@@ -1,6 +1,8 @@
 package io.froe.storage.row;
 
+import io.froe.storage.cell.Entries;
 import io.froe.storage.cell.Entry;
+import io.froe.storage.cell.EntryAllocator;
 import io.froe.storage.cell.EntryEncoder;
 import io.froe.storage.cell.EntryStream;
 import io.froe.storage.cell.EntryType;
@@ -18,11 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UniformSequenceStream implements EntryStream {
   private static final int MAX_ENTRY_BYTES = 1 << 10;
-  private static final int BUFFER_BYTES = 16 << 10;
 
   private final EntryStream entries;
   private final Sequence lastEdit;
-  private EntryEncoder encoder = new EntryEncoder(BUFFER_BYTES);
+  private final EntryAllocator allocator = new EntryAllocator();
 
   public UniformSequenceStream(EntryStream entries, Sequence lastEdit) {
     this.entries = entries;
@@ -38,9 +39,7 @@ public final class UniformSequenceStream implements EntryStream {
         || entry.isAfter(lastEdit)) {
       return entry;
     }
-    if (encoder.getLength() > BUFFER_BYTES - 2 * MAX_ENTRY_BYTES) {
-      encoder = new EntryEncoder(BUFFER_BYTES); // The bytes that a stream has shown never change.
-    }
+    EntryEncoder encoder = allocator.reserveEncoder(entry.getLength() + Entries.MAX_OVERHEAD);
     byte[] buffer = entry.getBuffer();
     int offset =
         encoder

@@ -22,6 +22,8 @@ import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.ReferenceTable;
 import io.froe.storage.row.Row;
 import io.froe.storage.row.RowCursor;
+import io.froe.storage.row.RowRunCursor;
+import io.froe.storage.row.RunRows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -218,6 +220,10 @@ class ExpiryModelTest {
       assertThat(rows)
           .as("seed=%d step=%d %s", seed, step, hints)
           .isEqualTo(reference.scanRows(ByteString.EMPTY, ByteString.EMPTY, hints));
+      RowRunCursor runs =
+          range.scanRuns(
+              ByteString.EMPTY, ByteString.EMPTY, hints, new ReadBudget(ReadMode.BLOCKING));
+      assertThat(RunRows.readRows(runs, fixture.getSchema())).isEqualTo(rows);
     }
   }
 }

@@ -14,10 +14,13 @@ import io.froe.storage.token.WriteToken;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares the heap that a range retains after a full collection with what its server counts. */
 class LiveHeapTest extends RangeTestBase {
@@ -43,6 +46,26 @@ class LiveHeapTest extends RangeTestBase {
         IntStream.range(0, 20).mapToObj(index -> createCell("" + index)).toList(),
         /* hasTokens= */ false);
 
+    assertHeapIsCounted(range);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 2, 110", "1, 100, 20"})
+  void countsRowsOfManySamples(int batchCount, int sampleCount, int maxBytesPerValue)
+      throws Exception {
+    Range range = fixture.createRange();
+    for (int sampleIndex = 1; sampleIndex <= sampleCount; sampleIndex++) {
+      List<Mutation> cells = new ArrayList<>();
+      for (int metric = 0; metric < 10; metric++) {
+        Mutation.Builder cell = setCell(1000L * sampleIndex, "12345678").toBuilder();
+        cell.getSetCellBuilder().setColumnQualifier(toBytes("metric" + metric));
+        cells.add(cell.build());
+      }
+      writeRows(range, batchCount, cells, /* hasTokens= */ false);
+    }
+
+    assertThat(sumBudgets(fixture.getOwner(range).context))
+        .isLessThan(10_000L * batchCount * sampleCount * maxBytesPerValue);
     assertHeapIsCounted(range);
   }
 

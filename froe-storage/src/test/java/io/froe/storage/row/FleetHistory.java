@@ -8,7 +8,9 @@ import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.EntryEncoder;
 import io.froe.storage.cell.EntryType;
 import io.froe.storage.cell.Sequence;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -74,7 +76,7 @@ final class FleetHistory {
   }
 
   /** Passes on one sample of each device, which lacks {@code missingPercent} of its metrics. */
-  void generateRound(int missingPercent, Consumer<Entry> output) {
+  void generateRound(int missingPercent, Consumer<List<Entry>> output) {
     Collections.shuffle(Ints.asList(deviceOrder), random);
     for (int device : deviceOrder) {
       long timestamp = getNowMicros() + (device % 1000 == 2 ? WRONG_CLOCK_MICROS : 0);
@@ -97,8 +99,9 @@ final class FleetHistory {
   }
 
   private void generateSample(
-      int device, long timestamp, int missingPercent, Consumer<Entry> output) {
+      int device, long timestamp, int missingPercent, Consumer<List<Entry>> output) {
     EntryEncoder encoder = startEdit(getRowKey(device, timestamp));
+    List<Entry> entries = new ArrayList<>();
     for (int metric = 0; metric < hundredths[device].length; metric++) {
       hundredths[device][metric] += random.nextInt(-50, 51);
       byte[] qualifier = getQualifier(metric);
@@ -106,7 +109,7 @@ final class FleetHistory {
       if (random.nextInt(100) >= missingPercent) {
         int offset =
             encoder
-                .setSequence(1, counter, metric)
+                .setSequence(1, counter, entries.size())
                 .addEntry(
                     EntryType.PUT,
                     1,
@@ -117,8 +120,11 @@ final class FleetHistory {
                     value,
                     0,
                     value.length);
-        output.accept(Entry.of(encoder.getBuffer(), offset));
+        entries.add(Entry.of(encoder.getBuffer(), offset));
       }
+    }
+    if (!entries.isEmpty()) {
+      output.accept(entries);
     }
   }
 

@@ -11,6 +11,8 @@ import io.froe.storage.cell.CellSource;
 import io.froe.storage.cell.EntryStream;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.memtable.Memtable;
+import io.froe.storage.sample.SampleMemtable;
+import io.froe.storage.sample.TestSamples;
 import io.froe.storage.sstable.SsTableWriter;
 import io.froe.storage.sstable.TestTables;
 import java.io.IOException;
@@ -67,15 +69,32 @@ public final class FleetScanBenchmark {
     tables.setFormatVersion(version);
     List<CellSource> files = new ArrayList<>();
     long flushNanos = 0;
+    boolean usesSamples =
+        version >= SsTableWriter.COLUMNAR_VERSION
+            && arguments[0].equals(FleetHistory.RowSchema.ROW_PER_DEVICE.name());
     for (int flush = 0; flush < flushCount; flush++) {
       Memtable memtable = new Memtable();
+      SampleMemtable samples = new SampleMemtable();
       for (int sample = 0; sample < samplesPerFlush; sample++) {
-        history.generateRound(0, entry -> memtable.add(entry.getBuffer(), entry.getOffset()));
+        history.generateRound(
+            0,
+            entries -> {
+              if (!usesSamples || !TestSamples.tryAddEdit(samples, entries)) {
+                entries.forEach(entry -> memtable.add(entry.getBuffer(), entry.getOffset()));
+              }
+            });
+      }
+      if (flush == 0) {
+        System.out.printf(
+            "version %d, one memtable: %.1f B/value%n",
+            version,
+            (memtable.getMemoryBytes() + samples.getMemoryBytes()) / (valueCount / flushCount));
+        measureScans(history, List.of(memtable, samples), version);
       }
       flushNanos -= getCpuNanos();
       files.add(
           tables.writeTable(
-              createResolver(history, List.of(memtable)).openContiguousCompaction(1 << 24),
+              createResolver(history, List.of(memtable, samples)).openContiguousCompaction(1 << 24),
               UNBOUNDED));
       flushNanos += getCpuNanos();
     }
@@ -117,15 +136,15 @@ public final class FleetScanBenchmark {
     scans.put(
         "5 minutes of one metric", metric.withTimestamps(recentMicros, history.getNowMicros()));
     for (Map.Entry<String, ReadHints> scan : scans.entrySet()) {
+      String name = scan.getKey() + " at " + history.getLastEdit();
       String line =
           String.format(
               "  %-24s rows %8.1f ms",
-              scan.getKey(), measureScan(scan.getKey(), () -> sumRows(resolver, scan.getValue())));
+              scan.getKey(), measureScan(name, () -> sumRows(resolver, scan.getValue())));
       if (version >= SsTableWriter.COLUMNAR_VERSION) {
         line +=
             String.format(
-                ", runs %7.1f ms",
-                measureScan(scan.getKey(), () -> sumRuns(resolver, scan.getValue())));
+                ", runs %7.1f ms", measureScan(name, () -> sumRuns(resolver, scan.getValue())));
       }
       System.out.println(line);
     }

@@ -15,6 +15,8 @@ import io.froe.storage.cell.EntryStream;
 import io.froe.storage.cell.EntryType;
 import io.froe.storage.cell.Sequence;
 import io.froe.storage.memtable.Memtable;
+import io.froe.storage.sample.SampleMemtable;
+import io.froe.storage.sample.TestSamples;
 import io.froe.storage.sstable.SsTableSettings;
 import io.froe.storage.sstable.SsTableWriter;
 import io.froe.storage.sstable.TestTables;
@@ -51,6 +53,7 @@ class FleetScanPropertyTest {
     private final FleetHistory history;
     private final List<CellSource> files = new ArrayList<>();
     private Memtable memtable = new Memtable();
+    private SampleMemtable samples = new SampleMemtable();
 
     Scenario(int seed, TestTables tables) {
       this.seed = seed;
@@ -61,13 +64,13 @@ class FleetScanPropertyTest {
       history =
           new FleetHistory(
               random,
-              FleetHistory.RowSchema.values()[seed % 2],
-              FleetHistory.ValueFormat.values()[seed % 3],
+              List.of(FleetHistory.RowSchema.values()).get(seed % 2),
+              List.of(FleetHistory.ValueFormat.values()).get(seed % 3),
               deviceCount,
               metricCount);
       tables.applySettings(
           Settings.DEFAULTS
-              .withValue(SsTableSettings.BLOCK_SIZE, (256 << 2 * random.nextInt(4)) + "B")
+              .withValue(SsTableSettings.BLOCK_SIZE, (256 << (2 * random.nextInt(4))) + "B")
               .withValue(SsTableSettings.BLOCKS_PER_PARTITION, "" + (1 << random.nextInt(6))));
       TableDescriptor.Builder table = TableDescriptor.newBuilder();
       GcRule.Builder rule = table.addFamiliesBuilder().setId(1).setName("m").getGcRuleBuilder();
@@ -84,22 +87,27 @@ class FleetScanPropertyTest {
       int missingPercent = random.nextInt(3) == 0 ? 2 : 0;
       for (int flush = random.nextInt(1, 6); flush > 0; flush--) {
         for (int round = random.nextInt(1 << random.nextInt(4, 10)); round >= 0; round--) {
-          history.generateRound(missingPercent, this::applyEntry);
+          history.generateRound(missingPercent, this::applyEdit);
           if (random.nextInt(150) == 0) {
             applyIrregularEdit();
           }
         }
         checkReads(3);
-        files.add(writeFile(createResolver(List.of(memtable)).openContiguousCompaction(1 << 20)));
+        files.add(
+            writeFile(
+                createResolver(List.of(memtable, samples)).openContiguousCompaction(1 << 20)));
         memtable = new Memtable();
+        samples = new SampleMemtable();
         rearrangeFiles();
       }
       checkReads(12);
     }
 
-    private void applyEntry(Entry entry) {
-      memtable.add(entry.getBuffer(), entry.getOffset());
-      reference.applyEntry(entry);
+    private void applyEdit(List<Entry> entries) {
+      if (!TestSamples.tryAddEdit(samples, entries)) {
+        entries.forEach(entry -> memtable.add(entry.getBuffer(), entry.getOffset()));
+      }
+      entries.forEach(reference::applyEntry);
     }
 
     private void applyIrregularEdit() {
@@ -129,7 +137,7 @@ class FleetScanPropertyTest {
                 timestamp + 5 * FleetHistory.INTERVAL_MICROS,
                 history.getNowMicros());
       }
-      applyEntry(Entry.of(encoder.getBuffer(), 0));
+      applyEdit(List.of(Entry.of(encoder.getBuffer(), 0)));
     }
 
     private CellSource writeFile(EntryStream entries) throws IOException {
@@ -198,7 +206,7 @@ class FleetScanPropertyTest {
     private void checkReads(int readCount) throws IOException {
       reference.collectGarbage(history.getNowMicros());
       RowResolver resolver =
-          createResolver(Lists.asList(memtable, files.toArray(CellSource[]::new)));
+          createResolver(Lists.asList(memtable, samples, files.toArray(CellSource[]::new)));
       for (int read = 0; read < readCount; read++) {
         ReadHints hints = createHints();
         byte[] startKey = random.nextBoolean() ? UNBOUNDED : chooseRowKey();

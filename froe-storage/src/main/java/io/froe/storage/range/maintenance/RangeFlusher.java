@@ -51,7 +51,7 @@ public final class RangeFlusher {
    * attempts.
    */
   private record Snapshot(
-      CellSource memtable,
+      List<CellSource> memtables,
       TokenTable tokens,
       long lastCounter,
       long lastLogPosition,
@@ -153,7 +153,7 @@ public final class RangeFlusher {
           SequenceNumber.newBuilder().setEpoch(core.getEpoch()).setCounter(edits.lastCounter()));
     }
     return new Snapshot(
-        edits.buffer().getSource(),
+        edits.buffer().getSources(),
         edits.tokens(),
         edits.lastCounter(),
         edits.lastLogPosition(),
@@ -164,7 +164,7 @@ public final class RangeFlusher {
     if (!core.isReleased()) {
       // A file omits deleted cells, so no read may see it at an earlier read point.
       core.awaitVisible(snapshot.lastCounter(), snapshot.lastLogPosition());
-      List<CellSource> sources = new ArrayList<>(List.of(snapshot.memtable()));
+      List<CellSource> sources = new ArrayList<>(snapshot.memtables());
       RangeFlushed.Builder commit = snapshot.commit().toBuilder();
       RecoveredRun run = stateMachine.findRun();
       if (run != null) {

@@ -44,7 +44,7 @@ public final class RangeView implements AutoCloseable {
             .addAll(uncommittedFiles)
             .build();
     ImmutableList.Builder<CellSource> builder = ImmutableList.builder();
-    buffers.forEach(buffer -> builder.add(buffer.getSource()));
+    buffers.forEach(buffer -> builder.addAll(buffer.getSources()));
     if (run != null) {
       builder.addAll(run.sources());
     }

@@ -1,5 +1,6 @@
 package io.froe.storage.range.state;
 
+import com.google.common.collect.ImmutableList;
 import io.froe.log.write.LogWriter;
 import io.froe.runtime.memory.MemoryPlan;
 import io.froe.storage.cell.CellSource;
@@ -9,6 +10,7 @@ import io.froe.storage.edit.UnpackingSource;
 import io.froe.storage.memtable.Memtable;
 import io.froe.storage.memtable.RunningTotals;
 import io.froe.storage.row.TableSchema;
+import io.froe.storage.sample.SampleMemtable;
 
 /** A memtable, and what is known about its edits. One thread at a time changes it; any reads it. */
 @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer at a time.
@@ -17,7 +19,9 @@ public final class WriteBuffer {
   private static final int MIN_PADDED_ENTRY_BYTES = 64 << 10;
 
   private final Memtable memtable = new Memtable();
-  private final CellSource source = new UnpackingSource(memtable);
+  private final SampleMemtable samples = new SampleMemtable();
+  private final ImmutableList<CellSource> sources =
+      ImmutableList.of(new UnpackingSource(memtable), samples);
   private final RunningTotals totals = new RunningTotals(memtable);
   private final EditPacker packer = new EditPacker();
   private final long previousCounter;
@@ -34,8 +38,8 @@ public final class WriteBuffer {
     this.previousCounter = previousCounter;
   }
 
-  public CellSource getSource() {
-    return source;
+  public ImmutableList<CellSource> getSources() {
+    return sources;
   }
 
   public long getLastCounter() {
@@ -95,19 +99,14 @@ public final class WriteBuffer {
     workspace.entries.clear();
     if (packer.tryPackEdit(workspace.reader, workspace.entries)) {
       totals.addEntry(workspace.entries.getBuffer(), 0, schema);
-    }
-    while (workspace.reader.hasNextEntry()) {
-      workspace.entries.clear();
-      int offset = workspace.reader.addNextEntry(workspace.entries);
-      totals.addEntry(workspace.entries.getBuffer(), offset, schema);
-      if (workspace.entries.getLength() > MIN_PADDED_ENTRY_BYTES) {
-        paddingBytes += plan.getArrayPaddingBytes(workspace.entries.getLength());
-      }
+    } else if (!tryAddSample(workspace)) {
+      addEntries(workspace, schema, plan);
     }
     editCount++;
     editBytes += edit.getLength();
     long addedBytes =
         memtable.getMemoryBytes()
+            + samples.getMemoryBytes()
             + totals.getMemoryBytes()
             + packer.getMemoryBytes()
             + paddingBytes
@@ -116,5 +115,24 @@ public final class WriteBuffer {
       memoryBytes += addedBytes;
     }
     return addedBytes;
+  }
+
+  /** A row that is written only once takes less memory as entries. */
+  private boolean tryAddSample(EditWorkspace workspace) {
+    return workspace.reader.peekSample(workspace.sample)
+        && !packer.addRow(workspace.reader)
+        && !packer.isFull()
+        && samples.tryAddSample(workspace.sample);
+  }
+
+  private void addEntries(EditWorkspace workspace, TableSchema schema, MemoryPlan plan) {
+    while (workspace.reader.hasNextEntry()) {
+      workspace.entries.clear();
+      int offset = workspace.reader.addNextEntry(workspace.entries);
+      totals.addEntry(workspace.entries.getBuffer(), offset, schema);
+      if (workspace.entries.getLength() > MIN_PADDED_ENTRY_BYTES) {
+        paddingBytes += plan.getArrayPaddingBytes(workspace.entries.getLength());
+      }
+    }
   }
 }
