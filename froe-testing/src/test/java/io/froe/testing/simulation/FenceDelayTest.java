@@ -103,7 +103,7 @@ final class FenceDelayTest {
     LogFile file = new LogFile(stagedPath, 0, store.createDataFile(stagedPath));
     file.writeFileHeader(cluster.getSettings().withValues(Map.of(VALIDITY_KEY, "45s")));
     file.getOutput().close();
-    incarnation = cluster.getServerNames().size() + 1;
+    incarnation = cluster.getServerNames().size() + 1L;
     String directory = StorePaths.getLogDirectory(incarnation);
     Breakpoint firstFile =
         cluster.getHdfs().addBreakpoint(FileOperation.CREATE_FILE, directory + "/");
