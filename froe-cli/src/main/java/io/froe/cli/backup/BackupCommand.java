@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.bigtable.admin.v2.CreateBackupRequest;
 import com.google.bigtable.admin.v2.DeleteBackupRequest;
+import com.google.bigtable.admin.v2.GcRule;
 import com.google.bigtable.admin.v2.GetBackupRequest;
 import com.google.bigtable.admin.v2.RestoreTableRequest;
 import com.google.bigtable.admin.v2.UpdateBackupRequest;
@@ -27,6 +28,7 @@ import io.froe.protocol.FamilyDescriptor;
 import io.froe.protocol.ImportBackupRequest;
 import io.froe.protocol.SavedTable;
 import io.froe.protocol.SavedTableList;
+import io.froe.protocol.TableDescriptor;
 import io.froe.protocol.TableQuery;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
@@ -209,12 +211,17 @@ public final class BackupCommand {
   @Command(
       name = "restore",
       description =
-          "Create a table from a backup. It has no GC rules, so it keeps the cells that have expired since.",
+          "Create a table from a backup. It has the version limits but no max-age, so it keeps the cells that have expired since.",
       footer = "  froe backup restore monday telemetry-monday")
   void restoreTable(
       @Mixin Target backup,
       @Parameters(index = "1", paramLabel = "TABLE", description = TableName.DESCRIPTION)
-          String table)
+          String table,
+      @Option(
+              names = "--keep-max-age",
+              description =
+                  "Keep the max-age rules too, which remove the cells that have expired since.")
+          boolean keepsMaxAge)
       throws IOException {
     SavedTable saved = backup.fetchBackup();
     TableName name = TableName.parseName(table, getInstance(saved.getTable().getName()));
@@ -224,19 +231,24 @@ public final class BackupCommand {
             .setTableId(name.tableId())
             .setBackup(saved.getBackupName())
             .build();
-    System.out.println(
-        "Restored "
-            + callAdmin(backup.connection, stub -> stub.restoreTable(request))
-                .getTable()
-                .getName());
-    for (FamilyDescriptor family : saved.getTable().getFamiliesList()) {
-      if (family.hasGcRule()) {
-        System.err.println(
-            "Family "
-                + family.getName()
-                + " now keeps all cells. Its rule was "
-                + FamilyOptions.formatGcRule(family.getGcRule())
-                + "; `froe family update` sets one.");
+    TableDescriptor restored =
+        callAdmin(
+                backup.connection,
+                stub ->
+                    keepsMaxAge ? stub.restoreTableWithMaxAge(request) : stub.restoreTable(request))
+            .getTable();
+    System.out.println("Restored " + restored.getName());
+    for (int index = 0; index < restored.getFamiliesCount(); index++) {
+      FamilyDescriptor family = restored.getFamilies(index);
+      GcRule savedRule = saved.getTable().getFamilies(index).getGcRule();
+      if (!family.getGcRule().equals(savedRule)) {
+        System.err.printf(
+            "Family %s now %s. Its rule was %s; `froe family update` sets one.%n",
+            family.getName(),
+            family.hasGcRule()
+                ? "removes only " + FamilyOptions.formatGcRule(family.getGcRule())
+                : "keeps all cells",
+            FamilyOptions.formatGcRule(savedRule));
       }
     }
   }

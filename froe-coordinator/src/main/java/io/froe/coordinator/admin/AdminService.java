@@ -163,9 +163,22 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
   @Override
   public void restoreTable(RestoreTableRequest request, StreamObserver<TableChange> observer) {
+    runRestore(request, /* keepsMaxAge= */ false, observer);
+  }
+
+  @Override
+  public void restoreTableWithMaxAge(
+      RestoreTableRequest request, StreamObserver<TableChange> observer) {
+    runRestore(request, /* keepsMaxAge= */ true, observer);
+  }
+
+  private void runRestore(
+      RestoreTableRequest request, boolean keepsMaxAge, StreamObserver<TableChange> observer) {
     BooleanSupplier hasEnded = watchCall();
     runChange(
-        observer, request.getTableId(), term -> term.tables().restoreTable(request, hasEnded));
+        observer,
+        request.getTableId(),
+        term -> term.tables().restoreTable(request, keepsMaxAge, hasEnded));
   }
 
   @Override

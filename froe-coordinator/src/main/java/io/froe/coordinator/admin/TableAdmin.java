@@ -156,11 +156,11 @@ public final class TableAdmin {
   }
 
   CompletableFuture<TableChange> restoreTable(
-      RestoreTableRequest request, BooleanSupplier isCancelled) {
+      RestoreTableRequest request, boolean keepsMaxAge, BooleanSupplier isCancelled) {
     return applyRestore(
         () ->
             RestoreDecisions.decideRestore(
-                catalog, request, publisher.getTime().requireNonDecreasingMicros()),
+                catalog, request, keepsMaxAge, publisher.getTime().requireNonDecreasingMicros()),
         isCancelled);
   }
 

@@ -14,6 +14,7 @@ import io.froe.protocol.GcRuleChange;
 import io.froe.protocol.SavedTable;
 import io.froe.protocol.TableDescriptor;
 import io.froe.protocol.TableRestored;
+import io.froe.storage.row.GcPolicy;
 import io.froe.transport.ApiTimes;
 import io.grpc.Status;
 import java.util.List;
@@ -69,10 +70,11 @@ public final class RestoreDecisions {
   }
 
   /**
-   * The new table has no GC rules: they end at the backup's start, so that no more cells expire.
+   * Unless {@code keepsMaxAge}, each GC rule with a max-age ends at the backup's start, so that no
+   * more cells expire, and only its version limit continues.
    */
   public static TableRestored decideRestore(
-      Catalog catalog, RestoreTableRequest request, long nowMicros) {
+      Catalog catalog, RestoreTableRequest request, boolean keepsMaxAge, long nowMicros) {
     SavedTable backup = BackupDecisions.resolveCompleteBackup(catalog, request.getBackup());
     TableDescriptor.Builder table =
         backup.getTable().toBuilder()
@@ -81,7 +83,8 @@ public final class RestoreDecisions {
             .clearDeletionProtection()
             .setRestoreInfo(createRestoreInfo(backup));
     for (FamilyDescriptor.Builder family : table.getFamiliesBuilderList()) {
-      if (family.hasGcRule()) {
+      GcPolicy policy = GcPolicy.compile(family.getGcRule());
+      if (!keepsMaxAge && policy.hasMaxAge()) {
         family
             .addGcRuleChanges(
                 GcRuleChange.newBuilder()
@@ -94,6 +97,11 @@ public final class RestoreDecisions {
                         Math.min(
                             backup.getStartMicros() - backup.getRetentionLagMicros(), nowMicros)))
             .clearGcRule();
+        // The limit for unexpired cells is the rule's highest, so no cell of the backup exceeds it.
+        int versionLimit = policy.getVersionLimit(Long.MAX_VALUE, nowMicros);
+        if (versionLimit < Integer.MAX_VALUE) {
+          family.getGcRuleBuilder().setMaxNumVersions(versionLimit);
+        }
       }
     }
     return createRecord(catalog, backup, table);

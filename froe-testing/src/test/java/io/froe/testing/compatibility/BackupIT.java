@@ -143,6 +143,23 @@ final class BackupIT {
     runCommand(0, "admin check");
   }
 
+  @Test
+  void restoresTheVersionLimitAndOnRequestTheMaxAge() {
+    runCommand(0, "table create latest --family f --max-versions 1 --max-age 1h");
+    runCommand(0, "set latest a f:q=first");
+    runCommand(0, "backup create latest rules");
+
+    assertThat(runCommand(0, "backup restore rules versioned"))
+        .contains("Family f now removes only versions > 1.");
+    assertThat(runCommand(0, "backup restore rules expiring --keep-max-age"))
+        .doesNotContain("Family");
+
+    runCommand(0, "set versioned a f:q=second");
+    assertThat(runCommand(0, "read versioned")).contains("second").doesNotContain("first");
+    assertThat(runCommand(0, "table describe expiring")).contains("age > 1h", "versions > 1");
+    runCommand(0, "backup delete rules --yes");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void restoresADeletedCatalog(boolean isMirrorLost) throws IOException {
