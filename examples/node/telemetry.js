@@ -1,7 +1,11 @@
 // Stores each input line "DEVICE VALUE", prints it as read back, and finally counts the rows.
 const readline = require('node:readline');
 const {Bigtable} = require('@google-cloud/bigtable');
+const {enableIdempotencyTokens} = require('froe-bigtable');
 const {OAuth2Client} = require('google-auth-library');
+
+// Froe applies each write once, however often the library retries it.
+enableIdempotencyTokens(Bigtable);
 
 async function main() {
   if (!process.env.BIGTABLE_EMULATOR_HOST) {
@@ -24,8 +28,7 @@ async function main() {
 
   for await (const line of readline.createInterface({input: process.stdin})) {
     const [device, value] = line.split(' ');
-    // With an explicit timestamp, a retry overwrites the cell instead of adding a version.
-    await table.insert({key: device, data: {samples: {value: {value, timestamp: new Date()}}}});
+    await table.insert({key: device, data: {samples: {value}}});
     const [[row]] = await table.getRows({keys: [device], filter: {column: {cellLimit: 1}}});
     console.log(device, row.data.samples.value[0].value);
   }

@@ -1,12 +1,15 @@
 """Stores each input line "DEVICE VALUE", prints it as read back, and finally counts the rows."""
 
-import datetime
 import os
 import sys
 
+from froe_bigtable import enable_idempotency_tokens
 from google.auth.credentials import AnonymousCredentials
 from google.cloud import bigtable
 from google.cloud.bigtable import column_family, row_filters
+
+# Froe applies each write once, however often the library retries it.
+enable_idempotency_tokens()
 
 client = bigtable.Client(
     project="froe",
@@ -24,8 +27,7 @@ if not table.exists():
 for line in sys.stdin:
     device, value = line.split()
     row = table.direct_row(device)
-    # With an explicit timestamp, a retry overwrites the cell instead of adding a version.
-    row.set_cell("samples", "value", value.encode(), datetime.datetime.now(datetime.timezone.utc))
+    row.set_cell("samples", "value", value.encode())
     [status] = table.mutate_rows([row])
     if status.code != 0:
         sys.exit(f"write of device={device} failed: {status.message}")

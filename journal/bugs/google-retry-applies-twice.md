@@ -15,7 +15,7 @@ The Java client returns a cookie from the trailers of its previous attempt. It p
 
 Three options were rejected. Refusing every numbered retry would fail ordinary writes at each server's death. Remembering a hash of every first attempt costs token memory for each write, and cannot tell two equal calls apart. Looking for the row's tombstones fails once a compaction has removed them.
 
-[A later fix](retry-restores-overwritten-cell.md) does keep such hashes, and narrows the second case. [Python's retries](python-retry-applies-twice.md) stay open, so the case's script still reports the two Python clients.
+[A later fix](retry-restores-overwritten-cell.md) does keep such hashes, and narrows the second case. [Python's retries](python-retry-applies-twice.md) need a package on the client's side.
 
 **Test.** `BigtableServiceTest` (`refusesANumberedRetryOnlyIfItsRowHadADelete`, `refusesTheEntriesOfANumberedRetryThatWouldApplyTwice`, `acceptsAnyRetryWhoseClientHasSeenEveryEarlierRefusal`), `RangeTokenTest.refusesAMarkedRetryAfterADeleteOfItsRowUntilTheWindowEnds`, and `GoogleClientsIT.interceptorMakesRetriedWritesApplyOnce`, which expected the doubled sum before.
 

@@ -15,6 +15,7 @@ import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.UnsafeAvailChecker;
 
 /**
  * Stores each input line "DEVICE VALUE", prints it as read back, and finally counts the rows. The
@@ -22,6 +23,10 @@ import org.apache.hadoop.hbase.util.Bytes;
  */
 public final class Telemetry {
   public static void main(String[] arguments) throws Exception {
+    if (!UnsafeAvailChecker.unaligned()) {
+      throw new IllegalStateException(
+          "FuzzyRowFilter would return wrong rows: start the JVM with @jvm.options");
+    }
     Configuration configuration = BigtableConfiguration.configure("froe", "examples");
     configuration.set("google.bigtable.emulator.endpoint.host", arguments[0]);
     TableName name = TableName.valueOf("hbase");

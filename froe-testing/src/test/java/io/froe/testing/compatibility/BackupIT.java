@@ -156,7 +156,7 @@ final class BackupIT {
 
     runCommand(0, "set versioned a f:q=second");
     assertThat(runCommand(0, "read versioned")).contains("second").doesNotContain("first");
-    assertThat(runCommand(0, "table describe expiring")).contains("age > 1h", "versions > 1");
+    assertThat(runCommand(0, "family list expiring")).contains("age > 1h", "versions > 1");
     runCommand(0, "backup delete rules --yes");
   }
 

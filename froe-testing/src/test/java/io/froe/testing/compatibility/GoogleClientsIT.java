@@ -1,13 +1,17 @@
 package io.froe.testing.compatibility;
 
+import static com.google.protobuf.ByteString.copyFromUtf8;
 import static io.froe.testing.compatibility.ClientTools.ENDPOINT_VARIABLE;
 import static io.froe.testing.compatibility.ClientTools.REPOSITORY;
 import static io.froe.testing.compatibility.ClientTools.createJavaCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.bigtable.v2.MutateRowRequest;
+import com.google.bigtable.v2.Mutation.DeleteFromRow;
 import com.google.common.net.HostAndPort;
 import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
+import io.froe.client.FroeClient;
 import io.froe.daemon.config.Role;
 import io.froe.rpc.server.GrpcTransport;
 import io.froe.runtime.Failures;
@@ -41,6 +45,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("full")
 final class GoogleClientsIT {
   private static final int SAMPLE_COUNT = 120;
+  private static final String SCAN_PROGRAMS = REPOSITORY + "/froe-testing/src/test/scan-programs/";
 
   @TempDir static Path directory;
   private static LocalCluster cluster;
@@ -83,10 +88,7 @@ final class GoogleClientsIT {
   void hbaseAdapterSurvivesDeathOfItsServer() throws IOException {
     try (LoadBalancer balancer = startLoadBalancer()) {
       checkExample(
-          balancer,
-          createJavaCommand(
-              ClientTools.readClassPath("hbase"), getJavaExample("hbase"), balancer.getEndpoint()),
-          Map.of());
+          balancer, createHbaseCommand(getJavaExample("hbase"), balancer.getEndpoint()), Map.of());
     }
   }
 
@@ -95,9 +97,7 @@ final class GoogleClientsIT {
     try (LoadBalancer balancer = startLoadBalancer()) {
       checkExample(
           balancer,
-          List.of(
-              ClientTools.getTool("python") + "/bin/python",
-              REPOSITORY + "/examples/python/telemetry.py"),
+          createScriptExampleCommand("python"),
           Map.of(ENDPOINT_VARIABLE, balancer.getEndpoint()));
     }
   }
@@ -106,48 +106,77 @@ final class GoogleClientsIT {
   void nodeClientSurvivesDeathOfItsServer() throws IOException {
     try (LoadBalancer balancer = startLoadBalancer()) {
       checkExample(
-          balancer,
-          List.of("node", REPOSITORY + "/examples/node/telemetry.js"),
-          Map.of(
-              ENDPOINT_VARIABLE,
-              balancer.getEndpoint(),
-              "NODE_PATH",
-              ClientTools.getTool("node") + "/node_modules"));
+          balancer, createScriptExampleCommand("node"), createVariables(balancer.getEndpoint()));
     }
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"java", "hbase", "python-classic", "python-async", "node"})
   void scansManyResponsesAndRowsLargerThanOneResponse(String api) throws IOException {
-    String programs = REPOSITORY + "/froe-testing/src/test/scan-programs/";
     try (LoadBalancer balancer = startLoadBalancer()) {
       String endpoint = balancer.getEndpoint();
       List<String> command =
           switch (api) {
             case "java" ->
-                createJavaCommand(ClientTools.readClassPath(api), programs + "JavaScan.java");
-            case "hbase" ->
-                createJavaCommand(
-                    ClientTools.readClassPath(api), programs + "HbaseScan.java", endpoint);
-            case "node" -> List.of("node", programs + "scan.js");
+                createJavaCommand(ClientTools.readClassPath(api), SCAN_PROGRAMS + "JavaScan.java");
+            case "hbase" -> createHbaseCommand(SCAN_PROGRAMS + "HbaseScan.java", endpoint);
+            case "node" -> List.of("node", SCAN_PROGRAMS + "scan.js");
             default ->
                 List.of(
                     ClientTools.getTool("python") + "/bin/python",
-                    programs + "scan.py",
+                    SCAN_PROGRAMS + "scan.py",
                     api.substring("python-".length()));
           };
-      Map<String, String> variables =
-          api.equals("hbase")
-              ? Map.of()
-              : Map.of(
-                  ENDPOINT_VARIABLE,
-                  endpoint,
-                  "NODE_PATH",
-                  ClientTools.getTool("node") + "/node_modules");
+      Map<String, String> variables = api.equals("hbase") ? Map.of() : createVariables(endpoint);
 
       try (ChildProcess program = new ChildProcess(directory, api, command, variables)) {
         assertThat(program.waitForSuccess()).isEqualTo(expectedScanLines);
       }
+    }
+  }
+
+  @Test
+  void hbaseAdapterReturnsOnlyTheRowsThatAFuzzyFilterMatches() throws IOException {
+    List<String> command =
+        createHbaseCommand(SCAN_PROGRAMS + "HbaseFuzzyScan.java", getServerEndpoint());
+
+    try (ChildProcess program = new ChildProcess(directory, "fuzzy", command, Map.of())) {
+      assertThat(program.waitForSuccess()).containsExactly("device-00000", "device-01000");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"python", "node"})
+  void packageMakesRetriedWritesApplyOnce(String language) throws IOException {
+    MutateRowRequest.Builder deletion =
+        MutateRowRequest.newBuilder()
+            .setTableName("projects/froe/instances/examples/tables/" + language)
+            .setRowKey(copyFromUtf8("retried"));
+    deletion.addMutationsBuilder().setDeleteFromRow(DeleteFromRow.getDefaultInstance());
+    MutateRowRequest.Builder replacement = deletion.clone();
+    replacement
+        .addMutationsBuilder()
+        .getSetCellBuilder()
+        .setFamilyName("samples")
+        .setColumnQualifier(copyFromUtf8("value"))
+        .setTimestampMicros(1000)
+        .setValue(copyFromUtf8("replacement"));
+
+    try (FroeClient client = FroeClient.create(cluster.getServerEndpoints());
+        LostResponseProxy proxy =
+            new LostResponseProxy(
+                getServerEndpoint(), () -> client.mutateRow(replacement.build()).join());
+        ChildProcess example =
+            new ChildProcess(
+                directory,
+                language,
+                createScriptExampleCommand(language),
+                createVariables(proxy.getEndpoint()))) {
+      try (Writer input = example.getInput()) {
+        writeLines(input, List.of("retried deleted"));
+      }
+      assertThat(example.waitForSuccess()).startsWith("retried replacement");
+      client.mutateRow(deletion.build()).join();
     }
   }
 
@@ -268,6 +297,28 @@ final class GoogleClientsIT {
       samples.add("rows " + SAMPLE_COUNT);
       assertThat(example.waitForSuccess()).isEqualTo(samples);
     }
+  }
+
+  private static List<String> createHbaseCommand(String program, String endpoint)
+      throws IOException {
+    return createJavaCommand(
+        ClientTools.readClassPath("hbase"),
+        "@" + REPOSITORY + "/examples/hbase/jvm.options",
+        program,
+        endpoint);
+  }
+
+  private static List<String> createScriptExampleCommand(String language) {
+    return language.equals("node")
+        ? List.of("node", REPOSITORY + "/examples/node/telemetry.js")
+        : List.of(
+            ClientTools.getTool("python") + "/bin/python",
+            REPOSITORY + "/examples/python/telemetry.py");
+  }
+
+  private static Map<String, String> createVariables(String endpoint) {
+    return Map.of(
+        ENDPOINT_VARIABLE, endpoint, "NODE_PATH", ClientTools.getTool("node") + "/node_modules");
   }
 
   private static void writeLines(Writer input, List<String> lines) throws IOException {

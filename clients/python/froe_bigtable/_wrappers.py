@@ -1,0 +1,135 @@
+"""Wraps each retry loop of Google's library, so that tokens are created outside of it.
+
+A gRPC interceptor cannot do that: it sees no difference between a retry and a new call.
+"""
+
+import copy
+import functools
+import inspect
+from collections.abc import Callable
+from types import SimpleNamespace
+from typing import Any
+
+from google.cloud.bigtable import data
+from google.cloud.bigtable.data._async._mutate_rows import _MutateRowsOperationAsync
+from google.cloud.bigtable.table import _RetryableMutateRowsWorker
+from google.cloud.bigtable_v2 import (
+    BigtableAsyncClient,
+    BigtableClient,
+    MutateRowRequest,
+    MutateRowsRequest,
+)
+
+from froe_bigtable._tokens import create_token, set_default_token
+
+_Method = Callable[..., Any]
+
+_CALL_OPTION_NAMES = ("retry", "timeout", "metadata")
+
+
+def enable_idempotency_tokens() -> None:
+    """Gives all attempts of each MutateRow call and MutateRows entry one idempotency token.
+
+    It applies to every Bigtable client of this process. Call it before the first write; further
+    calls have no effect.
+    """
+    for client_class in (BigtableClient, BigtableAsyncClient):
+        _wrap_method(client_class, "mutate_row", _send_row)
+        _wrap_method(client_class, "mutate_rows", _send_rows)
+    _wrap_method(_RetryableMutateRowsWorker, "__call__", _run_classic_batch)
+    _wrap_method(data.RowMutationEntry, "_to_pb", _convert_data_entry)
+    _wrap_method(data.TableAsync, "mutate_row", _mutate_data_row)
+    _wrap_method(_MutateRowsOperationAsync, "_run_attempt", _run_data_batch_attempt)
+    # The synchronous data client exists since release 2.28.
+    if hasattr(data, "Table"):
+        _wrap_method(data.Table, "mutate_row", _mutate_data_row)
+        _wrap_method(vars(data)["_MutateRowsOperation"], "_run_attempt", _run_data_batch_attempt)
+
+
+def _wrap_method(owner: type, name: str, wrapper: _Method) -> None:
+    """Replaces the method `name` with `wrapper`, whose first argument is the original method."""
+    original = getattr(owner, name)
+    if hasattr(original, "froe_wrapper"):
+        return
+
+    def call_wrapper(*arguments: Any, **keywords: Any) -> Any:
+        return wrapper(original, *arguments, **keywords)
+
+    async def await_wrapper(*arguments: Any, **keywords: Any) -> Any:
+        return await wrapper(original, *arguments, **keywords)
+
+    replacement: Any = await_wrapper if inspect.iscoroutinefunction(original) else call_wrapper
+    replacement.froe_wrapper = wrapper
+    setattr(owner, name, functools.update_wrapper(replacement, original))
+
+
+def _pop_request_fields(keywords: dict[str, Any]) -> dict[str, Any]:
+    return {name: keywords.pop(name) for name in list(keywords) if name not in _CALL_OPTION_NAMES}
+
+
+def _send_row(
+    original: _Method,
+    client: Any,
+    request: Any = None,
+    *,
+    token: bytes | None = None,
+    **keywords: Any,
+) -> Any:
+    """Wraps a generated client's `mutate_row`. A caller with its own retry loop passes `token`."""
+    request = MutateRowRequest(_pop_request_fields(keywords) if request is None else request)
+    set_default_token(request, token or create_token())
+    return original(client, request, **keywords)
+
+
+def _send_rows(
+    original: _Method,
+    client: Any,
+    request: Any = None,
+    *,
+    tokens: list[bytes] | None = None,
+    **keywords: Any,
+) -> Any:
+    """Wraps a generated client's `mutate_rows`, which itself retries only if it gets `retry`."""
+    if tokens or keywords.get("retry"):
+        request = MutateRowsRequest(_pop_request_fields(keywords) if request is None else request)
+        for index, entry in enumerate(request.entries):
+            set_default_token(entry, tokens[index] if tokens else create_token())
+    return original(client, request, **keywords)
+
+
+def _run_classic_batch(original: _Method, worker: Any, *arguments: Any, **keywords: Any) -> Any:
+    """Wraps the classic API's retry loop, whose attempts convert the unfinished rows again."""
+    client = worker.client
+    tokens = [create_token() for _ in worker.responses_statuses]
+
+    def send_attempt(**attempt_keywords: Any) -> Any:
+        pending_tokens = [
+            token
+            for token, status in zip(tokens, worker.responses_statuses, strict=True)
+            if worker._is_retryable(status)
+        ]
+        return client.table_data_client.mutate_rows(tokens=pending_tokens, **attempt_keywords)
+
+    worker.client = SimpleNamespace(table_data_client=SimpleNamespace(mutate_rows=send_attempt))
+    return original(worker, *arguments, **keywords)
+
+
+def _convert_data_entry(original: _Method, entry: Any) -> Any:
+    """The data API converts an entry once for each bulk call or flush, before its attempts."""
+    message = original(entry)
+    set_default_token(message, create_token())
+    return message
+
+
+def _mutate_data_row(original: _Method, table: Any, *arguments: Any, **keywords: Any) -> Any:
+    """Runs the data API's `mutate_row` on a copy of `table` that sends a single token."""
+    send_attempt = functools.partial(table.client._gapic_client.mutate_row, token=create_token())
+    table = copy.copy(table)
+    table.client = SimpleNamespace(_gapic_client=SimpleNamespace(mutate_row=send_attempt))
+    return original(table, *arguments, **keywords)
+
+
+def _run_data_batch_attempt(original: _Method, batch: Any) -> Any:
+    """Keeps the order of a row's entries, which the data API retries in the order of failure."""
+    batch.remaining_indices.sort()
+    return original(batch)

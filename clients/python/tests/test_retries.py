@@ -1,0 +1,209 @@
+"""Runs each write method of Google's library against a server that fails its first attempts."""
+
+import asyncio
+import inspect
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, NamedTuple
+
+import grpc
+import pytest
+from google.api_core.retry import Retry
+from google.auth.credentials import AnonymousCredentials
+from google.cloud import bigtable_v2
+from google.cloud.bigtable import Client, data
+from google.protobuf.empty_pb2 import Empty
+from google.protobuf.timestamp_pb2 import Timestamp
+from google.protobuf.unknown_fields import UnknownFieldSet
+from google.rpc.code_pb2 import OK, UNAVAILABLE
+
+from froe_bigtable import enable_idempotency_tokens
+
+pytestmark = pytest.mark.filterwarnings("ignore:Connecting to Bigtable emulator")
+
+ENTRY_COUNT = 3
+MUTATION = data.DeleteAllFromRow()
+ENTRY = data.RowMutationEntry(b"row", MUTATION)
+ENTRY_FIELDS = {"row_key": b"row", "mutations": [{"delete_from_row": {}}]}
+
+
+class Token(NamedTuple):
+    value: bytes
+    start_seconds: int
+
+
+def parse_fields(message: bytes, field_number: int) -> list[bytes]:
+    fields = UnknownFieldSet(Empty.FromString(message))
+    return [field.data for field in fields if field.field_number == field_number]
+
+
+def parse_token(write: bytes, field_number: int) -> Token:
+    [idempotency] = parse_fields(write, field_number)
+    [value] = parse_fields(idempotency, 1)
+    [start_time] = parse_fields(idempotency, 2)
+    return Token(value, Timestamp.FromString(start_time).seconds)
+
+
+class FailingService:
+    """Records the tokens of each attempt. Each call succeeds in its third attempt."""
+
+    def __init__(self) -> None:
+        self.attempts: list[list[Token]] = []
+        self.client_options: dict[str, Any] = {
+            "project": "p",
+            "credentials": AnonymousCredentials(),
+        }
+
+    def mutate_row(self, request: bytes, context: grpc.ServicerContext) -> bytes:
+        self.attempts.append([parse_token(request, 8)])
+        if len(self.attempts) % 3 != 0:
+            context.abort(grpc.StatusCode.UNAVAILABLE, "injected failure")
+        return b""
+
+    def mutate_rows(self, request: bytes, context: grpc.ServicerContext) -> Iterator[bytes]:
+        """Fails the first attempt, and in the second the entries at even indexes, last first."""
+        tokens = [parse_token(entry, 3) for entry in parse_fields(request, 2)]
+        self.attempts.append(tokens)
+        attempt_number = len(self.attempts) % 3
+        if attempt_number == 1:
+            context.abort(grpc.StatusCode.UNAVAILABLE, "injected failure")
+        for index in reversed(range(len(tokens))):
+            code = UNAVAILABLE if attempt_number == 2 and index % 2 == 0 else OK
+            yield bigtable_v2.MutateRowsResponse.serialize(
+                {"entries": [{"index": index, "status": {"code": code}}]}
+            )
+
+    def check_two_calls(self, write: Callable[[], object], entry_count: int) -> None:
+        """Checks that each retry repeats its entries' tokens, and that no two entries share one."""
+        start_seconds = int(time.time())
+        write()
+        write()
+
+        first_tokens, second_tokens = self.attempts[0], self.attempts[3]
+        assert self.attempts[:3] == [first_tokens, first_tokens, first_tokens[::2]]
+        assert self.attempts[3:] == [second_tokens, second_tokens, second_tokens[::2]]
+        tokens = first_tokens + second_tokens
+        assert len({token.value for token in tokens}) == 2 * entry_count
+        assert all(start_seconds <= token.start_seconds <= time.time() for token in tokens)
+
+
+@pytest.fixture
+def service(monkeypatch: pytest.MonkeyPatch) -> Iterator[FailingService]:
+    enable_idempotency_tokens()
+    service = FailingService()
+    handler = grpc.method_handlers_generic_handler(
+        "google.bigtable.v2.Bigtable",
+        {
+            "MutateRow": grpc.unary_unary_rpc_method_handler(service.mutate_row),
+            "MutateRows": grpc.unary_stream_rpc_method_handler(service.mutate_rows),
+        },
+    )
+    server = grpc.server(ThreadPoolExecutor(max_workers=1), [handler])
+    port = server.add_insecure_port("127.0.0.1:0")
+    monkeypatch.setenv("BIGTABLE_EMULATOR_HOST", f"127.0.0.1:{port}")
+    service.client_options["client_options"] = {"api_endpoint": f"127.0.0.1:{port}"}
+    server.start()
+    yield service
+    server.stop(grace=None)
+
+
+@pytest.fixture
+def classic_table(service: FailingService) -> Any:
+    return Client(**service.client_options).instance("i").table("t")
+
+
+def create_classic_rows(table: Any) -> list[Any]:
+    rows = [table.direct_row(b"row") for _ in range(ENTRY_COUNT)]
+    for row in rows:
+        row.set_cell("f", "q", b"value")
+    return rows
+
+
+def test_classic_commit(service: FailingService, classic_table: Any) -> None:
+    row = classic_table.direct_row(b"row")
+
+    def commit_row() -> None:
+        row.delete()
+        assert row.commit().code == OK
+
+    service.check_two_calls(commit_row, entry_count=1)
+
+
+def test_classic_mutate_rows(service: FailingService, classic_table: Any) -> None:
+    service.check_two_calls(
+        lambda: classic_table.mutate_rows(create_classic_rows(classic_table)), ENTRY_COUNT
+    )
+
+
+def test_classic_batcher(service: FailingService, classic_table: Any) -> None:
+    def flush_rows() -> None:
+        with classic_table.mutations_batcher() as batcher:
+            batcher.mutate_rows(create_classic_rows(classic_table))
+
+    service.check_two_calls(flush_rows, ENTRY_COUNT)
+
+
+@pytest.mark.parametrize("method", ["row", "bulk", "batcher"])
+def test_async_data_client(service: FailingService, method: str) -> None:
+    async def write_entries() -> None:
+        async with data.BigtableDataClientAsync(**service.client_options) as client:
+            table = client.get_table("i", "t")
+            if method == "row":
+                assert inspect.iscoroutinefunction(table.mutate_row)
+                await table.mutate_row(b"row", MUTATION)
+            elif method == "bulk":
+                await table.bulk_mutate_rows([ENTRY] * ENTRY_COUNT)
+            else:
+                async with table.mutations_batcher(flush_interval=None) as batcher:
+                    for _ in range(ENTRY_COUNT):
+                        await batcher.append(ENTRY)
+
+    entry_count = 1 if method == "row" else ENTRY_COUNT
+    service.check_two_calls(lambda: asyncio.run(write_entries()), entry_count)
+
+
+@pytest.mark.parametrize("method", ["row", "bulk", "batcher"])
+def test_sync_data_client(service: FailingService, method: str) -> None:
+    module = pytest.importorskip("google.cloud.bigtable.data", minversion="2.28")
+
+    def write_entries() -> None:
+        with module.BigtableDataClient(**service.client_options) as client:
+            table = client.get_table("i", "t")
+            if method == "row":
+                table.mutate_row(b"row", MUTATION)
+            elif method == "bulk":
+                table.bulk_mutate_rows([ENTRY] * ENTRY_COUNT)
+            else:
+                with table.mutations_batcher(flush_interval=None) as batcher:
+                    for _ in range(ENTRY_COUNT):
+                        batcher.append(ENTRY)
+
+    service.check_two_calls(write_entries, entry_count=1 if method == "row" else ENTRY_COUNT)
+
+
+def test_generated_mutate_row_with_a_reused_request(service: FailingService) -> None:
+    client = Client(**service.client_options).table_data_client
+    request = bigtable_v2.MutateRowRequest(ENTRY_FIELDS)
+
+    service.check_two_calls(lambda: client.mutate_row(request), entry_count=1)
+
+
+def test_generated_mutate_rows_with_a_reused_request(service: FailingService) -> None:
+    client = Client(**service.client_options).table_data_client
+    request = bigtable_v2.MutateRowsRequest(entries=[ENTRY_FIELDS])
+
+    for _ in range(2):
+        list(client.mutate_rows(request, retry=Retry(initial=0.01)))
+
+    first_attempt, retry, second_call = service.attempts
+    assert first_attempt == retry != second_call
+
+
+@pytest.mark.skipif(not hasattr(bigtable_v2, "Idempotency"), reason="the release lacks the field")
+def test_keeps_the_token_of_the_application(service: FailingService) -> None:
+    idempotency = {"token": b"12345678", "start_time": {"seconds": 5}}
+
+    Client(**service.client_options).table_data_client.mutate_row({"idempotency": idempotency})
+
+    assert service.attempts == [[Token(b"12345678", 5)]] * 3
