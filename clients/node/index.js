@@ -6,6 +6,7 @@ const {Bigtable, v2} = require('@google-cloud/bigtable');
 const {Mutation} = require('@google-cloud/bigtable/build/src/mutation');
 const {PartialFailureError} = require('@google-cloud/bigtable/build/src/table');
 const retryLoop = require('@google-cloud/bigtable/build/src/utils/mutateInternal');
+const {addFailureDelay} = require('./abandoned-writes');
 
 /** @import {Entry, MutateCallback, MutateOptions} from '@google-cloud/bigtable' */
 
@@ -57,18 +58,24 @@ function wrapTableWrites() {
   Object.assign(retryLoop, {mutateInternal});
 }
 
-/** The generated client has retries of its own, which resend the same request. */
+/** The generated client sends every attempt. Its own retries resend the same request. */
 function wrapGeneratedClient() {
   const {prototype} = v2.BigtableClient;
   const {mutateRow, mutateRows} = prototype;
   Object.assign(prototype, {
-    /** @type {(request?: object, ...rest: unknown[]) => unknown} */
+    /** @type {(request?: object, ...rest: object[]) => unknown} */
     mutateRow(request, ...rest) {
-      return Reflect.apply(mutateRow, this, [addToken(request), ...rest]);
+      const [options, callback] = typeof rest[0] === 'function' ? [{}, ...rest] : rest;
+      return Reflect.apply(mutateRow, this, [
+        addToken(request),
+        addFailureDelay(options),
+        callback,
+      ]);
     },
     /** @type {typeof mutateRows} */
     mutateRows(request, options) {
-      return mutateRows.call(this, {...request, entries: request?.entries?.map(addToken)}, options);
+      const entries = request?.entries?.map(addToken);
+      return mutateRows.call(this, {...request, entries}, addFailureDelay(options));
     },
   });
 }

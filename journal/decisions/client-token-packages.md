@@ -24,6 +24,7 @@ Only the last was built; the others were rejected by reading the libraries.
 - **The timestamp -1 stays.** The classic Python client sends it by default. A write with a token is applied once, so it gets one server timestamp.
 - **Python writes the field's bytes itself.** Protobuf keeps them as an unknown field, so one path serves all releases.
 - **Node's function takes the `Bigtable` class.** With a linked or nested installation, the package could wrap another copy of the library than the program uses. That is now an error.
+- **A failed attempt is reported 1 s late,** as in Java, so that it [cannot follow a later read](../bugs/delayed-write-follows-read.md). Python cannot tell a server's `UNAVAILABLE` from gRPC's own, so both packages go by the code alone. Delaying every failed call would stall each batch with one invalid entry.
 
 ## Found on the way
 

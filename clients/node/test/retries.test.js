@@ -15,6 +15,8 @@ const CELLS = {f: {q: 'value'}};
 
 /** @type {Map<string, Write[][]>} */
 const attemptsByRowKey = new Map();
+/** @type {Map<string, number>} */
+const lastAttemptMillisByRowKey = new Map();
 const server = new grpc.Server();
 /** @type {Bigtable} */
 let client;
@@ -30,6 +32,7 @@ function recordAttempt(writes) {
   const rowKey = String(writes[0].rowKey);
   const attempts = attemptsByRowKey.get(rowKey) ?? [];
   attemptsByRowKey.set(rowKey, [...attempts, writes]);
+  lastAttemptMillisByRowKey.set(rowKey, performance.now());
   return attempts.length % 3;
 }
 
@@ -173,9 +176,18 @@ describe('enableIdempotencyTokens', {concurrency: true}, () => {
     const request = createRawEntry('generated');
 
     await generatedClient.mutateRow(request);
-    await generatedClient.mutateRow(request);
+    assert.ifError(await new Promise(resolve => generatedClient.mutateRow(request, resolve)));
 
     checkAttempts(['generated'], 2);
+  });
+
+  test('delays the failure of an attempt that may be unanswered', async () => {
+    const tableWithoutRetries = client.instance('i').table('t');
+    tableWithoutRetries.maxRetries = 0;
+
+    await assert.rejects(tableWithoutRetries.row('abandoned').delete(), {code: UNAVAILABLE});
+
+    assert.ok(performance.now() - Number(lastAttemptMillisByRowKey.get('abandoned')) > 900);
   });
 
   test('refuses another copy of the library, whose writes would have no tokens', () => {

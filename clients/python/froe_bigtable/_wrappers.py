@@ -20,6 +20,7 @@ from google.cloud.bigtable_v2 import (
     MutateRowsRequest,
 )
 
+from froe_bigtable._abandoned_writes import delay_unanswered_failure
 from froe_bigtable._tokens import create_token, set_default_token
 
 _Method = Callable[..., Any]
@@ -30,26 +31,34 @@ _CALL_OPTION_NAMES = ("retry", "timeout", "metadata")
 def enable_idempotency_tokens() -> None:
     """Gives all attempts of each MutateRow call and MutateRows entry one idempotency token.
 
-    It applies to every Bigtable client of this process. Call it before the first write; further
-    calls have no effect.
+    A write's timeout, broken connection or cancellation is then reported 1 s late, when Froe can
+    no longer apply it. This affects every Bigtable client of the process. Call it before the first
+    write; further calls have no effect.
     """
     for client_class in (BigtableClient, BigtableAsyncClient):
         _wrap_method(client_class, "mutate_row", _send_row)
+        _wrap_method(client_class, "mutate_row", delay_unanswered_failure)
         _wrap_method(client_class, "mutate_rows", _send_rows)
     _wrap_method(_RetryableMutateRowsWorker, "__call__", _run_classic_batch)
+    _wrap_method(_RetryableMutateRowsWorker, "_do_mutate_retryable_rows", delay_unanswered_failure)
     _wrap_method(data.RowMutationEntry, "_to_pb", _convert_data_entry)
-    _wrap_method(data.TableAsync, "mutate_row", _mutate_data_row)
-    _wrap_method(_MutateRowsOperationAsync, "_run_attempt", _run_data_batch_attempt)
+    _wrap_data_client(data.TableAsync, _MutateRowsOperationAsync)
     # The synchronous data client exists since release 2.28.
     if hasattr(data, "Table"):
-        _wrap_method(data.Table, "mutate_row", _mutate_data_row)
-        _wrap_method(vars(data)["_MutateRowsOperation"], "_run_attempt", _run_data_batch_attempt)
+        _wrap_data_client(data.Table, vars(data)["_MutateRowsOperation"])
+
+
+def _wrap_data_client(table_class: type, batch_class: type) -> None:
+    _wrap_method(table_class, "mutate_row", _mutate_data_row)
+    _wrap_method(batch_class, "_run_attempt", _run_data_batch_attempt)
+    _wrap_method(batch_class, "_run_attempt", delay_unanswered_failure)
 
 
 def _wrap_method(owner: type, name: str, wrapper: _Method) -> None:
     """Replaces the method `name` with `wrapper`, whose first argument is the original method."""
     original = getattr(owner, name)
-    if hasattr(original, "froe_wrapper"):
+    marker_name = "froe_" + wrapper.__name__
+    if hasattr(original, marker_name):
         return
 
     def call_wrapper(*arguments: Any, **keywords: Any) -> Any:
@@ -58,8 +67,8 @@ def _wrap_method(owner: type, name: str, wrapper: _Method) -> None:
     async def await_wrapper(*arguments: Any, **keywords: Any) -> Any:
         return await wrapper(original, *arguments, **keywords)
 
-    replacement: Any = await_wrapper if inspect.iscoroutinefunction(original) else call_wrapper
-    replacement.froe_wrapper = wrapper
+    replacement = await_wrapper if inspect.iscoroutinefunction(original) else call_wrapper
+    setattr(replacement, marker_name, True)
     setattr(owner, name, functools.update_wrapper(replacement, original))
 
 

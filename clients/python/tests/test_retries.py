@@ -2,6 +2,7 @@
 
 import asyncio
 import inspect
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +10,7 @@ from typing import Any, NamedTuple
 
 import grpc
 import pytest
+from google.api_core.exceptions import ServiceUnavailable
 from google.api_core.retry import Retry
 from google.auth.credentials import AnonymousCredentials
 from google.cloud import bigtable_v2
@@ -23,6 +25,7 @@ from froe_bigtable import enable_idempotency_tokens
 pytestmark = pytest.mark.filterwarnings("ignore:Connecting to Bigtable emulator")
 
 ENTRY_COUNT = 3
+MIN_DELAY_SECONDS = 0.9
 MUTATION = data.DeleteAllFromRow()
 ENTRY = data.RowMutationEntry(b"row", MUTATION)
 ENTRY_FIELDS = {"row_key": b"row", "mutations": [{"delete_from_row": {}}]}
@@ -50,12 +53,21 @@ class FailingService:
 
     def __init__(self) -> None:
         self.attempts: list[list[Token]] = []
+        self.is_silent = False
+        self.silent_call_start = threading.Event()
+        self.silent_call_end = threading.Event()
         self.client_options: dict[str, Any] = {
             "project": "p",
             "credentials": AnonymousCredentials(),
         }
 
+    def wait_if_silent(self, context: grpc.ServicerContext) -> None:
+        if self.is_silent and context.add_callback(self.silent_call_end.set):
+            self.silent_call_start.set()
+            self.silent_call_end.wait()
+
     def mutate_row(self, request: bytes, context: grpc.ServicerContext) -> bytes:
+        self.wait_if_silent(context)
         self.attempts.append([parse_token(request, 8)])
         if len(self.attempts) % 3 != 0:
             context.abort(grpc.StatusCode.UNAVAILABLE, "injected failure")
@@ -63,6 +75,7 @@ class FailingService:
 
     def mutate_rows(self, request: bytes, context: grpc.ServicerContext) -> Iterator[bytes]:
         """Fails the first attempt, and in the second the entries at even indexes, last first."""
+        self.wait_if_silent(context)
         tokens = [parse_token(entry, 3) for entry in parse_fields(request, 2)]
         self.attempts.append(tokens)
         attempt_number = len(self.attempts) % 3
@@ -207,3 +220,44 @@ def test_keeps_the_token_of_the_application(service: FailingService) -> None:
     Client(**service.client_options).table_data_client.mutate_row({"idempotency": idempotency})
 
     assert service.attempts == [[Token(b"12345678", 5)]] * 3
+
+
+def test_classic_client_delays_a_failure(classic_table: Any) -> None:
+    start_seconds = time.monotonic()
+
+    statuses = classic_table.mutate_rows(create_classic_rows(classic_table), retry=None)
+
+    assert statuses == [None] * ENTRY_COUNT
+    assert time.monotonic() - start_seconds > MIN_DELAY_SECONDS
+
+
+def test_generated_client_delays_a_failure(service: FailingService) -> None:
+    client = Client(**service.client_options).table_data_client
+    start_seconds = time.monotonic()
+
+    with pytest.raises(ServiceUnavailable):
+        client.mutate_row(ENTRY_FIELDS, retry=None)
+
+    assert time.monotonic() - start_seconds > MIN_DELAY_SECONDS
+
+
+@pytest.mark.parametrize("is_bulk", [False, True])
+def test_async_data_client_delays_a_cancellation(service: FailingService, is_bulk: bool) -> None:
+    async def cancel_write() -> None:
+        async with data.BigtableDataClientAsync(**service.client_options) as client:
+            table = client.get_table("i", "t")
+            task = asyncio.create_task(
+                table.bulk_mutate_rows([ENTRY]) if is_bulk else table.mutate_row(b"row", MUTATION)
+            )
+            assert await asyncio.to_thread(service.silent_call_start.wait, timeout=60)
+            start_seconds = time.monotonic()
+            task.cancel()
+
+            with pytest.raises(asyncio.CancelledError):
+                await task
+
+            assert time.monotonic() - start_seconds > MIN_DELAY_SECONDS
+            assert service.silent_call_end.wait(timeout=10)
+
+    service.is_silent = True
+    asyncio.run(cancel_write())
